@@ -1,0 +1,1 @@
+"""Benchmarks. `bench/run NAME` runs the module of that name."""

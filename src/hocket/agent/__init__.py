@@ -1,0 +1,1 @@
+"""The agent: starts, adopts and stops the job processes of one server."""

@@ -1,0 +1,1 @@
+"""The few lines a training loop adds to wait for its turn. Standard library only."""

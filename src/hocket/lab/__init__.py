@@ -1,0 +1,1 @@
+"""The cluster on one machine, with real processes and real bytes."""

@@ -1,0 +1,84 @@
+"""The shape of a site: servers in racks, and a link each way between every rack and spine."""
+
+import zlib
+from collections.abc import Sequence
+from typing import Literal, Self
+
+from msgspec import Struct
+
+Routing = Literal["hashed", "pinned", "sprayed"]
+
+
+class Cluster(Struct, frozen=True):
+    """Servers, racks, spines and links are numbered from 0, and a number is never reused."""
+
+    rack_of: tuple[int, ...]  # by server
+    link_gbps: tuple[float, ...]  # by link; 0 for a link that is down
+    spines: int
+    accelerators_per_server: int = 8
+    server_gbps: float = 400.0
+    routing: Routing = "hashed"
+    hash_known: bool = True
+    server_names: tuple[str, ...] = ()  # by server; empty where servers go by number
+
+    @classmethod
+    def regular(
+        cls,
+        racks: int,
+        servers_per_rack: int,
+        *,
+        spines: int = 1,
+        oversubscription: float = 4.0,
+        accelerators_per_server: int = 8,
+        server_gbps: float = 400.0,
+        routing: Routing = "hashed",
+        hash_known: bool = True,
+    ) -> Self:
+        link_gbps = servers_per_rack * server_gbps / oversubscription / spines
+        return cls(
+            rack_of=tuple(rack for rack in range(racks) for _ in range(servers_per_rack)),
+            link_gbps=(link_gbps,) * (racks * spines * 2),
+            spines=spines,
+            accelerators_per_server=accelerators_per_server,
+            server_gbps=server_gbps,
+            routing=routing,
+            hash_known=hash_known,
+        )
+
+    @property
+    def servers(self) -> int:
+        return len(self.rack_of)
+
+    @property
+    def racks(self) -> int:
+        return len(self.link_gbps) // (2 * self.spines)
+
+    @property
+    def accelerators(self) -> int:
+        return self.servers * self.accelerators_per_server
+
+    def servers_for(self, accelerators: int) -> int:
+        return -(-accelerators // self.accelerators_per_server)
+
+    def server_name(self, server: int) -> str:
+        return self.server_names[server] if self.server_names else f"server{server}"
+
+    def servers_by_rack(self) -> Sequence[Sequence[int]]:
+        racks: list[list[int]] = [[] for _ in range(self.racks)]
+        for server, rack in enumerate(self.rack_of):
+            racks[rack].append(server)
+        return racks
+
+    def uplink(self, rack: int, spine: int) -> int:
+        return (rack * self.spines + spine) * 2
+
+    def downlink(self, rack: int, spine: int) -> int:
+        return (rack * self.spines + spine) * 2 + 1
+
+    def link_name(self, link: int) -> str:
+        rack, spine = divmod(link // 2, self.spines)
+        return f"spine{spine}>rack{rack}" if link % 2 else f"rack{rack}>spine{spine}"
+
+    def hashed_spine(self, source: int, destination: int) -> int:
+        """The spine that the fabric's hash gives to the flow between two servers."""
+        return zlib.crc32(f"{source}>{destination}".encode()) // 256 % self.spines

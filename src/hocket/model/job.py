@@ -1,0 +1,57 @@
+"""What the planner is told about a job: by its user beforehand, and by its hosts as it runs."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+Pattern = Literal["ring", "grid", "all_to_all"]
+
+DEFAULT_JITTER = 0.02
+
+
+class Profile(Struct, frozen=True):
+    """One loop when the network holds nothing back: compute, then a burst."""
+
+    iteration_ms: float
+    comm_fraction: float  # the burst's share of the loop
+    gbps: float  # what each server sends during the burst
+    jitter: float = DEFAULT_JITTER  # standard deviation of compute, as a share of the loop
+
+    @property
+    def burst_ms(self) -> float:
+        return self.iteration_ms * self.comm_fraction
+
+    @property
+    def compute_ms(self) -> float:
+        return self.iteration_ms - self.burst_ms
+
+
+class Request(Struct, frozen=True):
+    name: str  # unique among queued and running jobs
+    accelerators: int  # up to one server's worth, or a whole number of servers
+    submit_s: float = 0.0
+    pattern: Pattern = "ring"
+    stages: int = 1  # the rows of a grid
+    declared: Profile | None = None  # the user's word, which may be wrong
+    time_limit_s: float | None = None
+    priority: int = 0
+    tenant: str = "default"
+    timing: bool = True  # false: never hold this job at its gate
+
+
+class Report(Struct, frozen=True):
+    """What a job's hosts measured over some loops, all under one plan. Means are per loop."""
+
+    loops: int
+    compute_ms: float  # from the end of a burst to the arrival at the gate
+    compute_sd_ms: float
+    burst_ms: float
+    fastest_burst_ms: float
+    sent_bytes: float  # by one server; 0 where it is not known
+    hold_ms: float = 0.0
+    drift_ms: float = 0.0  # how long after its turn a burst began
+    skips: int = 0  # turns that passed unused
+
+    @property
+    def loop_ms(self) -> float:
+        return self.compute_ms + self.hold_ms + self.burst_ms

@@ -1,0 +1,31 @@
+"""What the planner decides for a job: where it runs, and when and which way it sends."""
+
+from msgspec import Struct
+
+
+class Placement(Struct, frozen=True):
+    servers: tuple[int, ...]  # in rank order
+    slots: tuple[int, ...]  # the accelerators held, the same on each of those servers
+
+
+class Turns(Struct, frozen=True):
+    """An absolute grid: bursts may begin at `shift_ms + k * period_ms` from time 0."""
+
+    period_ms: float
+    shift_ms: float
+    slip_ms: float  # a job this late for its turn still takes it
+
+
+class Pin(Struct, frozen=True, array_like=True):
+    """The spine for the flow between two servers."""
+
+    source: int
+    destination: int
+    spine: int
+
+
+class Plan(Struct, frozen=True, omit_defaults=True):
+    """Replaces the job's last plan whole. The empty plan runs free on hashed spines."""
+
+    turns: Turns | None = None
+    pins: tuple[Pin, ...] = ()

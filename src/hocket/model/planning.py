@@ -1,0 +1,115 @@
+"""The planner's conversation with whoever runs it: facts, decisions and explanations."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from hocket.model.job import Profile, Report, Request
+from hocket.model.plan import Placement, Plan
+
+Policy = Literal["hocket", "hocket-untimed", "cassini", "best-fit", "first-fit"]
+
+
+class JobQueued(Struct, frozen=True, tag=True):
+    request: Request
+
+
+class JobAdopted(Struct, frozen=True, tag=True):
+    """A job that an earlier planner started. Adopting it gives nobody a new plan."""
+
+    request: Request
+    placement: Placement
+    started_s: float
+    plan: Plan
+    profile: Profile | None  # the one its plan was made from
+
+
+class JobGone(Struct, frozen=True, tag=True):
+    """A job left the queue, or ended and freed its slots. An unknown name is ignored."""
+
+    job: str
+    at_s: float
+
+
+class JobMeasured(Struct, frozen=True, tag=True):
+    job: str
+    report: Report
+
+
+class ServerChanged(Struct, frozen=True, tag=True):
+    """Every server is usable until this says otherwise. An unusable one keeps its jobs."""
+
+    server: int
+    usable: bool
+
+
+class LinkChanged(Struct, frozen=True, tag=True):
+    link: int
+    gbps: float  # 0 when it is down
+
+
+class TimingSwitched(Struct, frozen=True, tag=True):
+    job: str | None  # none: the whole cluster
+    on: bool
+
+
+class QuotaSet(Struct, frozen=True, tag=True):
+    tenant: str
+    accelerators: int | None  # the most that it may hold at once; none lifts the quota
+
+
+Fact = (
+    JobQueued
+    | JobAdopted
+    | JobGone
+    | JobMeasured
+    | ServerChanged
+    | LinkChanged
+    | TimingSwitched
+    | QuotaSet
+)
+
+
+class Start(Struct, frozen=True, tag=True):
+    job: str
+    placement: Placement
+    plan: Plan
+    profile: Profile | None
+
+
+class Replan(Struct, frozen=True, tag=True):
+    """A running job's new plan, or its old plan with a newly learned profile."""
+
+    job: str
+    plan: Plan
+    profile: Profile | None
+
+
+Decision = Start | Replan
+
+
+class Waiting(Struct, frozen=True, tag=True):
+    """Why a job is still queued."""
+
+    reason: Literal[
+        "new",  # not looked at yet
+        "slots",  # too few slots are free
+        "behind",  # the free slots are kept for `behind`, which goes first
+        "fit",  # the free slots would lose `loss` of its time, so it waits for better ones
+        "quota",  # its tenant holds all that it may
+    ]
+    behind: str | None = None
+    loss: float | None = None
+    until_s: float | None = None  # when it stops waiting for a better fit
+
+
+class Running(Struct, frozen=True, tag=True):
+    """What the planner expects of a running job. Losses are shares of the job's time."""
+
+    neighbours: dict[int, tuple[str, ...]]  # by contended link, the other jobs on it
+    own_loss: float = 0.0  # from overloading its links all by itself
+    free_loss: float = 0.0  # from collisions, if it and its neighbours ran free
+    planned_loss: float = 0.0  # from collisions, padding and skips, under the plans in force
+
+
+Explanation = Waiting | Running

@@ -1,0 +1,4 @@
+"""Periodic-phase placement as a pure library: facts go in, decisions come out.
+
+Nothing here does I/O or reads a clock, so the live scheduler and the simulator run the same code.
+"""

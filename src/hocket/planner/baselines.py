@@ -1,0 +1,91 @@
+"""The policies that Hocket is measured against, which know nothing of bursts.
+
+Both start jobs in order of arrival. When the first does not fit it reserves the moment at which
+time limits will have freed enough accelerators, and later jobs may start if they do not delay it.
+"""
+
+from abc import abstractmethod
+from itertools import chain, islice
+
+from hocket.model.job import Request
+from hocket.model.plan import Plan
+from hocket.model.planning import Decision, Start
+from hocket.planner.planner import Job, Planner
+
+BACKFILL_DEPTH = 200
+NO_LIMIT_S = 30 * 86_400.0
+
+
+class InOrder(Planner):
+    @abstractmethod
+    def choose(self, request: Request) -> list[int]:
+        """Servers, in rank order, for a job that fits."""
+
+    def decide(self, now_s: float) -> list[Decision]:
+        decisions: list[Decision] = []
+        while first := next(filter(self.within_quota, self.queue), None):
+            if not self.slots.fits(first.accelerators):
+                return decisions + self._backfill(first, now_s)
+            decisions += self.start(first, now_s)
+        return decisions
+
+    def start(self, request: Request, now_s: float) -> list[Decision]:
+        placement = self.slots.placement(self.choose(request), request.accelerators)
+        self._run(Job(request, placement, now_s, Plan(), request.declared))
+        return [Start(request.name, placement, Plan(), request.declared)]
+
+    def _backfill(self, first: Request, now_s: float) -> list[Decision]:
+        decisions: list[Decision] = []
+        reserved_s, spare = self._reservation(first, now_s)
+        for request in list(islice(filter(self.within_quota, self.queue), 1, BACKFILL_DEPTH + 1)):
+            if not (self.slots.fits(request.accelerators) and self.within_quota(request)):
+                continue
+            if now_s + _limit_s(request) > reserved_s:
+                if request.accelerators > spare:
+                    continue
+                spare -= request.accelerators
+            decisions += self.start(request, now_s)
+        return decisions
+
+    def _reservation(self, first: Request, now_s: float) -> tuple[float, int]:
+        """When the first job is sure to fit, and the accelerators it leaves over then."""
+        moment_s, free = now_s, self.slots.free_accelerators
+        for end_s, accelerators in sorted(
+            (job.started_s + _limit_s(job.request), job.request.accelerators)
+            for job in self.running.values()
+        ):
+            if free >= first.accelerators:
+                break
+            moment_s, free = max(end_s, now_s), free + accelerators
+        return moment_s, free - first.accelerators
+
+
+class FirstFit(InOrder):
+    def choose(self, request: Request) -> list[int]:
+        wanted = self.cluster.servers_for(request.accelerators)
+        servers = sorted(chain.from_iterable(self.slots.idle))[:wanted]
+        shared = self.slots.lowest_shared(request.accelerators)
+        return servers if shared is None else [min([shared, *servers])]
+
+
+class BestFit(InOrder):
+    def choose(self, request: Request) -> list[int]:
+        if (shared := self.slots.fullest_shared(request.accelerators)) is not None:
+            return [shared]
+        return tightest_racks(self.slots.idle, self.cluster.servers_for(request.accelerators))
+
+
+def tightest_racks(idle: list[list[int]], wanted: int) -> list[int]:
+    """Take the tightest rack that holds what is wanted; failing that, the emptiest, and repeat."""
+    racks = [servers for servers in idle if servers]
+    chosen: list[int] = []
+    while (missing := wanted - len(chosen)) > 0:
+        holding = [servers for servers in racks if len(servers) >= missing]
+        rack = min(holding, key=len) if holding else max(racks, key=len)
+        racks.remove(rack)
+        chosen += rack[:missing]
+    return chosen
+
+
+def _limit_s(request: Request) -> float:
+    return NO_LIMIT_S if request.time_limit_s is None else request.time_limit_s

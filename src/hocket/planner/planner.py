@@ -1,0 +1,108 @@
+"""What every policy shares: the facts it has been told, and the way it is driven."""
+
+from abc import ABC, abstractmethod
+from collections import Counter
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile, Request
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import (
+    Decision,
+    Explanation,
+    Fact,
+    JobAdopted,
+    JobGone,
+    JobQueued,
+    QuotaSet,
+    Running,
+    ServerChanged,
+    TimingSwitched,
+    Waiting,
+)
+from hocket.planner.queue import Queue
+from hocket.planner.slots import Slots
+
+TICK_S = 60.0
+
+
+@dataclass(eq=False, slots=True)
+class Job:
+    """A running job."""
+
+    request: Request
+    placement: Placement
+    started_s: float
+    plan: Plan
+    profile: Profile | None
+
+
+class Planner(ABC):
+    """`tell` it what happened, then call `decide` until `busy` is false, and every `TICK_S`.
+
+    A planner takes its own decisions as done. If one cannot be carried out, tell it that the job
+    is gone and queue the job again.
+    """
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.slots = Slots(cluster)
+        self.queue = Queue()
+        self.running: dict[str, Job] = {}
+        self.timing_on = True
+        self.busy = False  # the last `decide` used up its budget and left work to do
+        self._quotas: dict[str, int | None] = {}
+        self._held: Counter[str] = Counter()
+
+    @abstractmethod
+    def decide(self, now_s: float) -> list[Decision]:
+        """Do a bounded amount of work."""
+
+    def tell(self, fact: Fact) -> None:
+        match fact:
+            case JobQueued(request):
+                self.queue.add(request)
+            case JobAdopted(request, placement, started_s, plan, profile):
+                self._run(Job(request, placement, started_s, plan, profile))
+            case JobGone(name):
+                self.queue.discard(name)
+                if job := self.running.pop(name, None):
+                    self.slots.release(job.placement)
+                    self._held[job.request.tenant] -= job.request.accelerators
+            case ServerChanged(server, usable):
+                self.slots.set_usable(server, usable)
+            case QuotaSet(tenant, accelerators):
+                self._quotas[tenant] = accelerators
+            case TimingSwitched(None, on):
+                self.timing_on = on
+            case TimingSwitched(str(name), on):
+                if job := self.running.get(name):
+                    job.request = replace(job.request, timing=on)
+                elif request := self.queue.get(name):
+                    self.queue.add(replace(request, timing=on))
+
+    def explain(self, name: str) -> Explanation | None:
+        if request := self.queue.get(name):
+            return self._why_waiting(request) if self.within_quota(request) else Waiting("quota")
+        return self._why_running(self.running[name]) if name in self.running else None
+
+    def within_quota(self, request: Request) -> bool:
+        quota = self._quotas.get(request.tenant)
+        return quota is None or self._held[request.tenant] + request.accelerators <= quota
+
+    def _why_waiting(self, request: Request) -> Waiting:
+        if not self.slots.fits(request.accelerators):
+            return Waiting("slots")
+        first = next(filter(self.within_quota, self.queue))
+        return Waiting("new") if first is request else Waiting("behind", behind=first.name)
+
+    def _why_running(self, job: Job) -> Running:
+        return Running({})
+
+    def _run(self, job: Job) -> None:
+        self.queue.discard(job.request.name)
+        self.slots.take(job.placement)
+        self.running[job.request.name] = job
+        self._held[job.request.tenant] += job.request.accelerators

@@ -1,0 +1,74 @@
+"""Which accelerators are free, indexed by rack and by how full each server is."""
+
+from bisect import insort
+
+from hocket.model.cluster import Cluster
+from hocket.model.plan import Placement
+
+
+class Slots:
+    def __init__(self, cluster: Cluster) -> None:
+        self._rack_of = cluster.rack_of
+        self._width = cluster.accelerators_per_server
+        self._free = [set(range(self._width)) for _ in range(cluster.servers)]
+        self._unusable: set[int] = set()
+        self._shared: list[list[int]] = [[] for _ in range(self._width)]  # by free slots
+        self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
+        self.idle_servers = cluster.servers
+        self.free_accelerators = cluster.accelerators
+
+    def take(self, placement: Placement) -> None:
+        for server in placement.servers:
+            self._unlist(server)
+            self._free[server].difference_update(placement.slots)
+            self._list(server)
+
+    def release(self, placement: Placement) -> None:
+        for server in placement.servers:
+            self._unlist(server)
+            self._free[server].update(placement.slots)
+            self._list(server)
+
+    def set_usable(self, server: int, usable: bool) -> None:
+        self._unlist(server)
+        if usable:
+            self._unusable.discard(server)
+        else:
+            self._unusable.add(server)
+        self._list(server)
+
+    def fullest_shared(self, accelerators: int) -> int | None:
+        """The fullest server that already holds a job and has room for this many more."""
+        return next((servers[0] for servers in self._shared[accelerators:] if servers), None)
+
+    def lowest_shared(self, accelerators: int) -> int | None:
+        return min((servers[0] for servers in self._shared[accelerators:] if servers), default=None)
+
+    def fits(self, accelerators: int) -> bool:
+        enough_idle = accelerators <= self.idle_servers * self._width
+        return enough_idle or self.fullest_shared(accelerators) is not None
+
+    def placement(self, servers: list[int], accelerators: int) -> Placement:
+        """The lowest free slots of these servers."""
+        return Placement(tuple(servers), tuple(sorted(self._free[servers[0]])[:accelerators]))
+
+    def _list(self, server: int) -> None:
+        if (index := self._index(server)) is not None:
+            insort(index, server)
+            self._count(server, +1)
+
+    def _unlist(self, server: int) -> None:
+        if (index := self._index(server)) is not None:
+            index.remove(server)
+            self._count(server, -1)
+
+    def _index(self, server: int) -> list[int] | None:
+        free = len(self._free[server])
+        if free == 0 or server in self._unusable:
+            return None
+        return self.idle[self._rack_of[server]] if free == self._width else self._shared[free]
+
+    def _count(self, server: int, sign: int) -> None:
+        free = len(self._free[server])
+        self.free_accelerators += sign * free
+        self.idle_servers += sign * (free == self._width)

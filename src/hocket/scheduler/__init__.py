@@ -1,0 +1,1 @@
+"""A replica: the replicated state machine, its store, and the shell that serves it."""

@@ -1,0 +1,1 @@
+"""The cluster on one machine, modelled: bursts on links, without processes or bytes."""
