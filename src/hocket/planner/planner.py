@@ -80,8 +80,8 @@ class Planner(ABC):
             case TimingSwitched(str(name), on):
                 if job := self.running.get(name):
                     job.request = replace(job.request, timing=on)
-                elif request := self.queue.get(name):
-                    self.queue.add(replace(request, timing=on))
+                elif waiting := self.queue.get(name):
+                    self.queue.add(replace(waiting, timing=on))
 
     def explain(self, name: str) -> Explanation | None:
         if request := self.queue.get(name):
