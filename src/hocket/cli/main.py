@@ -1,14 +1,70 @@
-"""The entry point, which gathers every command under `hocket`."""
+"""The entry point, which gathers every command under `hocket` and words every failure."""
+
+import sys
+from collections.abc import Sequence
+from importlib import import_module
 
 import typer
 
-app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False)
+from hocket.model.errors import HocketError
+
+# By help panel, then by module: the functions, or the Typer groups, that are commands.
+COMMANDS: dict[str, dict[str, list[str]]] = {
+    "Run jobs": {},
+    "Look at the cluster": {},
+    "Operate the cluster": {},
+    "Set up a site": {},
+    "Try it on one machine": {},
+}
 
 
-@app.callback()
 def hocket() -> None:
     """Place training jobs, and time their bursts so that they take turns on the network."""
 
 
+def build_app(arguments: Sequence[str]) -> typer.Typer:
+    """Only the command that is asked for is imported, so that it starts quickly."""
+    commands = [
+        (name, module, panel)
+        for panel, modules in COMMANDS.items()
+        for module, names in modules.items()
+        for name in names
+    ]
+    asked_for = [command for command in commands if command[0] in arguments[:1]]
+    app = typer.Typer(
+        callback=hocket,
+        pretty_exceptions_enable=False,
+        rich_markup_mode="markdown",
+        context_settings={"help_option_names": ["-h", "--help"]},
+    )
+    for name, module, panel in asked_for or commands:
+        command = getattr(import_module(f"hocket.cli.{module}"), name.replace("-", "_"))
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name, rich_help_panel=panel)
+        else:
+            app.command(name, rich_help_panel=panel)(command)
+    return app
+
+
+def run(arguments: Sequence[str]) -> int:
+    """Carry out one command line, and return its exit code."""
+    try:
+        return build_app(arguments)(arguments or ["--help"], "hocket", standalone_mode=False) or 0
+    except typer.TyperException as error:
+        return _fail(error.format_message(), error.exit_code)
+    except HocketError as error:
+        return _fail(str(error), error.exit_code)
+    except OSError as error:
+        return _fail(f"{error.filename}: {error.strerror}" if error.filename else str(error), 1)
+    except typer.Abort:
+        return _fail("nothing was done", 1)
+
+
+def _fail(message: str, exit_code: int) -> int:
+    if message:
+        print(f"hocket: {message}", file=sys.stderr)
+    return exit_code
+
+
 def main() -> None:
-    app()
+    sys.exit(run(sys.argv[1:]))

@@ -1,0 +1,56 @@
+"""How commands answer: results on standard output, as text or JSON, and notes on standard error.
+
+Tables are plain aligned columns that `grep` and `awk` can read, with colour only on a terminal.
+"""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Annotated
+
+import msgspec
+import typer
+
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
+
+NOTHING = "-"
+
+_STYLE = re.compile(r"\x1b\[[0-9;]*m")
+
+
+def print_json(value: object) -> None:
+    typer.echo(msgspec.json.format(msgspec.json.encode(value), indent=2))
+
+
+def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    titles = [typer.style(title.upper(), bold=True) for title in header]
+    _print_columns([titles, *([_cell(value) for value in row] for row in rows)])
+
+
+def print_fields(fields: Mapping[str, object]) -> None:
+    """One line for each field that has a value."""
+    _print_columns(
+        [[typer.style(name, bold=True), str(value)] for name, value in fields.items() if value]
+    )
+
+
+def note(message: str) -> None:
+    typer.echo(message, err=True)
+
+
+def _cell(value: object) -> str:
+    return NOTHING if value is None or value == "" else str(value)
+
+
+def _width(cell: str) -> int:
+    return len(_STYLE.sub("", cell))
+
+
+def _print_columns(rows: Sequence[Sequence[str]]) -> None:
+    widths = [max(map(_width, column)) for column in zip(*rows, strict=True)]
+    lines = (
+        "  ".join(
+            cell + " " * (width - _width(cell)) for cell, width in zip(row, widths, strict=True)
+        ).rstrip()
+        for row in rows
+    )
+    typer.echo("\n".join(lines))
