@@ -1,0 +1,131 @@
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from hocket.gate import Gate, Loop, Timing
+from hocket.gate.channel import (
+    CHANNEL_BYTES,
+    CHANNEL_VARIABLE,
+    LOOP_BYTES,
+    loop_offset,
+    pack_timing,
+    unpack_loop,
+)
+
+GRID = Timing(version=1, period_ms=100, shift_ms=20, slip_ms=15)
+
+
+class Host:
+    """A gate on a clock that only the test moves."""
+
+    def __init__(self, step_ms: float = 0) -> None:
+        self.now_ms = 1_000_000.0
+        self.step_ms = step_ms
+        self.gate = Gate(self)
+
+    def time(self) -> float:
+        return (self.now_ms + self.step_ms) / 1000
+
+    def monotonic(self) -> float:
+        return self.now_ms / 1000
+
+    def sleep(self, seconds: float) -> None:
+        self.now_ms += seconds * 1000
+
+    def loop(self, compute_ms: float = 50, burst_ms: float = 40) -> Loop:
+        self.now_ms += compute_ms
+        with self.gate.burst(sent_bytes=7):
+            self.now_ms += burst_ms
+        assert self.gate.last_loop is not None
+        return self.gate.last_loop
+
+
+@pytest.fixture
+def channel(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
+    path = tmp_path / "channel"
+    path.write_bytes(pack_timing(GRID).ljust(CHANNEL_BYTES, b"\0"))
+    monkeypatch.setenv(CHANNEL_VARIABLE, str(path))
+    return path
+
+
+def publish(channel: Path, record: bytes) -> None:
+    with channel.open("r+b") as file:
+        file.write(record)
+
+
+def test_outside_hocket_it_never_holds() -> None:
+    host = Host()
+    assert [host.loop().hold_ms for _ in range(3)] == [0, 0, 0]
+
+
+def test_it_needs_only_the_standard_library() -> None:
+    source = str(Path(__file__).parents[2] / "src")
+    program = f"import sys; sys.path.append({source!r}); import hocket.gate"
+    subprocess.run([sys.executable, "-I", "-S", "-c", program], check=True)
+
+
+def test_a_missing_channel_warns_and_runs_free(channel: Path) -> None:
+    channel.unlink()
+    with pytest.warns(UserWarning, match="untimed"):
+        assert Host().loop().hold_ms == 0
+
+
+def test_it_measures_early_late_and_skipped_loops(channel: Path) -> None:
+    host = Host()
+    host.loop()
+    assert host.loop() == pytest.approx(Loop(1, 1, 1_000_220, 50, 10, 40, 0, 0, 7), abs=1e-6)
+    assert host.loop(70) == pytest.approx(Loop(2, 1, 1_000_330, 70, 0, 40, 10, 0, 7), abs=1e-6)
+    assert host.loop(70) == pytest.approx(Loop(3, 1, 1_000_520, 70, 80, 40, 0, 1, 7), abs=1e-6)
+    assert unpack_loop(channel.read_bytes()[loop_offset(3) :][:LOOP_BYTES]) == host.gate.last_loop
+
+
+def test_it_keeps_its_plan_against_older_torn_and_missing_ones(channel: Path) -> None:
+    host = Host()
+    newest = GRID._replace(version=5, shift_ms=60)
+    torn = pack_timing(Timing(version=9))[:12]
+    for record in pack_timing(newest), pack_timing(GRID), torn:
+        publish(channel, record)
+        assert host.loop().began_ms % 100 == pytest.approx(60)
+    channel.unlink()
+    assert host.loop().began_ms % 100 == pytest.approx(60)
+    assert host.gate.timing == newest
+
+
+def test_a_plan_without_a_period_sets_it_free(channel: Path) -> None:
+    host = Host()
+    assert host.loop().hold_ms > 0
+    publish(channel, pack_timing(Timing(version=2)))
+    assert host.loop().hold_ms == 0
+
+
+@pytest.mark.usefixtures("channel")
+@pytest.mark.parametrize("step_ms", [-3_600_037, -250, -95, -30, 30, 3_600_037])
+def test_a_clock_step_holds_it_for_a_period_at_most(step_ms: float) -> None:
+    host = Host()
+    host.loop()
+    host.step_ms = step_ms
+    loops = [host.loop() for _ in range(4)]
+    assert max(loop.hold_ms for loop in loops) <= 101
+    assert loops[-1].began_ms % 100 == pytest.approx(20)
+
+
+@pytest.mark.usefixtures("channel")
+def test_hosts_that_disagree_about_a_skip_agree_on_the_next_loop() -> None:
+    hosts = Host(), Host(step_ms=2)
+
+    def loop_together(compute_ms: float) -> list[float]:
+        for host in hosts:
+            host.now_ms += compute_ms
+            host.gate.begin_burst()
+        began_ms = [host.now_ms for host in hosts]
+        for host in hosts:
+            host.now_ms = max(began_ms) + 40
+            host.gate.end_burst()
+        return began_ms
+
+    loop_together(50)
+    assert loop_together(74) == pytest.approx([1_000_234, 1_000_318], abs=1e-6)
+    assert loop_together(50) == pytest.approx([1_000_420, 1_000_418], abs=1e-6)
+    assert loop_together(50) == pytest.approx([1_000_520, 1_000_518], abs=1e-6)
