@@ -1,0 +1,115 @@
+"""Issuing credentials. This is the only module that needs the `cryptography` package."""
+
+import ipaddress
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from hocket.site.config import Site
+from hocket.site.files import BadFile, write_secret
+from hocket.site.identity import Identity
+
+AUTHORITY_DAYS = 20 * 365
+CREDENTIALS_DAYS = 2 * 365
+CLOCK_SLACK = timedelta(days=2)
+
+
+def create_authorities(site: Site) -> None:
+    for certificate_file in (site.ca_file, site.store_ca_file):
+        key = ec.generate_private_key(ec.SECP256R1())
+        name = f"Hocket {certificate_file.stem}"
+        only_signs = x509.KeyUsage(
+            False, False, False, False, False, True, crl_sign=True,
+            encipher_only=False, decipher_only=False,
+        )  # fmt: skip
+        certificate = (
+            _draft(name, key, AUTHORITY_DAYS)
+            .issuer_name(_name(name))
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(only_signs, critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
+            .sign(key, hashes.SHA256())
+        )
+        write_secret(_key_file(certificate_file), _key_pem(key))
+        certificate_file.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
+
+
+def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DAYS) -> None:
+    """Write new credentials into the site folder. A replica also gets its store credentials."""
+    authority = _Authority(site.ca_file)
+    for identity in identities:
+        hosts = []
+        if identity.role == "replica":
+            hosts = [site.replicas[identity.number].host, "localhost", "127.0.0.1"]
+        write_secret(site.credentials_file(identity), authority.sign(str(identity), hosts, days))
+        if hosts and not site.store_endpoints:
+            credentials = _Authority(site.store_ca_file).sign(str(identity), hosts, days)
+            write_secret(site.store_credentials_file(identity.number), credentials)
+
+
+class _Authority:
+    def __init__(self, certificate_file: Path) -> None:
+        key_file = _key_file(certificate_file)
+        try:
+            key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
+        except OSError as error:
+            raise BadFile(
+                f"{key_file}: {error.strerror}; credentials are issued where `hocket init` ran"
+            ) from None
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        self._key = key
+        self._key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
+        self._subject = x509.load_pem_x509_certificate(certificate_file.read_bytes()).subject
+
+    def sign(self, name: str, hosts: Sequence[str], days: int) -> bytes:
+        """A new key and its certificate, which is good for serving only if it has hosts."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        draft = _draft(name, key, days).issuer_name(self._subject)
+        uses = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if hosts:
+            uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
+            draft = draft.add_extension(x509.SubjectAlternativeName(map(_host, hosts)), False)
+        certificate = (
+            draft.add_extension(x509.ExtendedKeyUsage(uses), critical=True)
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(self._key_id, critical=False)
+            .sign(self._key, hashes.SHA256())
+        )
+        return _key_pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def _draft(name: str, key: ec.EllipticCurvePrivateKey, days: int) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    return x509.CertificateBuilder(
+        subject_name=_name(name),
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=(now - CLOCK_SLACK).replace(tzinfo=None),
+        not_valid_after=(now + timedelta(days=days)).replace(tzinfo=None),
+    )
+
+
+def _name(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+
+
+def _host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _key_file(certificate_file: Path) -> Path:
+    return certificate_file.parent / "authority" / f"{certificate_file.stem}.key"
+
+
+def _key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )

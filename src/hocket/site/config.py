@@ -1,0 +1,120 @@
+"""The layout of a site folder. Each machine has a copy that holds only its own secrets.
+
+site.toml                      where the replicas and the store are
+cluster.toml                   racks, servers and links
+ca.pem, store-ca.pem           the certificates that vouch for everyone, and for the store
+credentials/user-alice.pem     a key with its certificate; also operator-, server-, replica-
+credentials/store-0.pem        what replica 0 and its store member show to the store
+credentials/tokens.key         what the replicas sign browsers' tokens with
+authority/                     the keys that issue credentials; no running part needs them
+"""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from hocket.site.files import BadFile, bad_field, read_toml
+from hocket.site.identity import Identity
+
+Port = Annotated[int, Meta(ge=1, le=65535)]
+
+
+class Replica(Struct, frozen=True, forbid_unknown_fields=True):
+    host: Annotated[str, Meta(pattern=r"^[\w.-]+$")]
+    api_port: Port = 7460  # people
+    agent_port: Port = 7461
+    peer_port: Port = 7462  # other replicas
+    store_port: Port = 7463
+    store_peer_port: Port = 7464
+    supervisor_port: Port = 7465
+
+    @property
+    def api_url(self) -> str:
+        return f"https://{self.host}:{self.api_port}"
+
+    @property
+    def store_url(self) -> str:
+        return f"https://{self.host}:{self.store_port}"
+
+    @property
+    def store_peer_url(self) -> str:
+        return f"https://{self.host}:{self.store_peer_port}"
+
+
+class _File(Struct, forbid_unknown_fields=True):
+    replicas: Annotated[tuple[Replica, ...], Meta(min_length=1)]
+    store_endpoints: tuple[Annotated[str, Meta(pattern="^https://")], ...] = ()
+
+
+class Site(Struct, frozen=True):
+    folder: Path
+    replicas: tuple[Replica, ...]
+    store_endpoints: tuple[
+        str, ...
+    ] = ()  # the site's own etcd; without, each replica runs a member
+
+    @property
+    def site_file(self) -> Path:
+        return self.folder / "site.toml"
+
+    @property
+    def cluster_file(self) -> Path:
+        return self.folder / "cluster.toml"
+
+    @property
+    def ca_file(self) -> Path:
+        return self.folder / "ca.pem"
+
+    @property
+    def store_ca_file(self) -> Path:
+        return self.folder / "store-ca.pem"
+
+    @property
+    def credentials_folder(self) -> Path:
+        return self.folder / "credentials"
+
+    @property
+    def token_key_file(self) -> Path:
+        return self.credentials_folder / "tokens.key"
+
+    def credentials_file(self, identity: Identity) -> Path:
+        return self.credentials_folder / f"{identity}.pem"
+
+    def store_credentials_file(self, replica: int) -> Path:
+        return self.credentials_folder / f"store-{replica}.pem"
+
+    def person(self, name: str | None = None) -> Identity:
+        """Whom a client speaks as: the person named, else $HOCKET_USER, else the first there is."""
+        name = name or os.environ.get("HOCKET_USER") or "*"
+        for role in ("operator", "user"):
+            for file in sorted(self.credentials_folder.glob(f"{role}-{name}.pem")):
+                return Identity.parse(file.stem)
+        whom = "any user" if name == "*" else name
+        raise BadFile(
+            f"{self.credentials_folder}: no credentials for {whom}; "
+            "an operator makes them with `hocket issue user NAME`"
+        )
+
+
+def load_site(folder: Path) -> Site:
+    path = folder / "site.toml"
+    file = read_toml(path, _File)
+    if not file.store_endpoints and len(file.replicas) not in (1, 3, 5):
+        raise bad_field(path, ["replicas"], "a store needs 3 or 5 replicas (or 1, for a trial)")
+    return Site(folder.absolute(), file.replicas, file.store_endpoints)
+
+
+def site_folder(given: Path | None = None) -> Path:
+    return given or Path(os.environ.get("HOCKET_SITE") or Path.home() / ".hocket")
+
+
+def find_site(given: Path | None = None) -> Site:
+    folder = site_folder(given)
+    if not (folder / "site.toml").exists():
+        raise BadFile(
+            f"{folder}: no site is here; name one with --site or HOCKET_SITE, "
+            "or make one with `hocket up` or `hocket init`"
+        )
+    return load_site(folder)

@@ -1,0 +1,80 @@
+"""Making a new site folder."""
+
+import json
+import random
+import secrets
+import socket
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from msgspec import structs
+
+from hocket.model.cluster import Cluster
+from hocket.site.authority import create_authorities, issue
+from hocket.site.cluster_file import format_cluster
+from hocket.site.config import Replica, Site, load_site
+from hocket.site.files import BadFile, write_secret
+from hocket.site.identity import Identity
+
+PORTS_PER_REPLICA = len(structs.fields(Replica)) - 1
+# Below the ports that Linux gives to outgoing connections, so that none of those takes a
+# replica's port while the replica restarts.
+LOCAL_PORTS = range(10_000, 32_000)
+
+
+def create_site(
+    folder: Path,
+    cluster: Cluster,
+    replicas: Sequence[Replica],
+    *,
+    operators: Iterable[str] = ("admin",),
+    users: Iterable[str] = (),
+    store_endpoints: Sequence[str] = (),
+) -> Site:
+    """Write the configuration, and credentials for every replica, server and person."""
+    site = Site(folder.absolute(), tuple(replicas), tuple(store_endpoints))
+    if site.ca_file.exists():
+        raise BadFile(f"{folder}: a site is here already")
+    identities = [
+        *map(Identity.replica, range(len(replicas))),
+        *map(Identity.server, range(cluster.servers)),
+        *(Identity("operator", name) for name in operators),
+        *(Identity("user", name) for name in users),
+    ]
+    folder.mkdir(parents=True, exist_ok=True)
+    site.site_file.write_text(_format_site(site))
+    load_site(folder)
+    site.cluster_file.write_text(format_cluster(cluster))
+    create_authorities(site)
+    write_secret(site.token_key_file, secrets.token_bytes(32))
+    issue(site, identities)
+    return site
+
+
+def _format_site(site: Site) -> str:
+    lines = []
+    if site.store_endpoints:
+        lines += [f"store_endpoints = {json.dumps(site.store_endpoints)}", ""]
+    for replica in site.replicas:
+        settings = structs.asdict(replica).items()
+        lines += ["[[replicas]]", *(f"{key} = {json.dumps(value)}" for key, value in settings), ""]
+    return "\n".join(lines)
+
+
+def local_replicas(count: int, host: str = "127.0.0.1") -> list[Replica]:
+    """Replicas that share this machine, on ports that are free now."""
+    width = count * PORTS_PER_REPLICA
+    for first in random.SystemRandom().sample(LOCAL_PORTS[::width], 100):
+        ports = range(first, first + width)
+        if all(map(_is_free, ports)):
+            return [Replica(host, *ports[replica::count]) for replica in range(count)]
+    raise OSError("too few ports are free")
+
+
+def _is_free(port: int) -> bool:
+    with socket.socket() as probe:
+        try:
+            probe.bind(("", port))
+        except OSError:
+            return False
+    return True

@@ -1,0 +1,54 @@
+"""Who is at the other end of a connection. Only credentials decide that, never a message."""
+
+import re
+from collections.abc import Mapping
+from typing import Any, Literal, Self, get_args
+
+from msgspec import Struct
+
+Role = Literal["replica", "server", "user", "operator"]
+
+
+class Identity(Struct, frozen=True):
+    role: Role
+    name: str  # a person's login name, or the number of a replica or server
+
+    def __post_init__(self) -> None:
+        pattern = r"\w[\w.-]{0,31}" if self.is_person else r"0|[1-9]\d{0,8}"
+        if self.role not in get_args(Role) or not re.fullmatch(pattern, self.name, re.ASCII):
+            raise ValueError(f"{self.name!r} is not a valid name for a {self.role}")
+
+    def __str__(self) -> str:
+        return f"{self.role}-{self.name}"
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        role, _, name = text.partition("-")
+        for known in get_args(Role):
+            if role == known:
+                return cls(known, name)
+        raise ValueError(f"{text!r} is not an identity such as user-alice")
+
+    @classmethod
+    def replica(cls, number: int) -> Self:
+        return cls("replica", str(number))
+
+    @classmethod
+    def server(cls, number: int) -> Self:
+        return cls("server", str(number))
+
+    @property
+    def number(self) -> int:
+        return int(self.name)
+
+    @property
+    def is_person(self) -> bool:
+        return self.role in ("user", "operator")
+
+
+def identity_of(certificate: Mapping[str, Any] | None) -> Identity | None:
+    """The identity in a verified peer certificate: `transport.get_extra_info("peercert")`."""
+    if not certificate:
+        return None
+    subject = dict(pair for part in certificate["subject"] for pair in part)
+    return Identity.parse(subject["commonName"])

@@ -1,0 +1,48 @@
+"""TLS contexts for every connection that Hocket makes.
+
+Only replicas' certificates are issued for serving, so whoever answers with a certificate from the
+site's authority is a replica, at whatever address it was reached. The store has an authority of
+its own, so that no agent's or person's certificate means anything there.
+"""
+
+import ssl
+from pathlib import Path
+
+from hocket.site.config import Site
+from hocket.site.files import BadFile
+from hocket.site.identity import Identity
+
+
+def client_context(site: Site, identity: Identity) -> ssl.SSLContext:
+    context = _context(ssl.PROTOCOL_TLS_CLIENT, site.ca_file, site.credentials_file(identity))
+    context.check_hostname = False
+    return context
+
+
+def server_context(site: Site, replica: int, *, browsers: bool = False) -> ssl.SSLContext:
+    """With `browsers`, a client may come with no certificate, and must then show a token."""
+    credentials = site.credentials_file(Identity.replica(replica))
+    context = _context(ssl.PROTOCOL_TLS_SERVER, site.ca_file, credentials)
+    context.verify_mode = ssl.CERT_OPTIONAL if browsers else ssl.CERT_REQUIRED
+    context.num_tickets = 0
+    return context
+
+
+def store_context(site: Site, replica: int) -> ssl.SSLContext:
+    credentials = site.store_credentials_file(replica)
+    return _context(ssl.PROTOCOL_TLS_CLIENT, site.store_ca_file, credentials)
+
+
+def _context(protocol: int, authority: Path, credentials: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    context.set_ecdh_curve("X25519")
+    try:
+        context.load_verify_locations(authority)
+    except OSError as error:
+        raise BadFile(f"{authority}: {error.strerror}") from None
+    try:
+        context.load_cert_chain(credentials)
+    except OSError as error:
+        raise BadFile(f"{credentials}: {error.strerror}") from None
+    return context
