@@ -1,0 +1,325 @@
+"""What the HTTP API takes and gives, as JSON. `routes` says where. Times are Unix seconds."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from hocket.model.cluster import Routing
+from hocket.model.job import Profile, Report
+from hocket.model.messages import MAX_LOG_CHUNK_BYTES
+from hocket.model.plan import Plan, Turns
+from hocket.model.planning import Running, Waiting
+from hocket.model.spec import JobSpec, Line, Name
+
+MAX_BODY_BYTES = 128 * 1024
+
+Index = Annotated[int, Meta(ge=0, le=10**9)]
+Gbps = Annotated[float, Meta(ge=0, le=1e6)]
+
+JobState = Literal[
+    "queued",
+    "held",  # by a restore, until an operator releases or cancels it
+    "starting",
+    "running",
+    "stopping",  # some of its processes are not yet proven gone
+    "succeeded",
+    "failed",
+    "cancelled",
+]
+FINISHED: frozenset[JobState] = frozenset({"succeeded", "failed", "cancelled"})
+
+ServerState = Literal["up", "drained", "silent", "fenced", "unregistered", "removed"]
+
+ProblemCode = Literal[
+    "malformed",
+    "unauthenticated",
+    "forbidden",
+    "not_found",
+    "too_large",
+    "impossible",  # the job could never fit
+    "conflict",  # such as a key that was used for another job
+    "key_expired",  # it may have run long ago, and will not run again
+    "retry_later",
+    "store_full",
+    "unavailable",
+    "unknown",
+]
+
+
+class Problem(Struct, frozen=True):
+    """The body of every error. Unless the code is `unknown`, this request changed nothing.
+
+    A refusal says nothing of an earlier try whose outcome is unknown: that may still take effect.
+    """
+
+    code: ProblemCode
+    message: str
+
+
+class Input(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A request's body or query."""
+
+
+class Submission(Input, frozen=True):
+    """A user's key makes one job however often it is sent. See `spec.new_key`."""
+
+    key: Name
+    spec: JobSpec
+
+
+class JobQuery(Input, frozen=True):
+    state: JobState | Literal["active", "finished"] | None = None
+    user: Name | None = None  # only an operator sees other users' jobs
+    tenant: Name | None = None
+    key: Name | None = None
+    before: Name | None = None  # a job: list only older ones
+    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
+
+
+class LogQuery(Input, frozen=True):
+    rank: Index = 0  # one log a server
+    attempt: Index | None = None  # none: the latest
+    offset: Annotated[int, Meta(ge=-(2**62), le=2**62)] = 0  # negative: from the end
+    limit_bytes: Annotated[int, Meta(ge=1, le=MAX_LOG_CHUNK_BYTES)] = MAX_LOG_CHUNK_BYTES
+
+
+class Switch(Input, frozen=True):
+    on: bool
+
+
+class Reason(Input, frozen=True):
+    reason: Line = ""
+
+
+class NewServer(Input, frozen=True):
+    name: Name
+    rack: Index  # the number after the last makes a new rack
+    link_gbps: Gbps | None = None  # of a new rack's links; none: as the last rack's
+
+
+class LinkCapacity(Input, frozen=True):
+    gbps: Gbps | None  # 0: down; none: as built
+
+
+class Quota(Input, frozen=True):
+    accelerators: Index | None  # none lifts it
+
+
+class Handover(Input, frozen=True):
+    to: Name | None = None  # none: any other live replica
+
+
+class TokenRequest(Input, frozen=True):
+    lifetime_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] = 12 * 3600.0
+
+
+class Acknowledgement(Struct, frozen=True):
+    job: str
+    duplicate: bool  # the key had already made this job
+
+
+class Done(Struct, frozen=True):
+    message: str  # what changed, as a sentence
+
+
+class JobSummary(Struct, frozen=True):
+    job: str
+    key: str
+    name: str
+    user: str
+    tenant: str
+    accelerators: int
+    priority: int
+    state: JobState
+    reason: str  # why it is held, stopping or finished
+    cancelled: bool  # a cancellation is durable, though the job may still be stopping
+    attempt: int  # 0 until it is first placed
+    exit_code: int | None  # of the first rank to fail, or 0 on success
+    timed: bool  # its plan has turns
+    submitted_s: float
+    started_s: float | None  # when its latest attempt was placed
+    finished_s: float | None
+
+
+class JobList(Struct, frozen=True):
+    jobs: list[JobSummary]  # newest first
+    more: bool
+
+
+class JobEvent(Struct, frozen=True):
+    at_s: float
+    what: str
+
+
+class RankView(Struct, frozen=True):
+    server: int
+    server_name: str
+    state: Literal["starting", "running", "gone"]
+    silent: bool  # its slots stay reserved until its agent is back or its server is fenced
+
+
+class JobDetail(JobSummary, frozen=True):
+    spec: JobSpec
+    ranks: list[RankView]  # of its latest attempt
+    slots: tuple[int, ...]
+    version: int
+    plan: Plan
+    profile: Profile | None  # the one its plan was made from
+    measured: Report | None
+    history: list[JobEvent]  # oldest first
+
+
+class SharedLink(Struct, frozen=True):
+    link: int
+    name: str
+    jobs: tuple[str, ...]  # the others on it
+
+
+class Why(Struct, frozen=True):
+    job: JobDetail
+    explanation: Waiting | Running | None  # the planner's; none if it has no say or did not answer
+    racks: list[int]
+    shared_links: list[SharedLink]
+    measured_loss: float | None  # the share of its time lost to the network so far
+
+
+class LogPage(Struct, frozen=True):
+    attempt: int
+    data: bytes
+    offset: int
+    next_offset: int
+    complete: bool  # this attempt's rank is gone and this is the end of its log
+
+
+class LoopSample(Struct, frozen=True):
+    """Means over the loops of one measurement."""
+
+    at_s: float
+    compute_ms: float
+    hold_ms: float
+    burst_ms: float
+    drift_ms: float
+    skips: float
+
+
+class Loops(Struct, frozen=True):
+    samples: list[LoopSample]  # the latest few minutes, oldest first
+
+
+class ServerView(Struct, frozen=True):
+    server: int
+    name: str
+    rack: int
+    state: ServerState
+    reason: str
+    busy_slots: int
+    jobs: list[str]
+    strays: int  # ranks that the log does not know; nothing is placed here until they are gone
+    replica: str | None  # the one its agent is connected to
+
+
+class ServerList(Struct, frozen=True):
+    servers: list[ServerView]
+
+
+class LinkView(Struct, frozen=True):
+    link: int
+    name: str
+    rack: int
+    spine: int
+    gbps: float
+    built_gbps: float
+    jobs: int
+    timed_jobs: int
+    peak_gbps: float  # if all its jobs burst at once
+    mean_gbps: float
+
+
+class LinkList(Struct, frozen=True):
+    links: list[LinkView]
+
+
+class Arc(Struct, frozen=True):
+    """A job on a link's circle. Its planned burst begins at `turns.shift_ms`."""
+
+    job: str
+    gbps: float  # on this link; 0 until its profile is known
+    profile: Profile | None
+    turns: Turns | None
+    measured: Report | None
+    last_burst_s: float | None
+
+
+class Circle(Struct, frozen=True):
+    link: LinkView
+    arcs: list[Arc]
+
+
+class ReplicaView(Struct, frozen=True):
+    name: str
+    leader: bool
+    reachable: bool  # from the replica that answered
+    position: int
+    agents: int
+
+
+class Goodput(Struct, frozen=True):
+    """Shares of the cluster's accelerator time just now. They add up to 1."""
+
+    training: float  # jobs that report nothing count here
+    collisions: float
+    holds: float
+    idle: float
+    unavailable: float  # free, but on servers that are not up
+
+
+class RackView(Struct, frozen=True):
+    rack: int
+    servers: int
+    servers_up: int
+    busy_slots: int
+
+
+class ClusterView(Struct, frozen=True):
+    answered_by: str
+    epoch: int
+    position: int
+    leader: str
+    replicas: list[ReplicaView]
+    policy: str
+    timing: bool
+    routing: Routing
+    spines: int
+    accelerators_per_server: int
+    accelerators: int
+    busy_accelerators: int
+    servers: dict[ServerState, int]
+    jobs: dict[JobState, int]
+    goodput: Goodput
+    racks: list[RackView]
+    clock_errors_ms: dict[str, float]  # the worst few servers
+
+
+class UsageRow(Struct, frozen=True):
+    tenant: str
+    user: str
+    accelerator_hours: float
+    lost_accelerator_hours: float  # to collisions and holds
+    held_accelerators: int  # just now
+
+
+class Usage(Struct, frozen=True):
+    rows: list[UsageRow]  # only an operator sees other users'
+    quotas: dict[str, int]
+
+
+class Caller(Struct, frozen=True):
+    name: str
+    operator: bool
+
+
+class Token(Struct, frozen=True):
+    """For `Authorization: Bearer`, where a certificate will not do: browsers and Prometheus."""
+
+    token: str
+    expires_s: float

@@ -1,0 +1,45 @@
+"""Messages on a byte stream: four bytes of length, big end first, then that much MessagePack."""
+
+from collections.abc import Iterator
+from typing import Generic, TypeVar
+
+from msgspec import DecodeError, msgpack
+
+Message = TypeVar("Message")
+
+_HEADER_BYTES = 4
+_encoder = msgpack.Encoder()
+
+
+class FrameError(Exception):
+    """The other end sent something oversized or malformed, so the connection must be closed."""
+
+
+def frame(message: object) -> bytes:
+    body = _encoder.encode(message)
+    return len(body).to_bytes(_HEADER_BYTES) + body
+
+
+class FrameReader(Generic[Message]):
+    def __init__(self, decoder: "msgpack.Decoder[Message]", limit_bytes: int) -> None:
+        self._decoder = decoder
+        self._limit_bytes = limit_bytes
+        self._buffer = bytearray()
+
+    def feed(self, data: bytes) -> Iterator[Message]:
+        """The messages that these bytes complete."""
+        self._buffer += data
+        while len(self._buffer) >= _HEADER_BYTES:
+            length = int.from_bytes(self._buffer[:_HEADER_BYTES])
+            if length > self._limit_bytes:
+                raise FrameError(f"a frame of {length} bytes is over the limit")
+            end = _HEADER_BYTES + length
+            if len(self._buffer) < end:
+                return
+            body = bytes(self._buffer[_HEADER_BYTES:end])
+            del self._buffer[:end]
+            try:
+                message = self._decoder.decode(body)
+            except (DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise FrameError(str(error)) from error
+            yield message

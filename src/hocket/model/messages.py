@@ -1,0 +1,156 @@
+"""The agent protocol: a replica says what a server should have, and its agent says what it has.
+
+The connection's certificate names the server. The replica sends `Desired` when the connection
+opens and whenever it changes. The agent sends `Status` once it has a `Desired`, and whenever the
+status changes. Both are whole, so neither side acknowledges or resends anything on a connection.
+
+An agent's disk may be old or empty, so nothing rests on it. Instead:
+
+1. On each boot the agent draws a random *incarnation*, finds the ranks that survive, and reports
+   them, with `replaces` set to the incarnation in the last `Desired` that it saw.
+2. The log registers the new incarnation only if `replaces` is still the current one, so a dead
+   boot's late report cannot undo its successor. Launches that the report lists are adopted. The
+   others are lost: they fail, and are never started again.
+3. The agent acts only on a `Desired` that bears its own incarnation and is not below its floors of
+   epoch and position. Such a message is newer than the registration, so it restores the floors.
+4. It starts a launch that it has no `RankStatus` for, once the launch's slots are empty. It keeps
+   that status until a `Desired` that it accepts omits the launch, and its processes are gone.
+5. If it has been registered, and a `Desired` that is not below its floors bears another
+   incarnation (the server was fenced, or a backup restored), it goes back to step 1.
+
+A rank here is one server's part of a job, however many processes that is.
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, msgpack
+
+from hocket.model.job import Report
+from hocket.model.plan import Plan
+from hocket.model.spec import JobSpec, Line, Name
+
+PING_EVERY_S = 1.0
+REPLICA_SILENT_S = 2.5  # an agent that has heard nothing for this long tries another replica
+AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
+TELEMETRY_EVERY_S = 2.0
+
+MAX_LOG_CHUNK_BYTES = 128 * 1024
+MAX_FROM_AGENT_BYTES = 256 * 1024
+MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
+MAX_RANKS = 256  # in one status
+
+Natural = Annotated[int, Meta(ge=0, le=2**62)]
+
+
+class Peer(Struct, frozen=True, array_like=True):
+    """Where a rank listens. Rank 0's address and port are MASTER_ADDR and MASTER_PORT."""
+
+    server: int
+    address: str
+    port: int  # its agent's `first_port` plus the job's lowest slot
+
+
+class Launch(Struct, frozen=True):
+    """One rank of one attempt. The agent itself enforces the spec's time limit."""
+
+    job: str
+    attempt: int  # from 1
+    rank: int
+    key: str  # the submission's
+    user: str
+    spec: JobSpec
+    slots: tuple[int, ...]
+    peers: tuple[Peer, ...]  # by rank, this one included
+    version: int  # of the plan; it rises with each new plan, across attempts too
+    plan: Plan
+    stop: bool = False  # end it; if it has not started, report it as unstarted
+
+
+class Desired(Struct, frozen=True, tag=True):
+    """All that a server should run. Any other rank is a stray, to be stopped unless spared."""
+
+    epoch: int
+    position: int
+    server: int
+    incarnation: str  # empty until an agent has registered
+    launches: tuple[Launch, ...] = ()
+    spare_strays: bool = False  # after a restore, jobs that the backup does not know may finish
+
+
+class Pong(Struct, frozen=True, tag=True):
+    """Carries a new epoch to every agent at no cost. Only a registered agent takes the epoch."""
+
+    sent_s: float  # the ping's, unchanged
+    now_s: float  # the replica's Unix time
+    epoch: int
+
+
+class ReadLog(Struct, frozen=True, tag=True):
+    request: int
+    job: str
+    attempt: int
+    offset: int  # negative: that many bytes before the end
+    limit_bytes: int
+
+
+class Exit(Struct, frozen=True, omit_defaults=True):
+    """Proof that every process of a rank is gone, children included."""
+
+    cause: Literal[
+        "exited",  # by itself, or because its launch said to stop
+        "time_limit",
+        "spawn_failed",
+        "unstarted",  # told to stop before it was started
+        "lost",  # gone, and nothing says how
+    ]
+    code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N
+    detail: Line = ""
+
+
+class RankStatus(Struct, frozen=True, omit_defaults=True):
+    job: Name
+    attempt: Natural
+    exit: Exit | None = None  # none: it has started, and some process may still be alive
+
+
+class Status(Struct, frozen=True, tag=True):
+    incarnation: Name
+    replaces: Line
+    address: Name  # where the other ranks of a job reach this server
+    first_port: Annotated[int, Meta(ge=1, le=65_000)]  # one port for each slot, from this one up
+    ranks: Annotated[tuple[RankStatus, ...], Meta(max_length=MAX_RANKS)] = ()
+
+
+class Ping(Struct, frozen=True, tag=True):
+    sent_s: float
+    clock_error_ms: Annotated[float, Meta(ge=-1e15, le=1e15)] | None = None  # how far it is ahead
+
+
+class Measurement(Struct, frozen=True):
+    """A job's loops since its last measurement. Only the server of its rank 0 sends these."""
+
+    job: Name
+    attempt: Natural
+    version: Natural
+    report: Report
+    last_burst_s: Annotated[float, Meta(ge=0, le=1e12)]  # the Unix time when the last burst began
+
+
+class Telemetry(Struct, frozen=True, tag=True):
+    measurements: Annotated[tuple[Measurement, ...], Meta(max_length=MAX_RANKS)]
+
+
+class LogChunk(Struct, frozen=True, tag=True):
+    """Part of what a rank's processes wrote. A log that is not there has size 0."""
+
+    request: Natural
+    offset: Natural  # of `data`; past the one asked for if older output has been dropped
+    data: Annotated[bytes, Meta(max_length=MAX_LOG_CHUNK_BYTES)]
+    size_bytes: Natural  # the offset of the log's end
+
+
+ToAgent = Desired | Pong | ReadLog
+FromAgent = Status | Ping | Telemetry | LogChunk
+
+TO_AGENT: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
+FROM_AGENT: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)

@@ -1,0 +1,76 @@
+"""The HTTP API as a table, which the server, the client and the OpenAPI document all follow.
+
+A GET takes its input as a query, and any other method as a JSON body. Servers and links may be
+given by name or by number. Beside these, every replica serves `/healthz` and `/readyz` to anyone,
+and `/metrics` and `/openapi.json` to any caller with credentials.
+"""
+
+from dataclasses import dataclass
+from typing import Generic, Literal, TypeVar
+
+from hocket.model import api
+
+Takes = TypeVar("Takes", bound=api.Input)
+Gives = TypeVar("Gives")
+
+
+@dataclass(frozen=True)
+class Route(Generic[Takes, Gives]):
+    method: Literal["GET", "POST", "PUT", "DELETE"]
+    path: str
+    takes: type[Takes]
+    gives: type[Gives]
+    summary: str
+    operator: bool = False
+
+
+HTTP_STATUS: dict[api.ProblemCode, int] = {
+    "malformed": 400,
+    "unauthenticated": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "conflict": 409,
+    "key_expired": 410,
+    "too_large": 413,
+    "impossible": 422,
+    "retry_later": 429,
+    "unavailable": 503,
+    "unknown": 504,
+    "store_full": 507,
+}
+
+ANSWER_WITHIN_S = 5.0  # a replica that is running answers every request in about this time
+
+SUBMIT = Route("POST", "/v1/jobs", api.Submission, api.Acknowledgement, "Submit a job")
+JOBS = Route("GET", "/v1/jobs", api.JobQuery, api.JobList, "List jobs")
+STATUS = Route("GET", "/v1/jobs/{job}", api.Input, api.JobDetail, "Show a job")
+WHY = Route("GET", "/v1/jobs/{job}/why", api.Input, api.Why, "Explain a job")
+LOG = Route("GET", "/v1/jobs/{job}/log", api.LogQuery, api.LogPage, "Read part of a rank's log")
+LOOPS = Route("GET", "/v1/jobs/{job}/loops", api.Input, api.Loops, "Show a job's recent loops")
+CANCEL = Route("POST", "/v1/jobs/{job}/cancel", api.Input, api.JobSummary, "Cancel a job")
+JOB_TIMING = Route("PUT", "/v1/jobs/{job}/timing", api.Switch, api.Done, "Switch a job's timing")
+SERVERS = Route("GET", "/v1/servers", api.Input, api.ServerList, "List servers")
+LINKS = Route("GET", "/v1/links", api.Input, api.LinkList, "List links")
+CIRCLE = Route("GET", "/v1/links/{link}", api.Input, api.Circle, "Show the jobs on a link")
+CLUSTER = Route("GET", "/v1/cluster", api.Input, api.ClusterView, "Show the cluster")
+USAGE = Route("GET", "/v1/usage", api.Input, api.Usage, "Show accelerator-hours and quotas")
+WHOAMI = Route("GET", "/v1/whoami", api.Input, api.Caller, "Show who the credentials name")
+TOKEN = Route("POST", "/v1/token", api.TokenRequest, api.Token, "Trade a certificate for a token")
+
+
+def _for_operators(
+    method: Literal["POST", "PUT", "DELETE"], path: str, takes: type[Takes], summary: str
+) -> Route[Takes, api.Done]:
+    return Route(method, path, takes, api.Done, summary, operator=True)
+
+
+RELEASE = _for_operators("POST", "/v1/jobs/{job}/release", api.Input, "Queue a held job")
+ADD_SERVER = _for_operators("POST", "/v1/servers", api.NewServer, "Add a server")
+REMOVE_SERVER = _for_operators("DELETE", "/v1/servers/{server}", api.Input, "Remove a server")
+DRAIN = _for_operators("POST", "/v1/servers/{server}/drain", api.Reason, "Place nothing more here")
+UNDRAIN = _for_operators("POST", "/v1/servers/{server}/undrain", api.Input, "Place jobs here again")
+FENCE = _for_operators("POST", "/v1/servers/{server}/fence", api.Reason, "Vouch that it is off")
+SET_LINK = _for_operators("PUT", "/v1/links/{link}", api.LinkCapacity, "Set a link's capacity")
+TIMING = _for_operators("PUT", "/v1/timing", api.Switch, "Switch timing for the whole cluster")
+SET_QUOTA = _for_operators("PUT", "/v1/quotas/{tenant}", api.Quota, "Set a tenant's quota")
+HANDOVER = _for_operators("POST", "/v1/handover", api.Handover, "Hand over leadership")

@@ -1,0 +1,68 @@
+"""What a user submits, with the bounds that every part of Hocket may rely on."""
+
+import re
+import secrets
+import time
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from hocket.model.job import Pattern, Profile
+
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)", max_length=128)]
+Text = Annotated[str, Meta(pattern=r"^[^\x00]*$", max_length=32_768)]
+Line = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f]*$(?!\n)", max_length=256)]
+Variable = Annotated[str, Meta(pattern=r"^[^\x00=]+$", max_length=256)]
+Count = Annotated[int, Meta(ge=1, le=1_000_000)]
+
+WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
+
+_PROFILE_BOUNDS = {
+    "iteration_ms": (1.0, 3_600_000.0),
+    "comm_fraction": (0.0, 1.0),
+    "gbps": (0.0, 1_000_000.0),
+    "jitter": (0.0, 1.0),
+}
+_DATED_KEY = re.compile(r"([0-9]{13})\.")
+
+
+class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A job. To stop it, Hocket sends `warning_signal`, and SIGKILL `grace_s` later."""
+
+    command: Annotated[tuple[Text, ...], Meta(min_length=1, max_length=1024)]
+    accelerators: Count = 1  # up to one server's worth, or a whole number of servers
+    name: Line = ""
+    process_per: Literal["accelerator", "server"] = "accelerator"
+    env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}
+    workdir: Text | None = None  # none: a folder that the agent makes
+    pattern: Pattern = "ring"
+    stages: Count = 1  # the rows of a grid
+    declared: Profile | None = None
+    timing: bool = True
+    priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0
+    tenant: Name = "default"
+    time_limit_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] | None = None  # of each attempt
+    restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure
+    warning_signal: WarningSignal = "SIGTERM"
+    grace_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0
+
+    def __post_init__(self) -> None:
+        if not (self.command and self.command[0]):
+            raise ValueError("the command is empty")
+        for field, (least, most) in _PROFILE_BOUNDS.items():
+            if self.declared and not least <= getattr(self.declared, field) <= most:
+                raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
+
+
+def new_key() -> str:
+    """A submission key that begins with its date.
+
+    The scheduler can forget a dated key along with its job, since the date is enough to refuse it
+    ever after. Any other key must be remembered for good, so a user has a limited number of those.
+    """
+    return f"{time.time_ns() // 1_000_000:013}.{secrets.token_hex(8)}"
+
+
+def key_date_s(key: str) -> float | None:
+    match = _DATED_KEY.match(key)
+    return int(match[1]) / 1000 if match else None
