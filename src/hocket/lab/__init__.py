@@ -1,1 +1,1 @@
-"""The cluster on one machine, with real processes and real bytes."""
+"""The whole cluster on one machine: real processes, real sockets and real bytes."""

@@ -1,0 +1,171 @@
+"""An exchange of real bytes over TCP that behaves like a collective.
+
+A burst is cut into steps, and a rank sends only a few steps ahead of what it has received. So one
+slow flow slows them all, as in a real all-reduce. The kernel paces each flow at its own rate. The
+burst ends for every rank at once, when rank 0 has heard that all have received everything.
+
+What a flow carries is a stretch of a random cycle that depends on the job and on the flow's two
+ends, so a receiver notices any byte that is lost, changed, or meant for another.
+"""
+
+import json
+import math
+import random
+import select
+import socket
+import struct
+import time
+from collections.abc import Sequence
+
+from hocket.model.job import Profile
+
+MEETING_TIMEOUT_S = 120.0
+STEP_MS = 4.0
+MAX_STEP_BYTES = 49_152  # the steps in flight must fit the socket buffers of a default kernel
+STEPS_AHEAD = 3
+CYCLE_BYTES = 65_537
+SO_MAX_PACING_RATE = 47
+
+Flow = tuple[int, int, float]  # source rank, destination rank, share of what the source sends
+
+
+class ExchangeError(Exception):
+    pass
+
+
+class Gang:
+    """The ranks of one job, who meet at rank 0 and learn each other's addresses."""
+
+    def __init__(self, rank: int, size: int, master: tuple[str, int], seed: int) -> None:
+        self.rank = rank
+        self.seed = seed  # rank 0's, for everyone
+        self.addresses: list[tuple[str, int]] = []
+        self._members: list[socket.socket] = []
+        self._master = _connect(master) if rank else None
+        host = self._master.getsockname()[0] if self._master else master[0]
+        self.listener = socket.create_server((host, 0), backlog=size)
+        self.listener.settimeout(MEETING_TIMEOUT_S)
+        if self._master:
+            self._join(self._master)
+        elif size > 1:
+            self._gather(master, size)
+
+    def barrier(self) -> None:
+        if self._master:
+            self._master.sendall(b".")
+            _receive(self._master, 1)
+        for member in self._members:
+            _receive(member, 1)
+        for member in self._members:
+            member.sendall(b".")
+
+    def _join(self, master: socket.socket) -> None:
+        master.sendall(struct.pack("!IH", self.rank, self.listener.getsockname()[1]))
+        (length,) = struct.unpack("!I", _receive(master, 4))
+        self.seed, addresses = json.loads(_receive(master, length))
+        self.addresses = [(host, port) for host, port in addresses]
+
+    def _gather(self, master: tuple[str, int], size: int) -> None:
+        self.addresses = [self.listener.getsockname()] * size
+        with socket.create_server(master, backlog=size) as door:
+            door.settimeout(MEETING_TIMEOUT_S)
+            self._members = [_prompt(door.accept()[0]) for _ in range(size - 1)]
+        for member in self._members:
+            rank, port = struct.unpack("!IH", _receive(member, 6))
+            self.addresses[rank] = (member.getpeername()[0], port)
+        welcome = json.dumps([self.seed, self.addresses]).encode()
+        for member in self._members:
+            member.sendall(struct.pack("!I", len(welcome)) + welcome)
+
+
+class Stream:
+    """One end of one flow."""
+
+    def __init__(self, connection: socket.socket, flow: Flow, step_bytes: float, seed: int) -> None:
+        self._connection = connection
+        self._source, destination, share = flow
+        self.step_bytes = round(step_bytes * share)
+        cycle = random.Random(f"{seed} {self._source} {destination}").randbytes(CYCLE_BYTES)
+        self._two_cycles = cycle * 2
+        self._position = 0
+
+    def send(self) -> None:
+        self._connection.sendall(self._next())
+
+    def receive(self) -> None:
+        select.select([self._connection], [], [])  # wakes once a step, and not once a packet
+        if _receive(self._connection, self.step_bytes) != self._next():
+            raise ExchangeError(f"rank {self._source} sent bytes that are not the expected ones")
+
+    def _next(self) -> bytes:
+        start = self._position
+        self._position = (start + self.step_bytes) % CYCLE_BYTES
+        return self._two_cycles[start : start + self.step_bytes]
+
+
+class Collective:
+    def __init__(self, gang: Gang, flows: Sequence[Flow], profile: Profile) -> None:
+        self._gang = gang
+        self._burst_s = profile.burst_ms / 1000
+        self._bytes_per_s = profile.gbps * 1e9 / 8
+        burst_bytes = self._bytes_per_s * self._burst_s
+        self._steps = math.ceil(max(1, profile.burst_ms / STEP_MS, burst_bytes / MAX_STEP_BYTES))
+        self._step_bytes = burst_bytes / self._steps
+        self._outgoing = [self._dial(flow) for flow in flows if flow[0] == gang.rank]
+        awaited = {flow[0]: flow for flow in flows if flow[1] == gang.rank}
+        self._incoming = [self._answer(awaited) for _ in awaited]
+        self.sent_bytes = self._steps * sum(stream.step_bytes for stream in self._outgoing)
+        gang.barrier()
+
+    def exchange(self) -> None:
+        if not self._outgoing:
+            time.sleep(self._burst_s)
+        for step in range(self._steps + STEPS_AHEAD):
+            if step < self._steps:
+                for stream in self._outgoing:
+                    stream.send()
+            if step >= STEPS_AHEAD:
+                for stream in self._incoming:
+                    stream.receive()
+        self._gang.barrier()
+
+    def _dial(self, flow: Flow) -> Stream:
+        source, destination, share = flow
+        connection = _connect(self._gang.addresses[destination])
+        connection.sendall(struct.pack("!I", source))
+        pace = struct.pack("Q", round(self._bytes_per_s * share))
+        connection.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, pace)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8 * MAX_STEP_BYTES)
+        return Stream(connection, flow, self._step_bytes, self._gang.seed)
+
+    def _answer(self, awaited: dict[int, Flow]) -> Stream:
+        connection, _ = self._gang.listener.accept()
+        (source,) = struct.unpack("!I", _receive(connection, 4))
+        stream = Stream(connection, awaited[source], self._step_bytes, self._gang.seed)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, stream.step_bytes)
+        return stream
+
+
+def _connect(address: tuple[str, int]) -> socket.socket:
+    deadline_s = time.monotonic() + MEETING_TIMEOUT_S
+    while True:
+        try:
+            return _prompt(socket.create_connection(address))
+        except ConnectionRefusedError:
+            if time.monotonic() > deadline_s:
+                raise
+            time.sleep(0.02)
+
+
+def _prompt(connection: socket.socket) -> socket.socket:
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+def _receive(connection: socket.socket, size: int) -> bytes:
+    data = b""
+    while len(data) < size:
+        if not (more := connection.recv(size - len(data), socket.MSG_WAITALL)):
+            raise ExchangeError("another rank hung up")
+        data += more
+    return data

@@ -1,0 +1,136 @@
+"""Emulate a training job: compute, wait at the gate, then exchange real bytes over TCP.
+
+It runs as one process a server, or as one an accelerator. Then the first on each server sends.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import signal
+import sys
+import time
+from pathlib import Path
+from typing import get_args
+
+from hocket.gate import Gate
+from hocket.lab.emulated.collective import Collective, ExchangeError, Gang
+from hocket.lab.emulated.record import Exited, Looped, Recorder, Started
+from hocket.model.flows import flows
+from hocket.model.job import DEFAULT_JITTER, Pattern, Profile
+
+LOOPS_A_LINE = 20
+
+
+def main() -> None:
+    options = _parse_options()
+    recorder = Recorder(options.record, _who_am_i())
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    code = 1
+    try:
+        _train(options, recorder)
+        code = 0
+    except (ExchangeError, OSError) as error:
+        print(f"hocket-emulate: {error}", file=sys.stderr)
+    except SystemExit:
+        code = 128 + signal.SIGTERM
+    finally:
+        recorder.write(Exited(time.time() * 1000, code))
+    sys.exit(code)
+
+
+def _parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "hocket-emulate",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--loops", type=int, default=100, help="-1 runs until it is stopped")
+    add("--iteration-ms", type=float, default=500.0, help="one loop, when nothing holds it back")
+    add("--comm-fraction", type=float, default=0.45, help="the burst's share of that loop")
+    add("--gbps", type=float, default=0.1, help="what each server sends during the burst")
+    add("--jitter", type=float, default=DEFAULT_JITTER, help="of compute, as a share of the loop")
+    add("--pattern", choices=get_args(Pattern), default="ring", help="who sends to whom")
+    add("--stages", type=int, default=1, help="the rows of a grid")
+    add("--seed", type=int, help="for the jitter and the first loop's phase")
+    add("--record", type=Path, metavar="FOLDER", help="write down the start, loops and exit here")
+    options = parser.parse_args()
+    if min(options.iteration_ms, options.gbps) <= 0 or not 0 <= options.comm_fraction <= 1:
+        parser.error("the loop and the rate must be above 0, and the burst's share from 0 to 1")
+    if options.stages < 1 or _servers() % options.stages:
+        parser.error(f"--stages must divide the number of servers, which is {_servers()}")
+    return options
+
+
+def _who_am_i() -> Started:
+    return Started(
+        at_ms=time.time() * 1000,
+        job=os.environ.get("HOCKET_JOB", "job"),
+        attempt=_number("HOCKET_ATTEMPT", 0),
+        rank=_number("RANK", 0),
+        pid=os.getpid(),
+        server=_number("HOCKET_SERVER", 0),
+        servers=_numbers("HOCKET_SERVERS"),
+        slots=_numbers("HOCKET_SLOTS"),
+    )
+
+
+def _train(options: argparse.Namespace, recorder: Recorder) -> None:
+    profile = Profile(options.iteration_ms, options.comm_fraction, options.gbps, options.jitter)
+    gang = _meet(random.getrandbits(32) if options.seed is None else options.seed)
+    stride = _number("LOCAL_WORLD_SIZE", 1)
+    between_servers = flows(options.pattern, _servers(), options.stages)
+    collective = Collective(
+        gang, [(a * stride, b * stride, share) for a, b, share in between_servers], profile
+    )
+    draws = random.Random(gang.seed)
+    time.sleep(draws.uniform(0, profile.iteration_ms) / 1000)
+    gate, recent, ended_s = Gate(), [], time.monotonic()
+    for number in itertools.count() if options.loops < 0 else range(options.loops):
+        compute_ms = draws.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)
+        time.sleep(max(0, ended_s + compute_ms / 1000 - time.monotonic()))
+        with gate.burst(collective.sent_bytes):
+            collective.exchange()
+        ended_s = time.monotonic()
+        recent.append(_latest_loop(gate))
+        recorder.write(recent[-1])
+        if len(recent) == LOOPS_A_LINE or number + 1 == options.loops:
+            if gang.rank == 0:
+                print(_progress(recent), flush=True)
+            recent.clear()
+
+
+def _meet(seed: int) -> Gang:
+    master = (os.environ.get("MASTER_ADDR", "127.0.0.1"), _number("MASTER_PORT", 29500))
+    return Gang(_number("RANK", 0), _number("WORLD_SIZE", 1), master, seed)
+
+
+def _latest_loop(gate: Gate) -> Looped:
+    loop = gate.last_loop
+    assert loop is not None
+    times_ms = (loop.began_ms, loop.compute_ms, loop.hold_ms, loop.burst_ms)
+    return Looped(loop.number, *times_ms, *gate.timing)
+
+
+def _progress(loops: list[Looped]) -> str:
+    compute_ms = sum(loop.compute_ms for loop in loops) / len(loops)
+    hold_ms = sum(loop.hold_ms for loop in loops) / len(loops)
+    burst_ms = sum(loop.burst_ms for loop in loops) / len(loops)
+    return (
+        f"loop {loops[-1].number + 1}: {compute_ms + hold_ms + burst_ms:.0f} ms "
+        f"(compute {compute_ms:.0f}, hold {hold_ms:.0f}, burst {burst_ms:.0f}), "
+        f"{'taking turns' if loops[-1].period_ms else 'running free'}"
+    )
+
+
+def _servers() -> int:
+    return _number("WORLD_SIZE", 1) // _number("LOCAL_WORLD_SIZE", 1)
+
+
+def _number(variable: str, default: int) -> int:
+    return int(os.environ.get(variable, default))
+
+
+def _numbers(variable: str) -> tuple[int, ...]:
+    return tuple(int(part) for part in os.environ.get(variable, "").split(",") if part)

@@ -1,0 +1,138 @@
+"""The network that a lab's jobs send over, built without root.
+
+Each namespace is held open by a sleeping process under the lab's keeper, so the network vanishes
+with the lab and never touches the machine's own. They all belong to one user namespace, in which
+whoever started the lab is root.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from hocket.lab import wiring
+from hocket.lab.keeper import Keeper
+from hocket.model.cluster import Cluster
+from hocket.model.errors import HocketError
+
+_HOLD = ["sleep", "infinity"]
+_HOLD_TIMEOUT_S = 30.0
+_ROUTER_SETTINGS = {"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"}
+
+# The queues hold a whole window, so nothing is lost, and TCP has no reason to slow down or to take
+# a packet that was overtaken on another spine for a lost one.
+_SERVER_SETTINGS = {
+    "tcp_congestion_control": "reno",
+    "tcp_slow_start_after_idle": "0",
+    "tcp_rmem": "4096 262144 262144",
+    "tcp_reordering": "300",
+    "tcp_recovery": "0",
+    "tcp_early_retrans": "0",
+}
+
+
+class NoFabricError(HocketError):
+    def __init__(self, reason: str) -> None:
+        super().__init__(
+            f"the lab cannot build its network here ({reason}). It needs iproute2, util-linux and "
+            "unprivileged user namespaces. Add --loopback for the same cluster without rate limits"
+        )
+
+
+class Fabric:
+    def __init__(self, cluster: Cluster, keeper: Keeper, log: Path) -> None:
+        self._cluster = cluster
+        self._holders = _hold(wiring.namespaces(cluster), keeper, log)
+        for name in self._holders:
+            self._set(name, _SERVER_SETTINGS if name.startswith("server") else _ROUTER_SETTINGS)
+        self._batch("spine0", "ip", wiring.cables(cluster, self._holders))
+        for server in range(cluster.servers):
+            self._batch(f"server{server}", "ip", wiring.server_routes(server))
+        for rack in range(cluster.racks):
+            self._batch(f"rack{rack}", "ip", wiring.rack_routes(cluster, rack))
+            self._batch(f"rack{rack}", "tc", wiring.rack_queues(cluster, rack))
+        for spine in range(cluster.spines):
+            self._batch(f"spine{spine}", "ip", wiring.spine_routes(cluster))
+            self._batch(f"spine{spine}", "tc", wiring.spine_queues(cluster, spine))
+
+    def enter(self, namespace: str) -> list[str]:
+        """What to put before a command to run it in `server3`, `rack1` or `spine0`."""
+        return _enter(self._holders[namespace])
+
+    def route_hook(self, server: int) -> list[str]:
+        """The command with which this server's agent pins its flows to spines."""
+        rack = f"rack{self._cluster.rack_of[server]}"
+        script = f"sed -E '{wiring.pin_script(server)}' | {_tool('ip')} -batch -"
+        return [*self.enter(rack), "sh", "-c", script]
+
+    def sent_bytes(self) -> list[int]:
+        """By link, all that it has carried, headers included."""
+        cluster = self._cluster
+        sent = [0] * len(cluster.link_gbps)
+        for spine in range(cluster.spines):
+            listing = self._run(f"spine{spine}", [_tool("ip"), "-json", "-stats", "link"])
+            counters = {end["ifname"]: end["stats64"] for end in json.loads(listing)}
+            for rack in range(cluster.racks):
+                sent[cluster.uplink(rack, spine)] = counters[f"rack{rack}"]["rx"]["bytes"]
+                sent[cluster.downlink(rack, spine)] = counters[f"rack{rack}"]["tx"]["bytes"]
+        return sent
+
+    def _set(self, namespace: str, settings: Mapping[str, str]) -> None:
+        lines = [f"echo {value} > /proc/sys/net/ipv4/{name}" for name, value in settings.items()]
+        self._run(namespace, ["sh", "-e"], lines)
+
+    def _batch(self, namespace: str, tool: str, lines: Iterable[str]) -> None:
+        self._run(namespace, [_tool(tool), "-batch", "-"], lines)
+
+    def _run(self, namespace: str, command: list[str], lines: Iterable[str] = ()) -> str:
+        return _run([*self.enter(namespace), *command], lines)
+
+
+def _hold(names: list[str], keeper: Keeper, log: Path) -> dict[str, int]:
+    """The process that holds each namespace. The first holds the user namespace too."""
+    as_root = [_tool("unshare"), "--user", "--map-root-user", "--net"]
+    _run([*as_root, "true"])
+    (first,) = _start_holders(as_root, 1, keeper, log)
+    others = _start_holders(
+        [*_enter(first), _tool("unshare"), "--net"], len(names) - 1, keeper, log
+    )
+    return dict(zip(names, [first, *others], strict=True))
+
+
+def _start_holders(prefix: list[str], count: int, keeper: Keeper, log: Path) -> list[int]:
+    holders = [keeper.spawn([*prefix, *_HOLD], log) for _ in range(count)]
+    deadline_s = time.monotonic() + _HOLD_TIMEOUT_S
+    while not all(_is_holding(holder.pid) for holder in holders):
+        if time.monotonic() > deadline_s or log.read_text():
+            raise NoFabricError(log.read_text().partition("\n")[0] or "timed out")
+        time.sleep(0.01)
+    return [holder.pid for holder in holders]
+
+
+def _is_holding(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/comm").read_text().strip() == _HOLD[0]
+    except OSError:
+        return False
+
+
+def _enter(holder: int) -> list[str]:
+    return [_tool("nsenter"), f"--target={holder}", "--user", "--net", "--preserve-credentials"]
+
+
+def _tool(name: str) -> str:
+    """An ordinary user's PATH often lacks the folders that `ip` and `tc` are in."""
+    if path := shutil.which(name, path=f"{os.environ.get('PATH', os.defpath)}:/usr/sbin:/sbin"):
+        return path
+    raise NoFabricError(f"`{name}` is not installed")
+
+
+def _run(command: list[str], lines: Iterable[str] = ()) -> str:
+    text = "".join(f"{line}\n" for line in lines)
+    result = subprocess.run(command, input=text, capture_output=True, text=True, check=False)
+    if result.returncode:
+        raise NoFabricError(" ".join(result.stderr.split()))
+    return result.stdout

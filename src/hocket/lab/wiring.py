@@ -1,0 +1,149 @@
+"""A cluster as a leaf-spine of Linux routers: the `ip` and `tc` commands for each of them.
+
+Every server, rack and spine is a network namespace, and every cable a veth pair. A cable's end is
+named after what is at its other end. All cables are point to point, so all ends share one hardware
+address and nobody needs ARP.
+
+A rack keeps a routing table for each of its servers, with a route to every server in another
+rack. That is how a flow takes the spine that `Cluster.hashed_spine` names. A pin is a second route
+with a better metric, so deleting it brings back the hashed one. Spraying overrides the routes,
+packet by packet, by the low bits of the IP identification field.
+
+Only the links between racks and spines are limited, as in the model. A busy link serves its source
+servers in turn. Bare acknowledgements and other tiny packets skip the queue, as congestion notices
+do on a RoCE fabric. Rates are true, with no scale factor: a link of 0.1 Gbit/s in the cluster file
+carries 100 Mbit/s of payload.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from ipaddress import IPv4Address
+
+from hocket.model.cluster import Cluster
+
+SERVER_INTERFACE = "fabric0"
+
+_FIRST_ADDRESS = IPv4Address("10.77.0.1")
+_END = "address 02:00:00:00:00:01 mtu 9000 gso_max_size 16000"
+_NEXT_HOP = "via 169.254.0.1 onlink"
+_FIRST_TABLE = 1000
+_PINNED_METRIC, _HASHED_METRIC = 1, 2
+_FRAME_BYTES, _PAYLOAD_BYTES = 9014, 8948
+_QUEUE_BYTES = 2_000_000
+_SPRAY_BUCKETS = 64
+
+
+def address(server: int) -> str:
+    return str(_FIRST_ADDRESS + server)
+
+
+def namespaces(cluster: Cluster) -> list[str]:
+    counts = {"server": cluster.servers, "rack": cluster.racks, "spine": cluster.spines}
+    return [f"{kind}{number}" for kind, count in counts.items() for number in range(count)]
+
+
+def cables(cluster: Cluster, holders: Mapping[str, int]) -> Iterator[str]:
+    """For `ip`, given the process that holds each namespace."""
+
+    def cable(rack: int, other: str, end_in_other: str) -> str:
+        return (
+            f"link add {other} netns {holders[f'rack{rack}']} {_END} type veth "
+            f"peer name {end_in_other} netns {holders[other]} {_END}"
+        )
+
+    for server, rack in enumerate(cluster.rack_of):
+        yield cable(rack, f"server{server}", SERVER_INTERFACE)
+    for rack in range(cluster.racks):
+        for spine in range(cluster.spines):
+            yield cable(rack, f"spine{spine}", f"rack{rack}")
+
+
+def server_routes(server: int) -> Iterator[str]:
+    yield from _raise_ends([SERVER_INTERFACE])
+    yield f"address add {address(server)}/32 dev {SERVER_INTERFACE}"
+    yield f"route add default dev {SERVER_INTERFACE} {_NEXT_HOP}"
+
+
+def rack_routes(cluster: Cluster, rack: int) -> Iterator[str]:
+    members = cluster.servers_by_rack()[rack]
+    yield from _raise_ends([f"server{server}" for server in members])
+    yield from _raise_ends([f"spine{spine}" for spine in range(cluster.spines)])
+    for source in members:
+        yield f"route add {address(source)} dev server{source} {_NEXT_HOP}"
+        yield f"rule add iif server{source} lookup {_FIRST_TABLE + source}"
+        for destination in _strangers(cluster, rack):
+            route = _route(source, address(destination), _HASHED_METRIC)
+            yield f"route add {route} {_over(cluster.hashed_spine(source, destination))}"
+
+
+def spine_routes(cluster: Cluster) -> Iterator[str]:
+    yield from _raise_ends([f"rack{rack}" for rack in range(cluster.racks)])
+    for server, rack in enumerate(cluster.rack_of):
+        yield f"route add {address(server)} dev rack{rack} {_NEXT_HOP}"
+
+
+def pin_script(source: int) -> str:
+    """For `sed -E`: turns what an agent tells its route hook into commands for `ip` in the rack."""
+    route = _route(source, r"\1", _PINNED_METRIC)
+    over = _over(r"\2")
+    return f"s/.* (.*) none$/route flush {route}/; t; s/.* (.*) (.*)/route replace {route} {over}/"
+
+
+def rack_queues(cluster: Cluster, rack: int) -> Iterator[str]:
+    members = cluster.servers_by_rack()[rack]
+    for spine in range(cluster.spines):
+        yield from _limit(f"spine{spine}", cluster.link_gbps[cluster.uplink(rack, spine)], members)
+    if cluster.routing == "sprayed":
+        for source in members:
+            yield from _spray(f"server{source}", cluster.spines, members)
+
+
+def spine_queues(cluster: Cluster, spine: int) -> Iterator[str]:
+    for rack in range(cluster.racks):
+        gbps = cluster.link_gbps[cluster.downlink(rack, spine)]
+        yield from _limit(f"rack{rack}", gbps, _strangers(cluster, rack))
+
+
+def _raise_ends(ends: Sequence[str]) -> Iterator[str]:
+    yield "link set lo up"
+    for end in ends:
+        yield f"link set {end} addrgenmode none arp off"
+        yield f"link set {end} up"
+
+
+def _strangers(cluster: Cluster, rack: int) -> list[int]:
+    return [server for server, its_rack in enumerate(cluster.rack_of) if its_rack != rack]
+
+
+def _route(source: int, destination: str, metric: int) -> str:
+    return f"{destination} table {_FIRST_TABLE + source} metric {metric}"
+
+
+def _over(spine: int | str) -> str:
+    return f"dev spine{spine} {_NEXT_HOP}"
+
+
+def _limit(end: str, gbps: float, sources: Sequence[int]) -> Iterator[str]:
+    """Each source's class has next to no rate of its own, and borrows from the link's in turn."""
+    rate = f"{gbps * 1e9 * _FRAME_BYTES / _PAYLOAD_BYTES:.0f}bit"
+    ceiling = f"ceil {rate} cburst 16000 quantum {_FRAME_BYTES}"
+    classify = f"filter add dev {end} parent 1: protocol ip"
+    yield f"qdisc add dev {end} root handle 1: htb"
+    yield f"class add dev {end} parent 1: classid 1:1 htb rate {rate} burst 16000 {ceiling}"
+    yield f"{classify} prio 1 u32 match u16 0 0xff80 at 2 flowid 1:0"
+    for number, source in enumerate(sources, start=2):
+        queue = f"1:{number:x}"
+        yield f"class add dev {end} parent 1:1 classid {queue} htb rate 8kbit burst 1 {ceiling}"
+        yield f"qdisc add dev {end} parent {queue} bfifo limit {_QUEUE_BYTES}"
+        yield f"{classify} prio 2 u32 match ip src {address(source)} flowid {queue}"
+
+
+def _spray(end: str, spines: int, neighbours: Sequence[int]) -> Iterator[str]:
+    classify = f"filter add dev {end} ingress protocol ip"
+    yield f"qdisc add dev {end} ingress"
+    for neighbour in neighbours:
+        yield f"{classify} prio 1 u32 match ip dst {address(neighbour)} flowid :1"
+    for bucket in range(_SPRAY_BUCKETS):
+        yield (
+            f"{classify} prio 2 u32 match u16 {bucket} {_SPRAY_BUCKETS - 1:#x} at 4 "
+            f"action mirred egress redirect dev spine{bucket % spines}"
+        )
