@@ -29,8 +29,7 @@ _SERVER_SETTINGS = {
     "tcp_slow_start_after_idle": "0",
     "tcp_rmem": "4096 262144 262144",
     "tcp_reordering": "300",
-    "tcp_recovery": "0",
-    "tcp_early_retrans": "0",
+    "tcp_sack": "0",
 }
 
 
