@@ -1,0 +1,109 @@
+"""Makes one call, by as many tries across the replicas as fit in the time allowed.
+
+A try that was sent and not answered may take effect at any later moment. So once a change has had
+such a try, only success settles it. A later refusal speaks for the later try alone, and the call
+ends as unknown, never as refused.
+"""
+
+import itertools
+import random
+import time
+from collections.abc import Iterator, Sequence
+from typing import TypeVar
+from urllib.parse import quote, urlencode
+
+import msgspec
+
+from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
+from hocket.client.replica import Replica
+from hocket.model import routes
+from hocket.model.api import MAX_BODY_BYTES, Input, Problem
+from hocket.model.routes import Route
+
+Takes = TypeVar("Takes", bound=Input)
+Gives = TypeVar("Gives")
+
+FIRST_PATIENCE_S = 1.5  # a paused replica costs this much; it doubles with each round
+FULL_PATIENCE_S = routes.ANSWER_WITHIN_S + 1
+FIRST_PAUSE_S = 0.1
+LONGEST_PAUSE_S = 0.8
+
+WORTH_ANOTHER_TRY = ("unavailable", "retry_later", "unknown")
+
+
+class Caller:
+    def __init__(self, replicas: Sequence[Replica]) -> None:
+        self._replicas = random.sample(replicas, len(replicas))
+
+    def call(
+        self, route: Route[Takes, Gives], given: Takes, within_s: float, **parts: object
+    ) -> Gives:
+        target, body = _encode(route, given, parts)
+        once = route is routes.HANDOVER  # a second one would move the lead on again
+        problems: dict[str, Problem] = {}
+        in_doubt = False
+        for replica, patience_s in self._tries(within_s, once):
+            answer = replica.ask(route.method, target, body, patience_s)
+            if isinstance(answer, bytes):
+                self._prefer(replica)
+                return msgspec.json.decode(answer, type=route.gives)
+            problems[replica.address] = answer
+            in_doubt |= answer.code == "unknown" and route.method != "GET"
+            if answer.code not in WORTH_ANOTHER_TRY and not in_doubt:
+                raise Refused(answer.code, answer.message)
+            if answer.code not in WORTH_ANOTHER_TRY or (once and in_doubt):
+                break
+        if in_doubt:
+            raise OutcomeUnknown(f"it is not known whether this took effect ({_tell(problems)})")
+        busy = any(problem.code == "retry_later" for problem in problems.values())
+        raise Unavailable(
+            "retry_later" if busy else "unavailable",
+            f"no replica could serve this within {within_s:g} s, "
+            f"and it changed nothing ({_tell(problems)})",
+        )
+
+    def close(self) -> None:
+        for replica in self._replicas:
+            replica.close()
+
+    def _tries(self, within_s: float, once: bool) -> Iterator[tuple[Replica, float]]:
+        """Each replica in turn with how long to wait for it, round after round."""
+        deadline_s = time.monotonic() + within_s
+        patience_s = FULL_PATIENCE_S if once else FIRST_PATIENCE_S
+        pause_s = FIRST_PAUSE_S
+        replicas = self._replicas
+        for replica in itertools.cycle(replicas):
+            left_s = deadline_s - time.monotonic()
+            if left_s <= 0:
+                return
+            yield replica, min(patience_s, left_s)
+            if replica is replicas[-1]:
+                time.sleep(random.uniform(pause_s / 2, pause_s))
+                patience_s = min(2 * patience_s, FULL_PATIENCE_S)
+                pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+
+    def _prefer(self, replica: Replica) -> None:
+        self._replicas = sorted(self._replicas, key=lambda other: other is not replica)
+
+
+def _encode(
+    route: Route[Takes, Gives], given: Takes, parts: dict[str, object]
+) -> tuple[str, bytes | None]:
+    path = route.path.format_map({name: quote(str(part), safe="") for name, part in parts.items()})
+    if route.method == "GET":
+        query = urlencode(msgspec.to_builtins(given))
+        return f"{path}?{query}" if query else path, None
+    try:
+        body = msgspec.json.encode(given)
+    except UnicodeEncodeError:
+        raise Refused("malformed", "the request holds text that is not valid UTF-8") from None
+    if len(body) > MAX_BODY_BYTES:
+        raise Refused("too_large", f"the request is over the limit of {MAX_BODY_BYTES} bytes")
+    return path, body
+
+
+def _tell(problems: dict[str, Problem]) -> str:
+    addresses: dict[str, list[str]] = {}
+    for address, problem in sorted(problems.items()):
+        addresses.setdefault(problem.message, []).append(address)
+    return "; ".join(f"{', '.join(where)}: {what}" for what, where in addresses.items())

@@ -1,0 +1,153 @@
+"""Everything that the API offers, as methods."""
+
+import ssl
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Self
+
+from hocket.client.caller import Caller, Gives, Takes
+from hocket.client.errors import OutcomeUnknown, StillRunning
+from hocket.client.replica import Replica
+from hocket.model import api, routes
+from hocket.model.routes import Route
+from hocket.model.spec import JobSpec, new_key
+from hocket.site.config import find_site
+from hocket.site.tls import client_context
+
+WITHIN_S = 15.0
+OUTAGE_S = 600.0  # how long a wait outlasts a scheduler that cannot be reached
+FIRST_POLL_S = 0.05
+LONGEST_POLL_S = 1.0
+
+NO_INPUT = api.Input()
+
+
+class Client:
+    """Each call returns, or raises `Refused` or `OutcomeUnknown`, in about `within_s` at most."""
+
+    def __init__(
+        self, urls: Sequence[str], tls: ssl.SSLContext, within_s: float = WITHIN_S
+    ) -> None:
+        self._caller = Caller([Replica(url, tls) for url in urls])
+        self._within_s = within_s
+
+    @classmethod
+    def for_site(
+        cls, folder: Path | None = None, user: str | None = None, within_s: float = WITHIN_S
+    ) -> Self:
+        """The site is by default $HOCKET_SITE or ~/.hocket, and the user $HOCKET_USER."""
+        site = find_site(folder)
+        urls = [replica.api_url for replica in site.replicas]
+        return cls(urls, client_context(site, site.person(user)), within_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._caller.close()
+
+    def call(self, route: Route[Takes, Gives], given: Takes, **parts: object) -> Gives:
+        """Any route of `hocket.model.routes`, such as `call(DRAIN, Reason("fan"), server=3)`."""
+        return self._caller.call(route, given, self._within_s, **parts)
+
+    def submit(self, spec: JobSpec, key: str | None = None) -> api.Acknowledgement:
+        """Once this returns the job is durable. One key makes one job, however often it is sent."""
+        key = key or new_key()
+        try:
+            return self.call(routes.SUBMIT, api.Submission(key, spec))
+        except OutcomeUnknown as error:
+            raise OutcomeUnknown(str(error), key) from None
+
+    def jobs(self, query: api.JobQuery | None = None) -> api.JobList:
+        return self.call(routes.JOBS, query or api.JobQuery())
+
+    def status(self, job: str) -> api.JobDetail:
+        return self.call(routes.STATUS, NO_INPUT, job=job)
+
+    def why(self, job: str) -> api.Why:
+        return self.call(routes.WHY, NO_INPUT, job=job)
+
+    def loops(self, job: str) -> list[api.LoopSample]:
+        return self.call(routes.LOOPS, NO_INPUT, job=job).samples
+
+    def cancel(self, job: str) -> api.JobSummary:
+        """Once this returns the cancellation is durable, though the job may still be stopping."""
+        return self.call(routes.CANCEL, NO_INPUT, job=job)
+
+    def wait(self, job: str, timeout_s: float = float("inf")) -> api.JobDetail:
+        """The job once it has finished, whether well or badly."""
+        deadline_s = time.monotonic() + timeout_s
+        status = self.status(job)
+        pauses_s = _pauses_s()
+        while status.state not in api.FINISHED:
+            left_s = deadline_s - time.monotonic()
+            if left_s <= 0:
+                raise StillRunning(f"job {job} is still {status.state} after {timeout_s:g} s")
+            time.sleep(min(next(pauses_s), left_s))
+            within_s = max(self._within_s, min(left_s, OUTAGE_S))
+            status = self._caller.call(routes.STATUS, NO_INPUT, within_s, job=job)
+        return status
+
+    def read_log(
+        self, job: str, rank: int = 0, attempt: int | None = None, offset: int = 0
+    ) -> Iterator[api.LogPage]:
+        """What one of the job's servers has logged so far. A negative offset is from the end."""
+        while True:
+            page = self.call(routes.LOG, api.LogQuery(rank, attempt, offset), job=job)
+            yield page
+            if page.complete or not page.data:
+                return
+            attempt, offset = page.attempt, page.next_offset
+
+    def follow_log(
+        self, job: str, rank: int = 0, attempt: int | None = None, offset: int = 0
+    ) -> Iterator[api.LogPage]:
+        """The log as it grows, through the wait in the queue and any restarts, to the job's end."""
+        status = self.status(job)
+        attempt = attempt or max(status.attempt, 1)
+        pauses_s = _pauses_s()
+        while attempt <= status.attempt or status.state not in api.FINISHED:
+            if attempt > status.attempt:
+                time.sleep(next(pauses_s))
+                status = self._caller.call(routes.STATUS, NO_INPUT, OUTAGE_S, job=job)
+                continue
+            query = api.LogQuery(rank, attempt, offset)
+            page = self._caller.call(routes.LOG, query, OUTAGE_S, job=job)
+            attempt, offset = (attempt + 1, 0) if page.complete else (attempt, page.next_offset)
+            if page.data:
+                yield page
+                pauses_s = _pauses_s()
+            elif not page.complete:
+                time.sleep(next(pauses_s))
+
+    def cluster(self) -> api.ClusterView:
+        return self.call(routes.CLUSTER, NO_INPUT)
+
+    def servers(self) -> list[api.ServerView]:
+        return self.call(routes.SERVERS, NO_INPUT).servers
+
+    def links(self) -> list[api.LinkView]:
+        return self.call(routes.LINKS, NO_INPUT).links
+
+    def circle(self, link: str | int) -> api.Circle:
+        return self.call(routes.CIRCLE, NO_INPUT, link=link)
+
+    def usage(self) -> api.Usage:
+        return self.call(routes.USAGE, NO_INPUT)
+
+    def set_timing(self, on: bool, job: str | None = None) -> api.Done:
+        """For one job, or else for the whole cluster."""
+        if job is None:
+            return self.call(routes.TIMING, api.Switch(on))
+        return self.call(routes.JOB_TIMING, api.Switch(on), job=job)
+
+
+def _pauses_s() -> Iterator[float]:
+    pause_s = FIRST_POLL_S
+    while True:
+        yield pause_s
+        pause_s = min(1.5 * pause_s, LONGEST_POLL_S)
