@@ -10,12 +10,32 @@ from hocket.model.errors import HocketError
 
 # By help panel, then by module: the functions, or the Typer groups, that are commands.
 COMMANDS: dict[str, dict[str, list[str]]] = {
-    "Run jobs": {},
-    "Look at the cluster": {},
-    "Operate the cluster": {},
+    "Run jobs": {
+        "submit": ["submit"],
+        "jobs": ["jobs", "status", "logs", "wait", "cancel"],
+        "why": ["why"],
+    },
+    "Look at the cluster": {
+        "cluster": ["cluster", "servers", "usage", "dashboard", "token"],
+        "links": ["links"],
+    },
+    "Operate the cluster": {
+        "operate": [
+            "drain",
+            "undrain",
+            "fence",
+            "server",
+            "link",
+            "timing",
+            "quota",
+            "release",
+            "handover",
+        ],
+    },
     "Set up a site": {},
     "Try it on one machine": {},
 }
+ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours
 
 
 def hocket() -> None:
@@ -42,7 +62,8 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, rich_help_panel=panel)
         else:
-            app.command(name, rich_help_panel=panel)(command)
+            settings = {"allow_interspersed_args": name not in ENDS_WITH_A_COMMAND}
+            app.command(name, rich_help_panel=panel, context_settings=settings)(command)
     return app
 
 

@@ -4,6 +4,7 @@ Tables are plain aligned columns that `grep` and `awk` can read, with colour onl
 """
 
 import re
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Annotated
 
@@ -18,7 +19,8 @@ _STYLE = re.compile(r"\x1b\[[0-9;]*m")
 
 
 def print_json(value: object) -> None:
-    typer.echo(msgspec.json.format(msgspec.json.encode(value), indent=2))
+    """One line for a script, so that a command with several answers prints JSON Lines."""
+    typer.echo(msgspec.json.format(msgspec.json.encode(value), indent=2 * sys.stdout.isatty()))
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

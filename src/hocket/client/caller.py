@@ -9,7 +9,6 @@ import itertools
 import random
 import time
 from collections.abc import Iterator, Sequence
-from typing import TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -17,11 +16,8 @@ import msgspec
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.client.replica import Replica
 from hocket.model import routes
-from hocket.model.api import MAX_BODY_BYTES, Input, Problem
-from hocket.model.routes import Route
-
-Takes = TypeVar("Takes", bound=Input)
-Gives = TypeVar("Gives")
+from hocket.model.api import MAX_BODY_BYTES, Problem
+from hocket.model.routes import Gives, Route, Takes
 
 FIRST_PATIENCE_S = 1.5  # a paused replica costs this much; it doubles with each round
 FULL_PATIENCE_S = routes.ANSWER_WITHIN_S + 1
@@ -34,6 +30,10 @@ WORTH_ANOTHER_TRY = ("unavailable", "retry_later", "unknown")
 class Caller:
     def __init__(self, replicas: Sequence[Replica]) -> None:
         self._replicas = random.sample(replicas, len(replicas))
+
+    @property
+    def preferred(self) -> Replica:
+        return self._replicas[0]
 
     def call(
         self, route: Route[Takes, Gives], given: Takes, within_s: float, **parts: object

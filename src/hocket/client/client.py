@@ -6,11 +6,11 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
-from hocket.client.caller import Caller, Gives, Takes
+from hocket.client.caller import Caller
 from hocket.client.errors import OutcomeUnknown, StillRunning
 from hocket.client.replica import Replica
 from hocket.model import api, routes
-from hocket.model.routes import Route
+from hocket.model.routes import Gives, Route, Takes
 from hocket.model.spec import JobSpec, new_key
 from hocket.site.config import find_site
 from hocket.site.tls import client_context
@@ -50,6 +50,11 @@ class Client:
     def close(self) -> None:
         self._caller.close()
 
+    @property
+    def replica(self) -> str:
+        """The host and port of the replica that answered last."""
+        return self._caller.preferred.address
+
     def call(self, route: Route[Takes, Gives], given: Takes, **parts: object) -> Gives:
         """Any route of `hocket.model.routes`, such as `call(DRAIN, Reason("fan"), server=3)`."""
         return self._caller.call(route, given, self._within_s, **parts)
@@ -86,7 +91,7 @@ class Client:
         while status.state not in api.FINISHED:
             left_s = deadline_s - time.monotonic()
             if left_s <= 0:
-                raise StillRunning(f"job {job} is still {status.state} after {timeout_s:g} s")
+                raise StillRunning(f"job {job} is still {status.state}")
             time.sleep(min(next(pauses_s), left_s))
             within_s = max(self._within_s, min(left_s, OUTAGE_S))
             status = self._caller.call(routes.STATUS, NO_INPUT, within_s, job=job)

@@ -15,6 +15,7 @@ Line = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f]*$(?!\n)", max_length=256)
 Variable = Annotated[str, Meta(pattern=r"^[^\x00=]+$", max_length=256)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
+ProcessPer = Literal["accelerator", "server"]
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 
 _PROFILE_BOUNDS = {
@@ -32,7 +33,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     command: Annotated[tuple[Text, ...], Meta(min_length=1, max_length=1024)]
     accelerators: Count = 1  # up to one server's worth, or a whole number of servers
     name: Line = ""
-    process_per: Literal["accelerator", "server"] = "accelerator"
+    process_per: ProcessPer = "accelerator"
     env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}
     workdir: Text | None = None  # none: a folder that the agent makes
     pattern: Pattern = "ring"

@@ -1,0 +1,149 @@
+"""The commands that look at the cluster as a whole."""
+
+import webbrowser
+from collections.abc import Mapping
+from typing import Annotated, Any
+
+import typer
+from typer import Option
+
+from hocket.cli import words
+from hocket.cli.options import SiteFolder, duration_s
+from hocket.cli.output import AsJson, note, print_fields, print_json, print_table
+from hocket.client import Client
+from hocket.model import routes
+from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest
+from hocket.site.config import find_site
+
+
+def cluster(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Show goodput, servers, jobs and replicas at a glance."""
+    with Client.for_site(site) as client:
+        view = client.cluster()
+    if as_json:
+        print_json(view)
+        return
+    print_fields(_summary(view))
+    typer.echo()
+    print_table(
+        ["replica", "role", "position", "agents"],
+        [[each.name, _role(each), each.position, each.agents] for each in view.replicas],
+    )
+
+
+def servers(
+    state: Annotated[ServerState | None, Option(help="Only servers in this state.")] = None,
+    rack: Annotated[int | None, Option(help="Only this rack's.")] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """List servers, with their state and their jobs."""
+    with Client.for_site(site) as client:
+        found = [
+            server
+            for server in client.servers()
+            if state in (None, server.state) and rack in (None, server.rack)
+        ]
+    if as_json:
+        print_json(found)
+    else:
+        print_table(["server", "rack", "state", "busy", "jobs", "note"], map(_server_row, found))
+
+
+def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Show accelerator-hours used, those lost to the network, and quotas."""
+    with Client.for_site(site) as client:
+        used = client.usage()
+    if as_json:
+        print_json(used)
+        return
+    print_table(
+        ["tenant", "user", "accelerator-hours", "lost-to-network", "holds-now"],
+        [
+            [
+                row.tenant,
+                row.user,
+                f"{row.accelerator_hours:,.2f}",
+                f"{row.lost_accelerator_hours:,.2f} "
+                f"({words.percent(row.lost_accelerator_hours / (row.accelerator_hours or 1))})",
+                row.held_accelerators,
+            ]
+            for row in used.rows
+        ],
+    )
+    if used.quotas:
+        typer.echo()
+        print_table(["tenant", "quota"], sorted(used.quotas.items()))
+
+
+def dashboard(
+    browser: Annotated[bool, Option("--open", help="Open it in a browser too.")] = False,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Print a link to the dashboard, which signs you in for 12 hours."""
+    with Client.for_site(site) as client:
+        token = client.call(routes.TOKEN, TokenRequest()).token
+        url = f"https://{client.replica}/#token={token}"
+    if as_json:
+        print_json({"url": url})
+    else:
+        typer.echo(url)
+        note(
+            f"Keep this link to yourself. A browser trusts it once given {find_site(site).ca_file}."
+        )
+    if browser:
+        webbrowser.open(url)
+
+
+def token(
+    lifetime: Annotated[
+        float | None, Option(parser=duration_s, metavar="DURATION", help="By default 12h.")
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Print a token that acts as you, for `Authorization: Bearer` in curl or Prometheus."""
+    with Client.for_site(site) as client:
+        answer = client.call(routes.TOKEN, TokenRequest(lifetime) if lifetime else TokenRequest())
+    if as_json:
+        print_json(answer)
+    else:
+        typer.echo(answer.token)
+
+
+def _summary(view: ClusterView) -> dict[str, object]:
+    goodput = view.goodput
+    losses = {
+        "idle": goodput.idle,
+        "collisions": goodput.collisions,
+        "held for turns": goodput.holds,
+        "unavailable": goodput.unavailable,
+    }
+    return {
+        "Goodput": words.percent(goodput.training),
+        "The rest": ", ".join(f"{words.percent(share)} {name}" for name, share in losses.items()),
+        "Accelerators": f"{view.busy_accelerators:,} busy of {view.accelerators:,}",
+        "Servers": _counts(view.servers),
+        "Jobs": _counts(view.jobs),
+        "Network": f"{words.count(len(view.racks), 'rack')}, {words.count(view.spines, 'spine')}, "
+        f"{view.routing} routing",
+        "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",
+        "Epoch": str(view.epoch),
+    }
+
+
+def _counts(by_state: Mapping[Any, int]) -> str:
+    counts = [f"{number:,} {words.coloured(state)}" for state, number in by_state.items() if number]
+    return ", ".join(counts) or "none"
+
+
+def _role(replica: ReplicaView) -> str:
+    role = "leader" if replica.leader else "follower"
+    return words.coloured(role if replica.reachable else "unreachable")
+
+
+def _server_row(server: ServerView) -> list[object]:
+    strays = f"{words.count(server.strays, 'stray rank')} still to be stopped" * bool(server.strays)
+    state, jobs = words.coloured(server.state), ",".join(server.jobs)
+    return [server.name, server.rack, state, server.busy_slots, jobs, server.reason or strays]

@@ -1,0 +1,215 @@
+"""The commands that follow a job through its life."""
+
+import codecs
+import math
+import shlex
+import sys
+import time
+from collections.abc import Iterable
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+from typer import Option
+
+from hocket.cli import words
+from hocket.cli.options import JobId, JobIds, SiteFolder, duration_s
+from hocket.cli.output import AsJson, note, print_fields, print_json, print_table
+from hocket.client import Client
+from hocket.model.api import FINISHED, JobDetail, JobQuery, JobState, JobSummary, LogPage
+from hocket.model.errors import HocketError
+from hocket.model.messages import MAX_LOG_CHUNK_BYTES
+
+JOBS_A_PAGE = 1000
+
+
+class JobFailed(HocketError):
+    def __init__(self, job: JobSummary) -> None:
+        super().__init__(f"job {job.job} {_outcome(job)}")
+        code = job.exit_code or 1
+        self.exit_code = code if code > 0 else 128 - code
+
+
+def jobs(
+    every: Annotated[bool, Option("--all", "-a", help="Finished jobs too.")] = False,
+    state: Annotated[
+        Literal[JobState, "active", "finished"] | None, Option(help="Only jobs in this state.")
+    ] = None,
+    user: Annotated[str | None, Option(help="Only this user's.")] = None,
+    tenant: Annotated[str | None, Option(help="Only this tenant's.")] = None,
+    key: Annotated[str | None, Option(help="Only the job that this key made.")] = None,
+    limit: Annotated[int, Option(min=1, help="Show the newest so many.")] = 100,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """List your queued and running jobs. An operator sees everyone's."""
+    state = state or (None if every or key else "active")
+    found: list[JobSummary] = []
+    more = True
+    with Client.for_site(site) as client:
+        while more and len(found) < limit:
+            before, most = found[-1].job if found else None, min(limit - len(found), JOBS_A_PAGE)
+            page = client.jobs(JobQuery(state, user, tenant, key, before, most))
+            found, more = found + page.jobs, page.more
+    if as_json:
+        print_json(found)
+    elif found:
+        header = ["job", "name", "user", "state", "accelerators", "priority", "time", "note"]
+        print_table(header, map(_row, reversed(found)))
+    elif state == "active":
+        note("No jobs are queued or running. --all shows finished ones too.")
+    else:
+        note("No such jobs.")
+    if more:
+        note(f"These are the newest {limit:,}. --limit shows more.")
+
+
+def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Show a job: its state, its servers, its plan and its history."""
+    with Client.for_site(site) as client:
+        detail = client.status(job)
+    if as_json:
+        print_json(detail)
+        return
+    print_fields(_job_fields(detail) | _loop_fields(detail))
+    typer.secho("\nHistory", bold=True)
+    for event in detail.history:
+        typer.echo(f"{words.clock(event.at_s)}  {event.what}")
+
+
+def logs(
+    job: JobId,
+    follow: Annotated[bool, Option("--follow", "-f", help="Go on until the job ends.")] = False,
+    rank: Annotated[int, Option(min=0, help="Which of the job's servers, counted from 0.")] = 0,
+    attempt: Annotated[int | None, Option(min=1, help="By default the latest.")] = None,
+    tail: Annotated[int | None, Option(min=1, help="Begin this many lines from the end.")] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Print what a job wrote on one of its servers."""
+    with Client.for_site(site) as client:
+        detail = client.status(job)
+        if not detail.attempt and not follow:
+            note(f"Job {job} is {detail.state}, and has no log.")
+            return
+        offset = _tail_offset(client, job, rank, attempt, tail) if tail and detail.attempt else 0
+        read = client.follow_log if follow else client.read_log
+        print_log(read(job, rank, attempt, offset), as_json)
+
+
+def wait(
+    jobs: JobIds,
+    timeout: Annotated[
+        float | None,
+        Option(parser=duration_s, metavar="DURATION", help="Give up, with exit code 124."),
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Wait for jobs to finish, and exit as the first of them that did not succeed."""
+    began_s, limit_s = time.monotonic(), math.inf if timeout is None else timeout
+    with Client.for_site(site) as client:
+        ended = [client.wait(job, began_s + limit_s - time.monotonic()) for job in jobs]
+    for job in ended:
+        if as_json:
+            print_json(job)
+        elif job.state == "succeeded":
+            typer.echo(f"Job {job.job} succeeded after {_time(job)}.")
+    for job in ended:
+        exit_as(job)
+
+
+def cancel(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Take jobs out of the queue, or stop them: first with a warning signal, then by force."""
+    with Client.for_site(site) as client:
+        for job in map(client.cancel, jobs):
+            if as_json:
+                print_json(job)
+            elif job.state == "cancelled":
+                typer.echo(f"Job {job.job} is cancelled.")
+            elif job.state in FINISHED:
+                typer.echo(f"Job {job.job} had already {job.state}.")
+            else:
+                typer.echo(f"Job {job.job} is cancelled, and its processes are being stopped.")
+
+
+def exit_as(job: JobSummary) -> None:
+    if job.state != "succeeded":
+        raise JobFailed(job)
+
+
+def print_log(pages: Iterable[LogPage], as_json: bool) -> None:
+    """As JSON, each part of the log is one line."""
+    decoder = codecs.getincrementaldecoder("utf-8")("replace")
+    attempt = None
+    for page in pages:
+        if attempt not in (None, page.attempt):
+            note(f"The job was restarted. This is attempt {page.attempt}.")
+        attempt, data = page.attempt, page.data
+        if as_json and data:
+            part = {"attempt": attempt, "offset": page.offset, "text": decoder.decode(data)}
+            data = msgspec.json.encode(part) + b"\n"
+        sys.stdout.buffer.write(data)
+        sys.stdout.buffer.flush()
+
+
+def _tail_offset(client: Client, job: str, rank: int, attempt: int | None, lines: int) -> int:
+    page = next(client.read_log(job, rank, attempt, -MAX_LOG_CHUNK_BYTES))
+    return page.next_offset - sum(map(len, page.data.splitlines(keepends=True)[-lines:]))
+
+
+def _outcome(job: JobSummary) -> str:
+    verb = "was cancelled" if job.state == "cancelled" else job.state
+    return f"{verb}: {job.reason}" if job.reason else verb
+
+
+def _time(job: JobSummary) -> str:
+    """How long it has waited, or else how long its latest attempt has run."""
+    began_s = job.submitted_s if job.state == "queued" else job.started_s or job.submitted_s
+    return words.duration((job.finished_s or time.time()) - began_s)
+
+
+def _row(job: JobSummary) -> list[object]:
+    remark = job.reason or ("takes turns" if job.timed and job.state == "running" else "")
+    state = words.coloured(job.state)
+    return [job.job, job.name, job.user, state, job.accelerators, job.priority, _time(job), remark]
+
+
+def _job_fields(job: JobDetail) -> dict[str, object]:
+    spec = job.spec
+    when = "after" if job.state in FINISHED else "for"
+    silent = [rank.server_name for rank in job.ranks if rank.silent]
+    return {
+        "Job": f"{job.job} ({job.name})" if job.name else job.job,
+        "State": f"{words.coloured(job.state)} {when} {_time(job)}",
+        "Reason": job.reason,
+        "Exit code": None if job.exit_code is None else str(job.exit_code),
+        "Attempt": spec.restarts and f"{job.attempt} of at most {spec.restarts + 1}",
+        "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",
+        "Command": words.printable(shlex.join(spec.command)),
+        "Folder": words.printable(spec.workdir or ""),
+        "Accelerators": f"{job.accelerators}, with one process for each {spec.process_per}",
+        "Time limit": spec.time_limit_s and words.duration(spec.time_limit_s),
+        "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),
+        "Silent": words.listing(silent),
+    }
+
+
+def _loop_fields(job: JobDetail) -> dict[str, object]:
+    fields: dict[str, object] = {}
+    if turns := job.plan.turns:
+        fields["Plan"] = (
+            f"version {job.version}: a turn every {words.ms(turns.period_ms)}, "
+            f"at a shift of {words.ms(turns.shift_ms)}"
+        )
+    elif job.state == "running":
+        fields["Plan"] = f"version {job.version}: runs free"
+    if job.plan.pins:
+        fields["Spines"] = f"{words.count(len(job.plan.pins), 'flow')} pinned"
+    if loop := job.measured:
+        fields["Loop"] = (
+            f"{words.ms(loop.loop_ms)}: compute {words.ms(loop.compute_ms)}, "
+            f"hold {words.ms(loop.hold_ms)}, burst {words.ms(loop.burst_ms)}"
+        )
+        fields["Drift"] = turns and words.ms(loop.drift_ms)
+    return fields

@@ -1,0 +1,93 @@
+"""`hocket links`: which links are fought over, and who takes turns on one."""
+
+from collections.abc import Sequence
+from typing import Annotated
+
+import typer
+
+from hocket.cli import words
+from hocket.cli.options import SiteFolder, link_name
+from hocket.cli.output import AsJson, note, print_json, print_table
+from hocket.client import Client
+from hocket.model.api import Arc, Circle, LinkView
+
+STRIP_CELLS = 40
+
+
+def links(
+    link: Annotated[
+        str | None, typer.Argument(help="Show the jobs on this link, such as rack3:spine0.")
+    ] = None,
+    shared: Annotated[
+        bool, typer.Option("--shared", help="Only links that carry several jobs.")
+    ] = False,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """List the links between racks and spines, or show who takes turns on one."""
+    with Client.for_site(site) as client:
+        if link is None:
+            _show_links([each for each in client.links() if each.jobs > 1 or not shared], as_json)
+        else:
+            _show_circle(client.circle(link_name(link)), as_json)
+
+
+def _show_links(links: Sequence[LinkView], as_json: bool) -> None:
+    if as_json:
+        print_json(links)
+    else:
+        print_table(
+            ["link", "state", "capacity", "jobs", "timed", "mean", "peak"], map(_row, links)
+        )
+
+
+def _show_circle(circle: Circle, as_json: bool) -> None:
+    if as_json:
+        print_json(circle)
+        return
+    _show_links([circle.link], as_json)
+    if not circle.arcs:
+        return
+    span_ms = max((arc.turns.period_ms for arc in circle.arcs if arc.turns), default=0)
+    typer.echo()
+    print_table(
+        ["job", "sends", "loop", "burst", "period", "turns"],
+        [[arc.job, *_arc_cells(arc), _strip(arc, span_ms)] for arc in circle.arcs],
+    )
+    if span_ms:
+        note(f"\nEach strip is the same {words.ms(span_ms)}, with the job's planned bursts in it.")
+
+
+def _row(link: LinkView) -> list[object]:
+    state = "down" if not link.gbps else "degraded" if link.gbps < link.built_gbps else "up"
+    load = [
+        f"{gbps / link.gbps:.0%}" if link.gbps else None
+        for gbps in (link.mean_gbps, link.peak_gbps)
+    ]
+    return [
+        link.name,
+        words.coloured(state),
+        words.rate(link.gbps),
+        link.jobs,
+        link.timed_jobs,
+        *load,
+    ]
+
+
+def _arc_cells(arc: Arc) -> list[str | None]:
+    if not arc.profile:
+        return [None] * 4
+    return [
+        words.rate(arc.gbps),
+        words.ms(arc.profile.iteration_ms),
+        words.ms(arc.profile.burst_ms),
+        words.ms(arc.turns.period_ms) if arc.turns else None,
+    ]
+
+
+def _strip(arc: Arc, span_ms: float) -> str:
+    if not (arc.turns and arc.profile):
+        return "runs free"
+    moments_ms = ((cell + 0.5) * span_ms / STRIP_CELLS for cell in range(STRIP_CELLS))
+    phases_ms = ((moment_ms - arc.turns.shift_ms) % arc.turns.period_ms for moment_ms in moments_ms)
+    return "".join("█" if phase_ms < arc.profile.burst_ms else "·" for phase_ms in phases_ms)

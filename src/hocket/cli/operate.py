@@ -1,0 +1,168 @@
+"""The commands that change a running cluster. All but a job's own timing need an operator."""
+
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+from typer import Argument, Option
+
+from hocket.cli import words
+from hocket.cli.options import JobIds, SiteFolder, link_name
+from hocket.cli.output import AsJson, print_json
+from hocket.client import Client
+from hocket.model import api, routes
+from hocket.model.routes import Route, Takes
+
+Servers = Annotated[list[str], Argument(metavar="SERVER", help="By name or by number.")]
+Reason = Annotated[str, Option("--reason", "-r", help="Shown by `hocket servers`.")]
+Link = Annotated[str, Argument(help="Such as rack3:spine0.")]
+OneWay = Annotated[bool, Option("--one-way", help="Leave the other direction as it is.")]
+
+server = typer.Typer(help="Add or remove a server, with no restart.")
+link = typer.Typer(help="Mark a link as down, degraded or up, so that jobs are planned around it.")
+
+
+def drain(
+    servers: Servers, reason: Reason = "", site: SiteFolder = None, as_json: AsJson = False
+) -> None:
+    """Place no more jobs on servers. The jobs there run on to their end."""
+    _change(site, as_json, routes.DRAIN, api.Reason(reason), server=servers)
+
+
+def undrain(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Place jobs on servers again."""
+    _change(site, as_json, routes.UNDRAIN, api.Input(), server=servers)
+
+
+def fence(
+    servers: Servers,
+    reason: Reason = "",
+    yes: Annotated[bool, Option("--yes", "-y", help="Do not ask first.")] = False,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Give your word that servers are switched off, which ends their jobs and frees their slots.
+
+    Hocket cannot check this. If a fenced server still runs, a job that is restarted runs twice.
+    """
+    if sys.stdin.isatty() and not yes:
+        typer.confirm(f"Are you sure that no power is on in {words.listing(servers)}?", abort=True)
+    _change(site, as_json, routes.FENCE, api.Reason(reason), server=servers)
+
+
+@server.command("add")
+def add_server(
+    name: str,
+    rack: Annotated[int, Option(help="The number after the last rack's makes a new rack.")],
+    link_gbps: Annotated[
+        float | None, Option(help="Of a new rack's links. By default as the last rack's.")
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Add a server. It takes jobs once its agent has registered."""
+    with Client.for_site(site) as client:
+        _report(client.call(routes.ADD_SERVER, api.NewServer(name, rack, link_gbps)), as_json)
+
+
+@server.command("remove")
+def remove_server(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Remove servers for good. Drain them first."""
+    _change(site, as_json, routes.REMOVE_SERVER, api.Input(), server=servers)
+
+
+@link.command("down")
+def link_down(
+    link: Link, one_way: OneWay = False, site: SiteFolder = None, as_json: AsJson = False
+) -> None:
+    """Say that a link carries nothing."""
+    _change(site, as_json, routes.SET_LINK, api.LinkCapacity(0), link=_directions(link, one_way))
+
+
+@link.command("degraded")
+def link_degraded(
+    link: Link,
+    gbps: Annotated[float, Option(help="What it still carries.")],
+    one_way: OneWay = False,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Say that a link carries less than it was built to."""
+    _change(site, as_json, routes.SET_LINK, api.LinkCapacity(gbps), link=_directions(link, one_way))
+
+
+@link.command("up")
+def link_up(
+    link: Link, one_way: OneWay = False, site: SiteFolder = None, as_json: AsJson = False
+) -> None:
+    """Say that a link is as it was built."""
+    _change(site, as_json, routes.SET_LINK, api.LinkCapacity(None), link=_directions(link, one_way))
+
+
+def timing(
+    switch: Annotated[Literal["on", "off"], Argument(metavar="on|off")],
+    job: Annotated[str | None, Argument(help="Without a job, the whole cluster.")] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Switch the taking of turns on or off, for one job or for the cluster."""
+    with Client.for_site(site) as client:
+        _report(client.set_timing(switch == "on", job), as_json)
+
+
+def quota(
+    tenant: str,
+    accelerators: Annotated[str, Argument(help="The most that it may hold at once, or none.")],
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Limit the accelerators that a tenant's jobs hold. Running jobs are left alone."""
+    if not (accelerators.isdecimal() or accelerators == "none"):
+        raise typer.BadParameter(f"{accelerators!r} is neither a number of accelerators nor none")
+    most = None if accelerators == "none" else int(accelerators)
+    _change(site, as_json, routes.SET_QUOTA, api.Quota(most), tenant=[tenant])
+
+
+def release(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Queue jobs that a restore is holding because they may already have run."""
+    _change(site, as_json, routes.RELEASE, api.Input(), job=jobs)
+
+
+def handover(
+    replica: Annotated[str | None, Argument(help="By default any other that is up.")] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Have another replica lead, as before the leader is restarted."""
+    with Client.for_site(site) as client:
+        _report(client.call(routes.HANDOVER, api.Handover(replica)), as_json)
+
+
+def _directions(link: str, one_way: bool) -> list[str]:
+    source, _, destination = (name := link_name(link)).partition(">")
+    if not destination:
+        raise typer.BadParameter(f"{link!r} is not a link such as rack3:spine0")
+    return [name] if one_way else [name, f"{destination}>{source}"]
+
+
+def _change(
+    site: Path | None,
+    as_json: bool,
+    route: Route[Takes, api.Done],
+    given: Takes,
+    **targets: Iterable[str],
+) -> None:
+    """Make the same change to each target in turn, and stop at the first that fails."""
+    [(kind, names)] = targets.items()
+    with Client.for_site(site) as client:
+        for name in names:
+            _report(client.call(route, given, **{kind: name}), as_json)
+
+
+def _report(done: api.Done, as_json: bool) -> None:
+    if as_json:
+        print_json(done)
+    else:
+        typer.echo(done.message)

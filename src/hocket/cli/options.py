@@ -1,0 +1,33 @@
+"""Arguments that several commands take, and how durations are read."""
+
+import re
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+SiteFolder = Annotated[
+    Path | None,
+    typer.Option("--site", help="The site folder. By default $HOCKET_SITE, or else ~/.hocket."),
+]
+JobId = Annotated[str, typer.Argument(metavar="JOB", help="The number that `submit` printed.")]
+JobIds = Annotated[list[str], typer.Argument(metavar="JOB", help="One or more job numbers.")]
+
+_UNIT_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
+_AMOUNT = r"(\d+(?:\.\d+)?)([dhms])"
+_SLURM = r"(?:(\d+)-)?(\d+):(\d\d):(\d\d)"
+
+
+def duration_s(text: str) -> float:
+    """A bare number is refused, since Slurm would read it as minutes and most tools as seconds."""
+    if re.fullmatch(f"(?:{_AMOUNT})+", text):
+        return sum(float(amount) * _UNIT_S[unit] for amount, unit in re.findall(_AMOUNT, text))
+    if clock := re.fullmatch(_SLURM, text):
+        parts = zip(clock.groups(), _UNIT_S.values(), strict=True)
+        return sum(float(amount or 0) * unit_s for amount, unit_s in parts)
+    raise typer.BadParameter(f"{text!r} is not a duration such as 90s, 30m, 1d12h or 04:30:00")
+
+
+def link_name(text: str) -> str:
+    """A shell would take the > of rack3>spine0 for a redirection, so a colon may stand for it."""
+    return text.replace(":", ">")

@@ -1,0 +1,152 @@
+"""`hocket submit`: from options, a job file or both, to an acknowledged job."""
+
+import os
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+from typer import Option
+
+from hocket.cli.jobs import exit_as, print_log
+from hocket.cli.options import SiteFolder, duration_s
+from hocket.cli.output import AsJson, note, print_json
+from hocket.client import Client, JobSpec, OutcomeUnknown, new_key
+from hocket.model.api import Acknowledgement
+from hocket.model.errors import HocketError
+from hocket.model.job import Pattern
+from hocket.model.spec import ProcessPer
+from hocket.site.files import read_toml
+
+QUEUE, STOP, TRAFFIC = "In the queue", "Stopping and restarting", "Traffic (learned if left out)"
+PROFILE_FIELDS = {"iteration_ms", "comm_fraction", "gbps"}
+
+
+def _option(panel: str, text: str, *names: str, **more: Any) -> Any:
+    return Option(*names, help=text, rich_help_panel=panel, show_default=False, **more)
+
+
+def _duration(text: str, *names: str) -> Any:
+    return _option(STOP, text, *names, parser=duration_s, metavar="DURATION")
+
+
+def submit(
+    command: Annotated[
+        list[str] | None, typer.Argument(metavar="COMMAND", help="What each process runs.")
+    ] = None,
+    accelerators: Annotated[
+        int | None,
+        Option("--accelerators", "-n", help="Part of a server, or whole servers. By default 1."),
+    ] = None,
+    name: Annotated[str | None, Option(help="A label of your own.")] = None,
+    file: Annotated[Path | None, Option(help="A job file, in TOML. Options override it.")] = None,
+    follow: Annotated[
+        bool, Option("--follow", "-f", help="Show the job's log, and exit as the job does.")
+    ] = False,
+    process_per: Annotated[
+        ProcessPer | None, Option(help="By default one for each accelerator.")
+    ] = None,
+    env: Annotated[
+        list[str] | None,
+        Option("--env", "-e", metavar="NAME[=VALUE]", help="Set a variable, or pass on yours."),
+    ] = None,
+    workdir: Annotated[Path | None, Option(help="Where it runs. By default, here.")] = None,
+    key: Annotated[
+        str | None, Option(help="A key makes one job, however often it is submitted.")
+    ] = None,
+    priority: Annotated[int | None, _option(QUEUE, "Higher goes first. By default 0.")] = None,
+    tenant: Annotated[str | None, _option(QUEUE, "Whose quota it counts against.")] = None,
+    time_limit: Annotated[
+        float | None, _duration("Stop it after, say, 90m or 1d12h.", "--time-limit", "-t")
+    ] = None,
+    restarts: Annotated[int | None, _option(STOP, "Run it again this often if it fails.")] = None,
+    signal: Annotated[
+        str | None, _option(STOP, "The warning before a stop: TERM, INT, HUP, USR1 or USR2.")
+    ] = None,
+    grace: Annotated[float | None, _duration("From the warning to SIGKILL.")] = None,
+    pattern: Annotated[Pattern | None, _option(TRAFFIC, "By default ring.")] = None,
+    stages: Annotated[int | None, _option(TRAFFIC, "The rows of a grid.")] = None,
+    iteration_ms: Annotated[float | None, _option(TRAFFIC, "One unhindered loop.")] = None,
+    comm_fraction: Annotated[float | None, _option(TRAFFIC, "The burst's share of it.")] = None,
+    gbps: Annotated[float | None, _option(TRAFFIC, "What a server sends in a burst.")] = None,
+    no_timing: Annotated[
+        bool, _option(TRAFFIC, "Never hold it for a turn.", "--no-timing")
+    ] = False,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Queue a job, and print its number.
+
+    For example: `hocket submit --accelerators 16 -- python train.py`
+    """
+    options = _given(
+        command=command or None,
+        accelerators=accelerators,
+        name=name,
+        process_per=process_per,
+        env=dict(map(_variable, env or [])),
+        workdir=workdir and str(workdir.absolute()),
+        priority=priority,
+        tenant=tenant,
+        time_limit_s=time_limit,
+        restarts=restarts,
+        warning_signal=signal and "SIG" + signal.upper().removeprefix("SIG"),
+        grace_s=grace,
+        pattern=pattern,
+        stages=stages,
+        declared=_given(iteration_ms=iteration_ms, comm_fraction=comm_fraction, gbps=gbps) or None,
+        timing=False if no_timing else None,
+    )
+    spec = _spec(file, options)
+    with Client.for_site(site) as client:
+        key = key or new_key()
+        answer = _send(client, spec, key)
+        if as_json:
+            print_json({"job": answer.job, "key": key, "duplicate": answer.duplicate})
+        elif not follow:
+            typer.echo(answer.job)
+        if answer.duplicate:
+            note(f"This key had already made job {answer.job}, so no new job was made.")
+        if follow:
+            note(f"Job {answer.job} is submitted. Ctrl-C stops this log, but not the job.")
+            print_log(client.follow_log(answer.job), as_json)
+            exit_as(client.wait(answer.job))
+
+
+def _given(**fields: object) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _variable(text: str) -> tuple[str, str]:
+    name, has_value, value = text.partition("=")
+    if not has_value and name not in os.environ:
+        raise HocketError(f"--env {name}: you have no such variable; give it as {name}=VALUE")
+    return name, value if has_value else os.environ[name]
+
+
+def _spec(file: Path | None, options: dict[str, Any]) -> JobSpec:
+    fields = msgspec.to_builtins(read_toml(file, JobSpec)) if file else {}
+    for name, value in options.items():
+        fields[name] = fields.get(name, {}) | value if isinstance(value, dict) else value
+    fields["workdir"] = str(Path(fields.get("workdir", "")).absolute())
+    if "command" not in fields:
+        raise HocketError("say what to run, as in `hocket submit -- python train.py`")
+    if fields["command"][0].endswith(".toml"):
+        raise HocketError(f"a job file is given as `hocket submit --file {fields['command'][0]}`")
+    if "declared" in fields and fields["declared"].keys() < PROFILE_FIELDS:
+        raise HocketError("give --iteration-ms, --comm-fraction and --gbps together, or none")
+    try:
+        return msgspec.convert(fields, JobSpec)
+    except msgspec.ValidationError as error:
+        problem, _, field = str(error).partition(" - at `$.")
+        raise HocketError(f"{field.rstrip('`') or 'the job'} is not valid: {problem}") from None
+
+
+def _send(client: Client, spec: JobSpec, key: str) -> Acknowledgement:
+    advice = f"to settle it, submit the same job again with --key {key}"
+    try:
+        return client.submit(spec, key)
+    except OutcomeUnknown as error:
+        raise OutcomeUnknown(f"{error}; {advice}") from None
+    except KeyboardInterrupt:
+        raise OutcomeUnknown(f"interrupted, but the job may have been made; {advice}") from None

@@ -1,0 +1,166 @@
+"""`hocket why`: the planner's reasons, which are data, put into plain words."""
+
+import textwrap
+from collections.abc import Iterator
+
+import typer
+
+from hocket.cli import words
+from hocket.cli.options import JobId, SiteFolder
+from hocket.cli.output import AsJson, print_json
+from hocket.client import Client
+from hocket.model.api import FINISHED, ClusterView, JobDetail, Why
+from hocket.model.planning import Running, Waiting
+
+TOO_SMALL_TO_TELL = 0.0005
+
+
+def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Say why a job waits, or why it is where it is and what taking turns does for it."""
+    with Client.for_site(site) as client:
+        answer = client.why(job)
+        paragraphs = list(explain(answer, client.cluster()))
+    if as_json:
+        print_json({"words": paragraphs, "why": answer})
+    else:
+        wrap = textwrap.TextWrapper(width=88, break_on_hyphens=False)
+        typer.echo("\n\n".join(map(wrap.fill, paragraphs)))
+
+
+def explain(why: Why, cluster: ClusterView) -> Iterator[str]:
+    job = why.job
+    if job.state == "queued":
+        yield _waiting(job, why.explanation, cluster)
+    elif job.state == "held":
+        yield f"Job {job.job} is held: {job.reason}."
+        yield f"An operator decides, with `hocket release {job.job}` or `hocket cancel {job.job}`."
+    elif job.state in FINISHED:
+        yield f"Job {job.job} has finished ({job.state}){job.reason and ': '}{job.reason}."
+    elif job.state == "stopping":
+        yield f"Job {job.job} is stopping: {job.reason}."
+        yield _awaited(job)
+    else:
+        yield _place(why)
+        if len(why.racks) > 1:
+            yield _company(why)
+            yield _timing(why, cluster)
+        if job.state == "starting" or any(rank.silent for rank in job.ranks):
+            yield _awaited(job)
+    if why.measured_loss is not None:
+        lost = words.percent(why.measured_loss)
+        yield f"As measured, it has lost {lost} of its time to the network."
+
+
+def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: ClusterView) -> str:
+    opening = f"Job {job.job} was submitted {words.since(job.submitted_s)} ago, and waits"
+    needs = words.count(job.accelerators, "accelerator")
+    match explanation:
+        case Waiting("slots"):
+            free = round(cluster.goodput.idle * cluster.accelerators)
+            spread = ", but in pieces that it cannot use" if free >= job.accelerators else ""
+            return f"{opening} for room. It needs {needs}, and {free:,} can be had{spread}."
+        case Waiting("behind", behind):
+            return (
+                f"{opening} behind job {behind}, which goes first. The free accelerators are kept "
+                "for that job. One with a short --time-limit may use them meanwhile."
+            )
+        case Waiting("fit", _, loss, until_s):
+            latest = f" It stops being choosy at {words.clock(until_s)}." if until_s else ""
+            return (
+                f"{opening} for a better place. It would fit now, but on links where "
+                f"{words.percent(loss or 0)} of its time would be lost to the network.{latest}"
+            )
+        case Waiting("quota"):
+            return (
+                f"{opening} because {needs} more would put the tenant {job.tenant} over its "
+                "quota. `hocket usage` shows the quota, and who holds it."
+            )
+        case _:
+            return f"{opening} for the planner to look at it."
+
+
+def _place(why: Why) -> str:
+    job = why.job
+    servers = words.listing([rank.server_name for rank in job.ranks])
+    opening = f"Job {job.job} is {job.state} on {servers}"
+    if len(job.ranks) == 1:
+        return f"{opening}. It fits in one server, so it sends nothing over the network."
+    if len(why.racks) == 1:
+        return f"{opening}. These are all in rack {why.racks[0]}, so it needs no spine link."
+    pinned = f" {words.count(len(job.plan.pins), 'flow')} of its burst go by a chosen spine."
+    return (
+        f"{opening}. These are in racks {words.listing(why.racks)}, so its bursts cross the "
+        f"spines.{pinned if job.plan.pins else ''}"
+    )
+
+
+def _company(why: Why) -> str:
+    if not why.shared_links:
+        return "It has to share no link with another job."
+    links_with: dict[tuple[str, ...], list[str]] = {}
+    for link in why.shared_links:
+        links_with.setdefault(link.jobs, []).append(link.name)
+    shares = [
+        f"{words.listing(links, most=4)} with job{'s' * (len(jobs) > 1)} {words.listing(jobs)}"
+        for jobs, links in links_with.items()
+    ]
+    return f"It shares {'; '.join(shares)}."
+
+
+def _timing(why: Why, cluster: ClusterView) -> str:
+    job = why.job
+    expected = why.explanation if isinstance(why.explanation, Running) else None
+    sentences = [_taking_turns(job, expected) if job.plan.turns else _running_free(why, cluster)]
+    if expected and not job.plan.turns and expected.planned_loss > TOO_SMALL_TO_TELL:
+        sentences.append(f"Collisions should cost it {words.percent(expected.planned_loss)}.")
+    if expected and expected.own_loss > TOO_SMALL_TO_TELL:
+        sentences.append(
+            f"Even alone it sends more than its links carry, which costs it "
+            f"{words.percent(expected.own_loss)}."
+        )
+    return " ".join(sentences)
+
+
+def _taking_turns(job: JobDetail, expected: Running | None) -> str:
+    assert job.plan.turns
+    text = f"It takes turns: one burst every {words.ms(job.plan.turns.period_ms)}"
+    text += f", where its own loop is {words.ms(job.profile.iteration_ms)}." if job.profile else "."
+    if not expected:
+        return text
+    saved = expected.free_loss - expected.planned_loss
+    balance = (
+        f"so timing saves it {words.percent(saved)}"
+        if saved >= 0
+        else f"so it gives up {words.percent(-saved)} for its neighbours to gain more"
+    )
+    return (
+        f"{text} That should cost it {words.percent(expected.planned_loss)} of its time. Running "
+        f"free, collisions would cost it {words.percent(expected.free_loss)}, {balance}."
+    )
+
+
+def _running_free(why: Why, cluster: ClusterView) -> str:
+    if not why.shared_links:
+        cause = "it has nobody to take turns with"
+    elif not cluster.timing:
+        cause = "timing is switched off for the whole cluster"
+    elif not why.job.spec.timing:
+        cause = "timing is switched off for this job"
+    elif cluster.policy not in ("hocket", "cassini"):
+        cause = f"the scheduler's policy, {cluster.policy}, times nobody"
+    elif not why.job.profile:
+        cause = "its loop is not known yet; a job shows its loop by going through the gate"
+    else:
+        cause = "taking turns would cost more than the collisions do"
+    return f"It runs free, because {cause}."
+
+
+def _awaited(job: JobDetail) -> str:
+    if silent := [rank.server_name for rank in job.ranks if rank.silent]:
+        return (
+            f"Nothing is heard from {words.listing(silent)}. The job's slots there stay reserved "
+            "until the agent is back, or `hocket fence` says that the server is off."
+        )
+    done = "running" if job.state == "starting" else "gone"
+    servers = words.listing([rank.server_name for rank in job.ranks if rank.state != done])
+    return f"It waits for word from {servers} that its processes are {done}."
