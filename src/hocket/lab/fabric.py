@@ -90,11 +90,15 @@ class Fabric:
         return _run([*self.enter(namespace), *command], lines)
 
 
+def check_namespaces() -> None:
+    """Raises `NoFabricError` where this user may not make them."""
+    _run([*_as_root(), _tool("ip"), "link", "add", "type", "veth"])
+
+
 def _hold(names: list[str], keeper: Keeper, log: Path) -> dict[str, int]:
     """The process that holds each namespace. The first holds the user namespace too."""
-    as_root = [_tool("unshare"), "--user", "--map-root-user", "--net"]
-    _run([*as_root, "true"])
-    (first,) = _start_holders(as_root, 1, keeper, log)
+    check_namespaces()
+    (first,) = _start_holders(_as_root(), 1, keeper, log)
     others = _start_holders(
         [*_enter(first), _tool("unshare"), "--net"], len(names) - 1, keeper, log
     )
@@ -116,6 +120,10 @@ def _is_holding(pid: int) -> bool:
         return Path(f"/proc/{pid}/comm").read_text().strip() == _HOLD[0]
     except OSError:
         return False
+
+
+def _as_root() -> list[str]:
+    return [_tool("unshare"), "--user", "--map-root-user", "--net"]
 
 
 def _enter(holder: int) -> list[str]:

@@ -20,32 +20,40 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from hocket.lab.processes import power_off
 from hocket.model.errors import HocketError
 
-PR_SET_CHILD_SUBREAPER = 36
+_SET_CHILD_SUBREAPER = 36
+_STOP = b"\n"
 
 
 class Spawn(msgspec.Struct):
     command: list[str]
-    environment: dict[str, str]
+    environment: dict[str, str]  # added to the keeper's own
     log: str
 
 
 class Keeper:
     """Starts a keeper process, and speaks to it."""
 
-    def __init__(self, delete: Sequence[Path] = ()) -> None:
+    def __init__(self, environment: Mapping[str, str] = {}, delete: Sequence[Path] = ()) -> None:
         self._lock = threading.Lock()
         self._process = subprocess.Popen(
             [sys.executable, "-m", __name__, *delete],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            env={**os.environ, **environment},
             start_new_session=True,
         )
         self.process = psutil.Process(self._process.pid)
 
+    @property
+    def running(self) -> bool:
+        return self._process.poll() is None
+
     def spawn(
-        self, command: Sequence[str], log: Path, environment: Mapping[str, str] = os.environ
+        self, command: Sequence[str], log: Path, environment: Mapping[str, str] = {}
     ) -> psutil.Process:
         """Start a process in a session of its own, with its output appended to `log`."""
         requests, replies = self._process.stdin, self._process.stdout
@@ -61,26 +69,21 @@ class Keeper:
 
     def stop(self) -> None:
         """Returns when every process is gone."""
-        self._process.terminate()
-        self._process.communicate()
-
-
-def is_alive(process: psutil.Process) -> bool:
-    with suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
+        if self._process.returncode is None:
+            self._process.communicate(_STOP)
 
 
 def _keep(folders: Sequence[str]) -> None:
-    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     signal.signal(signal.SIGCHLD, _reap)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     try:
-        for line in sys.stdin.buffer:
+        while (line := sys.stdin.buffer.readline()) not in (b"", _STOP):
             _answer(msgspec.json.decode(line, type=Spawn))
     finally:
-        signal.signal(signal.SIGTERM, signal.SIG_IGN)
-        _kill_descendants()
+        while descendants := psutil.Process().children(recursive=True):
+            power_off(descendants)
+            _reap()
         for folder in folders:
             shutil.rmtree(folder, ignore_errors=True)
 
@@ -91,7 +94,7 @@ def _answer(request: Spawn) -> None:
         pid = os.posix_spawnp(
             request.command[0],
             request.command,
-            request.environment,
+            {**os.environ, **request.environment},
             file_actions=[
                 (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
                 (os.POSIX_SPAWN_OPEN, 1, request.log, append, 0o600),
@@ -109,14 +112,6 @@ def _reap(*_: object) -> None:
     with suppress(ChildProcessError):
         while os.waitpid(-1, os.WNOHANG)[0]:
             pass
-
-
-def _kill_descendants() -> None:
-    while descendants := psutil.Process().children(recursive=True):
-        for process in descendants:
-            with suppress(psutil.NoSuchProcess):
-                process.kill()
-        _reap()
 
 
 if __name__ == "__main__":

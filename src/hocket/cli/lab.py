@@ -1,0 +1,129 @@
+"""Commands that run a whole cluster on this machine."""
+
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from hocket.cli.options import SiteFolder
+from hocket.cli.output import note
+from hocket.model.cluster import Routing
+from hocket.model.planning import Policy
+from hocket.site.config import site_folder
+
+if TYPE_CHECKING:
+    from hocket.lab.lab import Lab
+
+RESTART_AFTER_S = 5.0
+
+Loopback = Annotated[
+    bool, typer.Option("--loopback", help="Use no namespaces, and so no rate limits.")
+]
+
+
+def up(
+    site: SiteFolder = None,
+    racks: Annotated[int, typer.Option(min=1, max=32)] = 4,
+    servers_per_rack: Annotated[int, typer.Option(min=1, max=32)] = 2,
+    spines: Annotated[int, typer.Option(min=1, max=16)] = 1,
+    link_mbps: Annotated[float, typer.Option(min=1, help="Each spine link, each way.")] = 100,
+    routing: Routing = "hashed",
+    cluster: Annotated[
+        Path | None, typer.Option(help="A cluster file to use in place of the options above.")
+    ] = None,
+    policy: Policy = "hocket",
+    loopback: Loopback = False,
+    detach: Annotated[bool, typer.Option("--detach", "-d", help="Return once it is up.")] = False,
+) -> None:
+    """Start a lab: a store, three replicas, and emulated servers on a rate-limited network.
+
+    It needs no root. Ctrl-C or `hocket down` ends it and deletes its folder.
+    """
+    from hocket.lab.lab import Lab, lab_cluster
+    from hocket.site.cluster_file import load_cluster
+
+    link_gbps = link_mbps / 1000
+    shape = (
+        lab_cluster(racks, servers_per_rack, spines=spines, routing=routing, link_gbps=link_gbps)
+        if cluster is None
+        else load_cluster(cluster)
+    )
+    let_go = _fork() if detach else None
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    note(f"Starting a lab of {shape.servers} servers in {shape.racks} racks...")
+    try:
+        with Lab(shape, site_folder(site), policy=policy, loopback=loopback) as lab:
+            note(_welcome(lab, "" if site is None else f"export HOCKET_SITE={lab.folder}"))
+            if let_go:
+                let_go()
+            _watch(lab)
+    except KeyboardInterrupt:
+        pass
+    note("The lab is down.")
+
+
+def down(site: SiteFolder = None) -> None:
+    """End the lab and every job in it, and delete its folder."""
+    from hocket.lab.teardown import take_down
+
+    folder = site_folder(site)
+    note("The lab is down." if take_down(folder) else f"No lab is in {folder}.")
+
+
+def _welcome(lab: "Lab", first_step: str) -> str:
+    cluster = lab.cluster
+    gbps = max(cluster.link_gbps)
+    network = f"{gbps * 1000:g} Mbit/s links" if lab.fabric else "loopback, with no rate limits"
+    accelerators = cluster.accelerators_per_server * min(cluster.servers, 3)
+    steps = [
+        first_step,
+        f"hocket submit --accelerators {accelerators} -- hocket-emulate --gbps {gbps:g}",
+        "hocket jobs",
+        "hocket down",
+    ]
+    return "\n".join(
+        [
+            f"The lab is up: {cluster.accelerators} emulated accelerators on {network}.",
+            f"It is single-user: every job runs under your account. Logs: {lab.folder}/nodes. Try:",
+            *(f"  {step}" for step in steps if step),
+        ]
+    )
+
+
+def _watch(lab: "Lab") -> None:
+    """Start again any node that dies, as a service manager would, until the lab is taken down."""
+    while lab.running:
+        dead = [node for node in lab.nodes if not node.alive]
+        time.sleep(0.5)
+        if dead and lab.running:
+            names = ", ".join(node.name for node in dead)
+            note(f"Restarting {names} in {RESTART_AFTER_S:g} s, because it has ended.")
+            time.sleep(RESTART_AFTER_S)
+            for node in dead:
+                node.start()
+
+
+def _fork() -> Callable[[], None]:
+    """Carry on in a child. The parent exits when that fails, or calls the function returned."""
+    readable, writable = os.pipe()
+    if child := os.fork():
+        os.close(writable)
+        raise typer.Exit(0 if os.read(readable, 1) else _exit_code(child))
+
+    def let_go() -> None:
+        os.setsid()
+        nowhere = os.open(os.devnull, os.O_RDWR)
+        for stream in (sys.stdin, sys.stdout, sys.stderr):
+            os.dup2(nowhere, stream.fileno())
+        os.write(writable, b".")
+
+    return let_go
+
+
+def _exit_code(child: int) -> int:
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])

@@ -1,0 +1,182 @@
+"""A whole site on one machine: replicas with their store, and an agent for every server.
+
+Replicas, agents and clients talk over loopback, which stands for a site's management network. Only
+the jobs' processes enter their servers' namespaces and send over the fabric.
+
+    with Lab(lab_cluster(racks=2, servers_per_rack=2), folder) as lab, lab.client() as client:
+        client.wait(client.submit(JobSpec(("hocket-emulate",), accelerators=32)).job)
+"""
+
+import shlex
+import sys
+import time
+from collections.abc import Sequence
+from ipaddress import IPv4Address
+from pathlib import Path
+from typing import Self
+
+import psutil
+
+from hocket.client import Client, OutcomeUnknown, Refused
+from hocket.lab import wiring
+from hocket.lab.fabric import Fabric
+from hocket.lab.node import Node
+from hocket.lab.processes import is_alive, power_off, variable_of, with_descendants
+from hocket.lab.teardown import claim_folder
+from hocket.model.cluster import Cluster, Routing
+from hocket.model.errors import HocketError
+from hocket.model.planning import Policy
+from hocket.site.create import create_site, local_replicas
+
+LINK_GBPS = 0.1
+READY_TIMEOUT_S = 180.0
+
+_SERVER_VARIABLE = "HOCKET_SERVER"
+_HOCKET = [sys.executable, "-m", "hocket"]
+
+
+def lab_cluster(
+    racks: int,
+    servers_per_rack: int,
+    *,
+    spines: int = 1,
+    routing: Routing = "hashed",
+    link_gbps: float = LINK_GBPS,
+    accelerators_per_server: int = 8,
+) -> Cluster:
+    """A cluster with links slow enough for one machine to fill."""
+    return Cluster(
+        rack_of=tuple(server // servers_per_rack for server in range(racks * servers_per_rack)),
+        link_gbps=(link_gbps,) * (racks * spines * 2),
+        spines=spines,
+        accelerators_per_server=accelerators_per_server,
+        server_gbps=4 * spines * link_gbps,
+        routing=routing,
+    )
+
+
+class Lab:
+    """Making one writes the site and builds the network. `start`, or `with`, runs the nodes.
+
+    `folder` must be new or empty. It is deleted at the end, unless `keep_folder` is given.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        folder: Path,
+        *,
+        policy: Policy = "hocket",
+        loopback: bool = False,
+        replicas: int = 3,
+        users: Sequence[str] = (),
+        keep_folder: bool = False,
+    ) -> None:
+        self.cluster = cluster
+        self.folder = folder = folder.absolute()
+        self._keeper = claim_folder(folder, keep_folder)
+        try:
+            self.site = create_site(folder, cluster, local_replicas(replicas), users=users)
+            self.fabric = None if loopback else Fabric(cluster, self._keeper, folder / "fabric.log")
+            self.replicas = [self._replica(number, policy) for number in range(replicas)]
+            self.agents = [self._agent(server) for server in range(cluster.servers)]
+        except BaseException:
+            self.stop()
+            raise
+
+    def __enter__(self) -> Self:
+        try:
+            self.start()
+        except BaseException:
+            self.stop()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    @property
+    def nodes(self) -> list[Node]:
+        return [*self.replicas, *self.agents]
+
+    @property
+    def running(self) -> bool:
+        """False once `stop` or `hocket down` has ended it."""
+        return self._keeper.running
+
+    def start(self) -> None:
+        """Start every node that is not running, and wait until the whole cluster is up."""
+        for node in self.nodes:
+            node.start()
+        deadline_s = time.monotonic() + READY_TIMEOUT_S
+        with self.client(within_s=1.0) as client:
+            while (missing := self._missing(client)) is not None:
+                if dead := next((node for node in self.nodes if not node.alive), None):
+                    raise HocketError(f"the lab's {dead.name} ended: {dead.last_words()}")
+                if time.monotonic() > deadline_s:
+                    raise HocketError(f"the lab did not come up: {missing}")
+                time.sleep(0.2)
+
+    def stop(self) -> None:
+        self._keeper.stop()
+
+    def client(self, user: str = "admin", within_s: float = 30.0) -> Client:
+        return Client.for_site(self.folder, user, within_s)
+
+    def leader(self) -> Node:
+        with self.client() as client:
+            view = client.cluster()
+        return self.replicas[[replica.leader for replica in view.replicas].index(True)]
+
+    def processes(self) -> list[psutil.Process]:
+        """All of the lab's, those of its jobs included."""
+        return self._keeper.process.children(recursive=True)
+
+    def power_off(self, server: int) -> None:
+        """Kill a server's agent and all its jobs' processes. Its disk stays as it is."""
+        self.agents[server].kill()
+        while theirs := [
+            process
+            for process in self.processes()
+            if variable_of(process, _SERVER_VARIABLE) == str(server) and is_alive(process)
+        ]:
+            power_off(with_descendants(theirs))
+
+    def _missing(self, client: Client) -> str | None:
+        try:
+            view = client.cluster()
+        except (Refused, OutcomeUnknown) as error:
+            return str(error)
+        if not all(replica.reachable for replica in view.replicas):
+            return "a replica has not joined"
+        if view.servers.get("silent") or view.servers.get("unregistered"):
+            return "an agent has not joined"
+        return None
+
+    def _replica(self, number: int, policy: Policy) -> Node:
+        return self._node(f"replica{number}", "scheduler", replica=number, policy=policy)
+
+    def _agent(self, server: int) -> Node:
+        if self.fabric is None:
+            network = {"address": self._loopback_address(server)}
+        else:
+            in_server = self.fabric.enter(f"server{server}")
+            gloo = f"GLOO_SOCKET_IFNAME={wiring.SERVER_INTERFACE}"
+            network = {
+                "address": wiring.address(server),
+                "launcher": shlex.join([*in_server, "env", gloo]),
+                "route-hook": shlex.join(self.fabric.route_hook(server)),
+            }
+        node = self._node(f"server{server}", "agent", server=server, **network)
+        node.command.append("--single-user")
+        node.environment[_SERVER_VARIABLE] = str(server)
+        return node
+
+    def _loopback_address(self, server: int) -> str:
+        """Its own, and unlike any other lab's, so that jobs can use the same ports everywhere."""
+        return str(IPv4Address("127.0.0.1") + (self.site.replicas[0].api_port << 8) + server)
+
+    def _node(self, name: str, command: str, **options: object) -> Node:
+        flags = [f"--{option}={value}" for option, value in options.items()]
+        line = [*_HOCKET, command, f"--site={self.folder}", *flags]
+        return Node(self.folder / "nodes" / name, line, self._keeper)

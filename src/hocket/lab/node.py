@@ -1,0 +1,51 @@
+"""A replica or an agent of a lab, which tests may kill, pause and start again."""
+
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+
+import psutil
+
+from hocket.lab.keeper import Keeper
+from hocket.lab.processes import is_alive, kill, send_signal, with_descendants
+
+
+class Node:
+    """`command` and `environment` may be changed, and then hold from the next start."""
+
+    def __init__(self, folder: Path, command: Sequence[str], keeper: Keeper) -> None:
+        folder.mkdir(parents=True)
+        self.name = folder.name
+        self.data = folder / "data"  # its disk
+        self.log = folder / "log"
+        self.command = [*command, f"--data={self.data}"]
+        self.environment: dict[str, str] = {}
+        self.process: psutil.Process | None = None
+        self._pid_file = folder / "pid"
+        self._keeper = keeper
+
+    @property
+    def alive(self) -> bool:
+        return self.process is not None and is_alive(self.process)
+
+    def start(self) -> None:
+        if not self.alive:
+            self.process = self._keeper.spawn(self.command, self.log, self.environment)
+            self._pid_file.write_text(f"{self.process.pid}\n")
+
+    def kill(self, *, children: bool = False) -> None:
+        """A crash. The children of a replica are its store member and its planner."""
+        kill(self._processes(children))
+
+    def pause(self, *, children: bool = False) -> None:
+        send_signal(self._processes(children), signal.SIGSTOP)
+
+    def resume(self) -> None:
+        send_signal(self._processes(children=True), signal.SIGCONT)
+
+    def last_words(self) -> str:
+        return self.log.read_text(errors="replace").strip().rpartition("\n")[2]
+
+    def _processes(self, children: bool) -> list[psutil.Process]:
+        itself = [] if self.process is None else [self.process]
+        return with_descendants(itself) if children else itself

@@ -1,0 +1,47 @@
+"""How a lab marks its folder and its processes, so that anyone can take it down."""
+
+import os
+import shutil
+import sysconfig
+from pathlib import Path
+
+import psutil
+
+from hocket.lab.keeper import Keeper
+from hocket.lab.processes import power_off, variable_of, with_descendants
+from hocket.model.errors import HocketError
+
+_LAB_VARIABLE = "HOCKET_LAB"
+_MARKER = "lab"
+
+
+def claim_folder(folder: Path, keep_folder: bool) -> Keeper:
+    """Mark a new folder as a lab's, and start that lab's keeper."""
+    if (folder / _MARKER).exists():
+        raise HocketError(f"{folder}: a lab is here already; `hocket down` ends it")
+    if folder.exists() and any(folder.iterdir()):
+        raise HocketError(f"{folder}: a lab needs a new or empty folder; name one with --site")
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    (folder / _MARKER).write_text("This site is a lab. `hocket down` ends it and deletes it.\n")
+    return Keeper(_lab_environment(folder), delete=[] if keep_folder else [folder])
+
+
+def take_down(folder: Path) -> bool:
+    """End the lab in this folder, even one that has lost its keeper. False if there is none."""
+    if not (folder / _MARKER).exists():
+        return False
+    while processes := _marked_processes(folder):
+        power_off(with_descendants(processes))
+    shutil.rmtree(folder, ignore_errors=True)
+    return True
+
+
+def _lab_environment(folder: Path) -> dict[str, str]:
+    """Jobs find this installation's `python` and `hocket-emulate` first."""
+    path = os.pathsep.join([sysconfig.get_path("scripts"), os.environ.get("PATH", os.defpath)])
+    return {"PATH": path, _LAB_VARIABLE: str(folder.resolve())}
+
+
+def _marked_processes(folder: Path) -> list[psutil.Process]:
+    mark = str(folder.resolve())
+    return [each for each in psutil.process_iter() if variable_of(each, _LAB_VARIABLE) == mark]

@@ -1,0 +1,83 @@
+"""Real bytes on a real fabric: each link must carry what the model says it does."""
+
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from bench.fabric import BareFabric, bare_fabric
+from hocket.gate import Timing
+from hocket.lab import wiring
+from hocket.lab.fabric import NoFabricError
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.model.cluster import Cluster, Routing
+from hocket.model.flows import link_shares
+from hocket.model.job import Pattern
+from hocket.model.plan import Pin
+
+pytestmark = pytest.mark.usefixtures("namespaces")
+
+ONE_BURST = "--loops 1 --iteration-ms 200 --comm-fraction 1 --gbps 0.2 --jitter 0"
+BURST_BYTES = 5_000_000
+
+
+def assert_links_carry_their_shares(
+    bare: BareFabric,
+    cluster: Cluster,
+    servers: Sequence[int],
+    pattern: Pattern = "ring",
+    pins: Sequence[Pin] = (),
+) -> None:
+    stages = 2 if pattern == "grid" else 1
+    before = bare.fabric.sent_bytes()
+    bare.start("job", servers, f"{ONE_BURST} --pattern {pattern} --stages {stages}", Timing())
+    bare.finish()
+    after = bare.fabric.sent_bytes()
+    carried = [(new - old) / BURST_BYTES for new, old in zip(after, before, strict=True)]
+    shares = link_shares(cluster, servers, pattern, stages, pins)
+    assert carried == pytest.approx([shares.get(link, 0) for link in range(len(after))], abs=0.15)
+
+
+@pytest.mark.parametrize(
+    ("routing", "pattern"),
+    [("hashed", "ring"), ("hashed", "grid"), ("hashed", "all_to_all"), ("sprayed", "ring")],
+)
+def test_packets_take_the_links_that_the_model_names(routing: Routing, pattern: Pattern) -> None:
+    cluster = lab_cluster(3, 2, spines=3, routing=routing, link_gbps=0.5)
+    with bare_fabric(cluster) as bare:
+        assert_links_carry_their_shares(bare, cluster, (4, 0, 1, 3), pattern)
+
+
+def test_a_pin_steers_a_flow_until_it_is_lifted() -> None:
+    cluster = lab_cluster(2, 2, spines=3, routing="pinned", link_gbps=0.5)
+    pin = Pin(1, 2, (cluster.hashed_spine(1, 2) + 1) % 3)
+    with bare_fabric(cluster) as bare:
+
+        def tell_hook(*spines: object) -> None:
+            lines = "".join(f"2 {wiring.address(2)} {spine}\n" for spine in spines)
+            subprocess.run(bare.fabric.route_hook(1), input=lines, text=True, check=True)
+
+        tell_hook("none", pin.spine + 1 if pin.spine < 2 else 0, pin.spine)
+        assert_links_carry_their_shares(bare, cluster, (1, 2), pins=[pin])
+        tell_hook("none")
+        assert_links_carry_their_shares(bare, cluster, (1, 2))
+
+
+def test_a_link_holds_a_burst_to_its_rate() -> None:
+    with bare_fabric(lab_cluster(2, 1, link_gbps=0.05)) as bare:
+        bare.start("job", (0, 1), ONE_BURST, Timing())
+        (loop,) = bare.finish()["job"].loops
+    assert loop.burst_ms > 0.95 * 4 * 200
+
+
+def test_a_refusal_of_namespaces_offers_loopback_and_leaves_nothing(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    refusing = tmp_path / "unshare"
+    refusing.write_text("#!/bin/sh\necho 'unshare: Operation not permitted' >&2; exit 1\n")
+    refusing.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    with pytest.raises(NoFabricError, match=r"Operation not permitted.*--loopback"):
+        Lab(lab_cluster(2, 1), tmp_path / "lab")
+    assert not (tmp_path / "lab").exists()

@@ -1,0 +1,16 @@
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+Value = TypeVar("Value")
+
+DEADLINE_S = 120.0
+
+
+def eventually(look: Callable[[], Value | None]) -> Value:
+    """The first true value that `look` gives. The deadline is for a hang, and never for speed."""
+    deadline_s = time.monotonic() + DEADLINE_S
+    while not (value := look()):
+        assert time.monotonic() < deadline_s, f"still {value!r} after {DEADLINE_S:g} s"
+        time.sleep(0.1)
+    return value
