@@ -3,12 +3,18 @@ BIN := .venv/bin
 
 .PHONY: setup test lint format lock
 
-setup: .venv/ready
+setup: .venv/ready .venv/compiled
 
 .venv/ready: pyproject.toml requirements.lock
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --requirement requirements.lock
 	$(BIN)/pip install --quiet --no-deps --editable .
+	touch $@
+
+# Numba's cache does not notice a change to a function called from another file.
+.venv/compiled: .venv/ready $(shell grep -rlE '^@(compiled|vectorized)' --include='*.py' src/hocket/planner)
+	rm -f src/hocket/planner/__pycache__/*.nb[ci]
+	$(BIN)/python -m hocket.planner.warm
 	touch $@
 
 test: lint

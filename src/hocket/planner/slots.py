@@ -2,6 +2,8 @@
 
 from bisect import insort
 
+import numpy as np
+
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Placement
 
@@ -14,8 +16,13 @@ class Slots:
         self._unusable: set[int] = set()
         self._shared: list[list[int]] = [[] for _ in range(self._width)]  # by free slots
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
+        self.idle_counts = np.array([len(servers) for servers in self.idle])
         self.idle_servers = cluster.servers
         self.free_accelerators = cluster.accelerators
+
+    @property
+    def usable_servers(self) -> int:
+        return len(self._free) - len(self._unusable)
 
     def take(self, placement: Placement) -> None:
         for server in placement.servers:
@@ -71,4 +78,6 @@ class Slots:
     def _count(self, server: int, sign: int) -> None:
         free = len(self._free[server])
         self.free_accelerators += sign * free
-        self.idle_servers += sign * (free == self._width)
+        if free == self._width:
+            self.idle_counts[self._rack_of[server]] += sign
+            self.idle_servers += sign

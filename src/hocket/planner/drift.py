@@ -1,0 +1,87 @@
+"""What a timetable will cost once loops jitter, and how late each job may be for its turn.
+
+A timed job's lateness is a random walk. Jitter moves it either way, padding pulls it back, and
+the gate stops it at zero. When it outgrows the gap behind the job's arc the job collides, which
+makes it later still, and it ends by skipping a turn. So padding costs a little on every loop and
+skips cost a whole period on a few, and the mean time that such a walk takes to reach a barrier
+says how few. A rival that is not in step is more jitter, and a longer burst on average.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from hocket.planner.circle import in_step, overlap_ms, small_circle_ms
+from hocket.planner.compiled import Floats, compiled
+
+COLLISION_SPREAD = 1.5  # jitter from a free rival per ms of mean delay; it comes in runs of loops
+OVERSHOOT = 1.17  # deviations by which a walk in whole steps passes its two barriers
+SLIP_DEVIATIONS = 3.0
+MOST_SLIP = 0.4  # of the period
+
+
+class Part(NamedTuple):
+    """Some jobs of the affinity graph, as arrays."""
+
+    loop_ms: Floats
+    burst_ms: Floats
+    jitter_ms: Floats
+    servers: Floats
+    outside_ms: Floats  # mean delay in a loop from rivals that are not in the part
+    clash: Floats  # [j, k]: how much longer both take for what they send at the same time
+
+
+@compiled
+def lost_servers(part: Part, period_ms: Floats, shift_ms: Floats) -> float:
+    """The servers' worth of time that these jobs lose. A period of 0 runs free."""
+    lost = 0.0
+    for job in range(len(period_ms)):
+        mean_ms, _ = outlook(part, period_ms, shift_ms, job)
+        lost += part.servers[job] * (1 - part.loop_ms[job] / mean_ms)
+    return lost
+
+
+@compiled
+def outlook(part: Part, period_ms: Floats, shift_ms: Floats, job: int) -> tuple[float, float]:
+    """A job's mean loop under a timetable, and the slip that suits it."""
+    burst_ms, own_period_ms = part.burst_ms[job], period_ms[job]
+    random_ms, steady_ms = part.outside_ms[job], 0.0
+    gap_ms, next_clash = own_period_ms, 1.0
+    for rival in range(len(period_ms)):
+        clash = part.clash[job, rival]
+        if clash == 0:
+            continue
+        if not in_step(own_period_ms, period_ms[rival]):
+            random_ms += clash * burst_ms * part.burst_ms[rival] / part.loop_ms[rival]
+            continue
+        circle_ms = small_circle_ms(own_period_ms, period_ms[rival])
+        offset_ms = (shift_ms[rival] - shift_ms[job]) % circle_ms
+        both_ms = overlap_ms(circle_ms, offset_ms, burst_ms, part.burst_ms[rival])
+        steady_ms += _stretch(clash) * both_ms * circle_ms / period_ms[rival]
+        if offset_ms - burst_ms < gap_ms:
+            gap_ms, next_clash = offset_ms - burst_ms, clash
+    busy_ms = part.loop_ms[job] + random_ms + steady_ms
+    if own_period_ms == 0:
+        return busy_ms, 0.0
+    pad_ms = own_period_ms - busy_ms
+    deviation_ms = math.hypot(part.jitter_ms[job], COLLISION_SPREAD * random_ms)
+    gap_ms = max(0.0, gap_ms - random_ms)
+    absorbed_ms = max(0.0, pad_ms) / next_clash  # the overlap whose delay the padding wins back
+    skips = _skip_rate(pad_ms, deviation_ms, gap_ms + absorbed_ms / 2)
+    slip_ms = gap_ms + absorbed_ms + SLIP_DEVIATIONS * deviation_ms
+    return max(busy_ms, own_period_ms * (1 + skips)), min(slip_ms, MOST_SLIP * own_period_ms)
+
+
+@compiled
+def _stretch(clash: float) -> float:
+    """Delay per ms of planned overlap: a stretched burst overlaps more, and stretches more."""
+    return clash / max(0.1, 1 - clash)
+
+
+@compiled
+def _skip_rate(pad_ms: float, deviation_ms: float, barrier_ms: float) -> float:
+    barrier_ms += OVERSHOOT * deviation_ms
+    climb = min(50.0, 2 * pad_ms * barrier_ms / deviation_ms**2)
+    steepness = 1.0 if abs(climb) < 1e-3 else 2 * (np.expm1(climb) - climb) / climb**2
+    return float(1 / (1 + steepness * (barrier_ms / deviation_ms) ** 2))
