@@ -9,6 +9,7 @@ setup: .venv/ready .venv/compiled
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --requirement requirements.lock
 	$(BIN)/pip install --quiet --no-deps --editable .
+	$(BIN)/python -m hocket.scheduler.store.programs
 	touch $@
 
 # Numba's cache does not notice a change to a function called from another file.

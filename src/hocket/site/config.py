@@ -79,6 +79,11 @@ class Site(Struct, frozen=True):
     def token_key_file(self) -> Path:
         return self.credentials_folder / "tokens.key"
 
+    @property
+    def new_store_file(self) -> Path:
+        """Leave to make an empty store, once. Without it, that takes `hocket store create`."""
+        return self.folder / "new-store"
+
     def credentials_file(self, identity: Identity) -> Path:
         return self.credentials_folder / f"{identity}.pem"
 

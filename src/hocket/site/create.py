@@ -48,6 +48,7 @@ def create_site(
     create_authorities(site)
     write_secret(site.token_key_file, secrets.token_bytes(32))
     issue(site, identities)
+    site.new_store_file.touch()
     return site
 
 

@@ -33,6 +33,13 @@ def store_context(site: Site, replica: int) -> ssl.SSLContext:
     return _context(ssl.PROTOCOL_TLS_CLIENT, site.store_ca_file, credentials)
 
 
+def supervisor_context(site: Site, replica: int) -> ssl.SSLContext:
+    credentials = site.store_credentials_file(replica)
+    context = _context(ssl.PROTOCOL_TLS_SERVER, site.store_ca_file, credentials)
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
 def _context(protocol: int, authority: Path, credentials: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_2

@@ -1,0 +1,95 @@
+"""Calls to one etcd member, through its JSON gateway."""
+
+import ssl
+from collections.abc import AsyncGenerator
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from hocket.model.errors import HocketError
+
+T = TypeVar("T")
+
+_BROKEN = (aiohttp.ClientError, OSError, msgspec.DecodeError)
+
+
+class OutcomeUnknown(HocketError):
+    """The request may have been carried out, may still be, or may never be."""
+
+
+class StoreFull(OutcomeUnknown):
+    """The store is out of space. etcd may say so of a write that it has just carried out."""
+
+
+class NotTaken(OutcomeUnknown):
+    """This member did nothing with the request, so another may be asked at once."""
+
+
+class NoAnswer(OutcomeUnknown):
+    """The deadline passed."""
+
+
+class Nothing(Struct):
+    """An answer whose content is of no interest."""
+
+
+class _Failure(Struct):
+    message: str = ""
+
+
+class Gateway:
+    def __init__(self, context: ssl.SSLContext) -> None:
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout()
+        )
+
+    async def call(
+        self, endpoint: str, path: str, request: object, answer: type[T], deadline_s: float
+    ) -> T:
+        try:
+            async with self.session.post(
+                f"{endpoint}/v3/{path}",
+                data=msgspec.json.encode(request),
+                timeout=aiohttp.ClientTimeout(total=deadline_s),
+            ) as response:
+                body = await response.read()
+            if response.status != 200:
+                raise _error(endpoint, msgspec.json.decode(body, type=_Failure).message)
+            return msgspec.json.decode(body, type=answer, strict=False)
+        except aiohttp.ClientConnectorError as error:
+            raise NotTaken(f"the store at {endpoint} is not there: {error.os_error}") from None
+        except TimeoutError:
+            raise NoAnswer(f"the store at {endpoint} was silent for {deadline_s:.1f} s") from None
+        except _BROKEN as error:
+            raise OutcomeUnknown(f"the store at {endpoint} broke off: {error}") from None
+
+    async def stream(
+        self, endpoint: str, path: str, request: object, answer: type[T], quiet_s: float
+    ) -> AsyncGenerator[T]:
+        """The answers to a streaming call, until it breaks or is quiet for too long."""
+        try:
+            async with self.session.post(
+                f"{endpoint}/v3/{path}",
+                data=msgspec.json.encode(request),
+                timeout=aiohttp.ClientTimeout(connect=quiet_s, sock_read=quiet_s),
+            ) as response:
+                unfinished = bytearray()
+                async for chunk in response.content.iter_any():
+                    unfinished += chunk
+                    if b"\n" in chunk:
+                        *lines, unfinished = unfinished.split(b"\n")
+                        for line in lines:
+                            yield msgspec.json.decode(line, type=answer, strict=False)
+        except _BROKEN:
+            return
+
+
+def _error(endpoint: str, message: str) -> OutcomeUnknown:
+    sentence = f"the store at {endpoint} says: {message.removeprefix('etcdserver: ')}"
+    if "database space exceeded" in message:
+        return StoreFull(sentence)
+    if "not supported for learner" in message:
+        return NotTaken(sentence)
+    return OutcomeUnknown(sentence)

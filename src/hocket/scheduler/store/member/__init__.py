@@ -1,0 +1,1 @@
+"""The store member that runs beside a replica. Start reading at `rules`."""

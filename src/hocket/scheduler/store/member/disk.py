@@ -1,0 +1,78 @@
+"""A member's folders. Each life of the member has its own, which appears whole or not at all.
+
+member-000007/   the present life: life.json, etcd's data, etcd.log, and the seed if founded
+member-000006/   the life before, kept only for an operator to look at
+scratch/         unfinished work
+"""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from hocket.scheduler.store.member import wal
+from hocket.scheduler.store.member.rules import Position
+
+DATA = "etcd"
+SEED = "seed.db"
+_LIFE = "life.json"
+
+
+class Life(Struct, frozen=True):
+    generation: int
+    peer_url: str
+    roll: str | None = None  # the one that it was founded from
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.resolve()
+
+    def current(self) -> Path | None:
+        return max(self.folder.glob("member-*"), default=None)
+
+    def life(self) -> Life | None:
+        if current := self.current():
+            try:
+                return msgspec.json.decode((current / _LIFE).read_bytes(), type=Life)
+            except (FileNotFoundError, msgspec.DecodeError):
+                pass
+        return None
+
+    def position(self) -> Position | None:
+        current, life = self.current(), self.life()
+        if current is None or life is None:
+            return None
+        return Position(life.generation, *wal.last_entry(current / DATA / "member" / "wal"))
+
+    def new_scratch(self) -> Path:
+        """An empty folder that only we can enter. The one before it is deleted."""
+        scratch = self.folder / "scratch"
+        shutil.rmtree(scratch, ignore_errors=True)
+        scratch.mkdir(mode=0o700, parents=True, exist_ok=True)
+        return Path(tempfile.mkdtemp(dir=scratch))
+
+    def begin(self, life: Life, scratch: Path) -> Path:
+        """Make a scratch folder the member's present one, durably."""
+        (scratch / _LIFE).write_bytes(msgspec.json.encode(life))
+        for path in (*scratch.rglob("*"), scratch):
+            sync(path)
+        earlier = sorted(self.folder.glob("member-*"))
+        number = int(earlier[-1].name.removeprefix("member-")) + 1 if earlier else 1
+        current = scratch.rename(self.folder / f"member-{number:09}")
+        for path in (self.folder, *self.folder.parents[:2]):
+            sync(path)
+        for folder in earlier[:-1]:
+            shutil.rmtree(folder, ignore_errors=True)
+        return current
+
+
+def sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

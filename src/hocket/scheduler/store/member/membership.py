@@ -1,0 +1,81 @@
+"""Changing the store's list of members, through a voter that has a leader."""
+
+import secrets
+
+from msgspec import Struct, field
+
+from hocket.model.errors import HocketError
+from hocket.scheduler.store.gateway import Gateway, Nothing
+from hocket.scheduler.store.member.rules import Joining, Running, View, majority
+from hocket.site.config import Replica, Site
+
+DEADLINE_S = 3.0
+
+
+class _Member(Struct):
+    id: int = field(name="ID")
+    peer_urls: list[str] = field(name="peerURLs")
+    learner: bool = field(name="isLearner", default=False)
+
+    def is_at(self, replica: Replica) -> bool:
+        address = replica.store_peer_url.removeprefix("https://")
+        return self.peer_urls[0].endswith((f"/{address}", f"@{address}"))
+
+
+class _Members(Struct):
+    members: list[_Member]
+
+
+def new_peer_url(replica: Replica) -> str:
+    """An address that no earlier life of the member had.
+
+    A joining etcd asks any peer which member has its address, and takes that identity. A peer that
+    lags would hand it the identity of the voter that it replaces, with none of that voter's log.
+    """
+    return replica.store_peer_url.replace("//", f"//{secrets.token_hex(6)}@")
+
+
+class Membership:
+    def __init__(self, gateway: Gateway, site: Site, through: int) -> None:
+        self._gateway = gateway
+        self._replicas = site.replicas
+        self._endpoint = site.replicas[through].store_url
+
+    async def replace(self, me: int, peer_url: str, view: View) -> str:
+        """Swap our stopped member for a new learner, and return etcd's `initial-cluster`.
+
+        Once this is committed, the others hold all that the old member ever helped to commit.
+        """
+        members = (await self._call("list", {})).members
+        others = [m for m in members if not m.learner and not m.is_at(self._replicas[me])]
+        if len(others) < majority(len(self._replicas)):
+            raise HocketError("too few voters would be left; other members must join first")
+        for member in members:
+            if self._is_in_the_way(member, me, view):
+                await self._call("remove", {"ID": str(member.id)})
+        added = await self._call("add", {"peerURLs": [peer_url], "isLearner": True})
+        return ",".join(f"{self._name(member)}={member.peer_urls[0]}" for member in added.members)
+
+    async def promote(self, peer_url: str) -> None:
+        for member in (await self._call("list", {})).members:
+            if member.learner and member.peer_urls == [peer_url]:
+                request = {"ID": str(member.id)}
+                path = "cluster/member/promote"
+                await self._gateway.call(self._endpoint, path, request, Nothing, DEADLINE_S)
+
+    def _is_in_the_way(self, member: _Member, me: int, view: View) -> bool:
+        """etcd allows only one learner, so one that nobody is tending has to go as well."""
+        if member.is_at(self._replicas[me]):
+            return True
+        return member.learner and not any(
+            member.is_at(replica) and isinstance(status, Joining | Running)
+            for replica, status in zip(self._replicas, view, strict=True)
+        )
+
+    def _name(self, member: _Member) -> str:
+        numbers = (n for n, replica in enumerate(self._replicas) if member.is_at(replica))
+        return f"replica-{next(numbers, member.id)}"
+
+    async def _call(self, verb: str, request: object) -> _Members:
+        path = f"cluster/member/{verb}"
+        return await self._gateway.call(self._endpoint, path, request, _Members, DEADLINE_S)

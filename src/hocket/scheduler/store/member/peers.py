@@ -1,0 +1,58 @@
+"""What supervisors, and an operator's commands, ask of a supervisor."""
+
+import asyncio
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from hocket.model.errors import HocketError
+from hocket.scheduler.store.member.rules import Order, Status
+from hocket.site.config import Site
+
+DEADLINE_S = 1.0
+SEED_QUIET_S = 10.0
+
+
+class Report(Struct, frozen=True):
+    status: Status
+    note: str  # what it is doing or waiting for; empty when all is well
+    clock_s: float
+
+
+class Peers:
+    def __init__(self, session: aiohttp.ClientSession, site: Site) -> None:
+        self._session = session
+        self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
+
+    async def reports(self) -> list[Report | None]:
+        return await asyncio.gather(*map(self.report, range(len(self._urls))))
+
+    async def report(self, member: int) -> Report | None:
+        timeout = aiohttp.ClientTimeout(total=DEADLINE_S)
+        try:
+            async with self._session.get(f"{self._urls[member]}/report", timeout=timeout) as answer:
+                return msgspec.json.decode(await answer.read(), type=Report)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            return None
+
+    async def fetch_seed(self, member: int, roll: str, target: Path) -> None:
+        url = f"{self._urls[member]}/seeds/{roll}"
+        timeout = aiohttp.ClientTimeout(connect=SEED_QUIET_S, sock_read=SEED_QUIET_S)
+        try:
+            async with self._session.get(url, timeout=timeout, raise_for_status=True) as answer:
+                with target.open("wb") as file:
+                    async for chunk in answer.content.iter_any():
+                        file.write(chunk)
+        except aiohttp.ClientError as error:
+            raise HocketError(f"replica {member} did not send the seed: {error}") from None
+
+    async def give(self, member: int, order: Order) -> None:
+        url, body = f"{self._urls[member]}/order", msgspec.json.encode(order)
+        timeout = aiohttp.ClientTimeout(total=10 * DEADLINE_S)
+        try:
+            async with self._session.post(url, data=body, timeout=timeout, raise_for_status=True):
+                pass
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise HocketError(f"replica {member} may not have taken the order: {error}") from None

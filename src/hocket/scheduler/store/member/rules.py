@@ -1,0 +1,244 @@
+"""When a store member may run. These rules are pure; `supervisor` carries them out.
+
+Raft is safe only while every voter remembers what it promised, and a disk that was rolled back
+looks just like one that crashed. So a running process is trusted and a disk is not: **a member
+that has stopped never starts again from its own disk.** It has two ways back.
+
+*Joining.* While the others have a leader, it has them remove it, and comes back as a new learner
+with an empty folder. It is promoted once it has caught up.
+
+*Founding.* With no leader anywhere, the members that still run stop too, and all compare disks.
+An acknowledged write is on a majority of them, and only a minority may have been rolled back, so
+some disk has it; and by Raft's own argument, so has the disk whose log is furthest on. That disk
+becomes the seed of a new *generation*: a new etcd cluster, which no older disk can take part in.
+This needs every member, since the one that is missing may hold the only true copy.
+
+The members must agree on what they compared. Each stop has a name that is never used again, and a
+*roll* lists every member's stop. A member pledges the last roll that it saw, and founds only from
+the roll that it has pledged, once all have pledged it. So there was a moment when all were stopped
+with just these disks, and after a later roll is founded nobody can found an earlier one.
+"""
+
+import hashlib
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+PATIENCE_S = 4.0  # for an election; well above the time that one takes
+
+
+class Position(Struct, frozen=True, order=True):
+    """How far on a member's log is."""
+
+    generation: int
+    term: int
+    index: int
+
+
+class Order(Struct, frozen=True):
+    """An operator's word, for what the members cannot decide by themselves."""
+
+    kind: Literal["create", "recover", "restore"]
+    without: frozenset[int] = frozenset()  # members that are off, and are not to be waited for
+    backup: str = ""  # a file on the machine that was given the order
+
+
+class Stop(Struct, frozen=True):
+    name: str
+    at_s: int
+    disk: Position | None  # none: it is empty
+    order: Order | None = None
+
+
+class Roll(Struct, frozen=True):
+    stops: tuple[Stop | None, ...]  # by member; none for one that is not waited for
+
+    @property
+    def name(self) -> str:
+        return hashlib.sha256(msgspec.json.encode(self, order="sorted")).hexdigest()[:16]
+
+    @property
+    def present(self) -> dict[int, Stop]:
+        return {member: stop for member, stop in enumerate(self.stops) if stop}
+
+    @property
+    def disks(self) -> dict[int, Position]:
+        return {member: stop.disk for member, stop in self.present.items() if stop.disk}
+
+    @property
+    def generation(self) -> int:
+        """Counted from the clock, to outrank disks that an operator's order left out."""
+        later = (disk.generation + 1 for disk in self.disks.values())
+        return max(*later, *(stop.at_s for stop in self.present.values()), 1)
+
+    @property
+    def furthest(self) -> int | None:
+        """The member whose log is furthest on, unless that log was only just begun."""
+        member = max(self.disks, key=self.disks.__getitem__, default=None)
+        return member if member is not None and self.disks[member].index else None
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether the furthest disk is sure to hold every acknowledged write."""
+        most_have_data = len(self.disks) >= majority(len(self.stops))
+        return all(self.stops) and most_have_data and self.furthest is not None
+
+
+class Stopped(Struct, frozen=True, tag=True):
+    stop: Stop
+    pledge: str | None = None  # a roll's name
+
+
+class Joining(Struct, frozen=True, tag=True):
+    pass
+
+
+class Running(Struct, frozen=True, tag=True):
+    generation: int
+    roll: str | None = None  # the one that it was founded from, whose seed it offers
+    learner: bool = False
+    led: bool = False  # it answers, and knows of a leader
+
+
+Status = Stopped | Joining | Running
+View = Sequence[Status | None]  # by member; none for one that does not answer
+
+
+class Wait(Struct, frozen=True):
+    why: str = ""  # empty when all is well
+
+
+class Halt(Struct, frozen=True):
+    why: str
+
+
+class Join(Struct, frozen=True):
+    through: int
+    generation: int
+
+
+class Promote(Struct, frozen=True):
+    through: int
+
+
+class Pledge(Struct, frozen=True):
+    roll: Roll
+
+
+class Seed(Struct, frozen=True):
+    """Found a generation on what this member has."""
+
+    source: Literal["disk", "backup", "nothing"]
+    may_have_lost: bool
+
+
+class Follow(Struct, frozen=True):
+    """Found a generation on the seed that another member offers."""
+
+    founder: int
+
+
+Instruction = Wait | Halt | Join | Promote | Pledge | Seed | Follow
+
+
+def majority(members: int) -> int:
+    return members // 2 + 1
+
+
+def leading(view: View) -> dict[int, Running]:
+    """The voters that know of a leader, in the newest generation that has one."""
+    led = {n: s for n, s in enumerate(view) if isinstance(s, Running) and s.led and not s.learner}
+    newest = max((status.generation for status in led.values()), default=0)
+    return {member: status for member, status in led.items() if status.generation == newest}
+
+
+def decide(me: int, view: View, leaderless_s: float) -> Instruction:
+    """`leaderless_s` is how long it has been since this member started or last saw a leader."""
+    mine = view[me]
+    if isinstance(mine, Running):
+        return _while_running(mine, view, leaderless_s)
+    assert isinstance(mine, Stopped)
+    return _while_stopped(me, mine, view)
+
+
+def _while_running(mine: Running, view: View, leaderless_s: float) -> Instruction:
+    stopped = [s for s in view if isinstance(s, Stopped) and (s.pledge or "") != mine.roll]
+    if _ordered("restore", stopped):
+        return Halt("an operator ordered a restore")
+    for member, status in leading(view).items():
+        if status.generation > mine.generation:
+            return Halt("the others have founded a newer generation")
+        return Promote(member) if mine.learner and mine.led else Wait()
+    if missing := _missing(view):
+        return Wait(_waiting_for(missing))
+    if len(stopped) >= majority(len(view)) or (stopped and leaderless_s > PATIENCE_S):
+        return Halt("too few members are running to elect a leader")
+    return Wait("the store is electing a leader")
+
+
+def _while_stopped(me: int, mine: Stopped, view: View) -> Instruction:
+    for member, status in enumerate(view):
+        if mine.pledge and isinstance(status, Running) and status.roll == mine.pledge:
+            return Follow(member)
+    if not _ordered("restore", view):
+        for member, status in leading(view).items():
+            return Join(member, status.generation)
+    if missing := _missing(view):
+        return Wait(_waiting_for(missing))
+    if any(isinstance(status, Running | Joining) for status in view):
+        return Wait("the members that still run have yet to elect a leader or to stop")
+    roll = Roll(tuple(status.stop if isinstance(status, Stopped) else None for status in view))
+    seeding = _seeding(roll)
+    if isinstance(seeding, Wait):
+        return seeding
+    if mine.pledge != roll.name:
+        return Pledge(roll)
+    founder, seed = seeding
+    if founder == me and all(s.pledge == roll.name for s in view if isinstance(s, Stopped)):
+        return seed
+    return Wait(f"replica {founder} is about to found the store's next generation")
+
+
+def _seeding(roll: Roll) -> tuple[int, Seed] | Wait:
+    """Which member makes the seed, and from what."""
+    orders = {stop.order.kind: member for member, stop in roll.present.items() if stop.order}
+    if "restore" in orders:
+        return orders["restore"], Seed("backup", may_have_lost=True)
+    if roll.furthest is not None and (roll.is_whole or "recover" in orders):
+        return roll.furthest, Seed("disk", may_have_lost=not roll.is_whole)
+    if roll.furthest is not None:
+        return Wait(
+            "most members' disks are empty, so acknowledged jobs may be lost; put the disks back, "
+            "or run `hocket store recover` to go on with what is left"
+        )
+    if "create" in orders and not roll.disks:
+        return orders["create"], Seed("nothing", may_have_lost=False)
+    return Wait(
+        "no member has any data; run `hocket store create` if this is a new site, "
+        "and otherwise put the disks back or run `hocket store restore BACKUP`"
+    )
+
+
+def _orders(view: View) -> list[Order]:
+    return [s.stop.order for s in view if isinstance(s, Stopped) and s.stop.order]
+
+
+def _ordered(kind: str, view: View) -> bool:
+    return any(order.kind == kind for order in _orders(view))
+
+
+def _missing(view: View) -> list[int]:
+    silent = [member for member, status in enumerate(view) if status is None]
+    if len(silent) >= majority(len(view)):
+        return silent
+    return [m for m in silent if not any(m in order.without for order in _orders(view))]
+
+
+def _waiting_for(missing: list[int]) -> str:
+    return (
+        f"the store has no leader, and replica {' and '.join(map(str, missing))} may hold writes "
+        "that no other disk has; bring it back, or if it is gone for good run "
+        "`hocket store recover`"
+    )

@@ -1,0 +1,77 @@
+"""A seed is an etcd snapshot that every member of a new generation starts from.
+
+It is taken from a lone etcd that runs for a moment on a copy of the data, and listens only on a
+socket in a private folder, so that no client can see it or write to it.
+"""
+
+import asyncio
+import shutil
+from collections.abc import Mapping
+from pathlib import Path
+
+from hocket.model.errors import HocketError
+from hocket.scheduler.store.client import RESTORED_KEY
+from hocket.scheduler.store.member import wal
+from hocket.scheduler.store.member.disk import DATA, SEED
+from hocket.scheduler.store.member.process import Etcd, last_words, run_tool
+from hocket.scheduler.store.programs import find_programs
+
+_SOCKET = "client:0"
+_LONE = {
+    "listen-client-urls": f"unix://{_SOCKET}",
+    "advertise-client-urls": f"unix://{_SOCKET}",
+    "listen-peer-urls": "unix://peer:0",
+    "heartbeat-interval": 5,
+    "election-timeout": 50,
+    "quota-backend-bytes": 2**33,
+}
+_DEADLINE = "300s"
+
+
+async def make_seed(scratch: Path, source: Path | None, restored_s: int | None) -> None:
+    """From a member's folder, a backup file or nothing. `restored_s` marks a restore."""
+    folder = scratch / "lone"
+    folder.mkdir()
+    from_member = source is not None and await asyncio.to_thread(source.is_dir)
+    if source and from_member:
+        await asyncio.to_thread(_copy_member, source / DATA / "member", folder / DATA / "member")
+    elif source:
+        await unpack(source, folder, {})
+    lone = Etcd.start(folder, _LONE | {"force-new-cluster": from_member})
+    saving = asyncio.create_task(_save(folder, scratch / SEED, restored_s))
+    try:
+        while not saving.done():
+            if not lone.is_alive():
+                raise HocketError(f"etcd could not read {source}: {last_words(folder)}")
+            await asyncio.wait([saving], timeout=0.1)
+        saving.result()
+    finally:
+        saving.cancel()
+        await lone.stop()
+    await asyncio.to_thread(shutil.rmtree, folder)
+
+
+async def unpack(snapshot: Path, folder: Path, membership: Mapping[str, object]) -> None:
+    """Turn a seed or a backup into a member's data. Its checksum is verified on the way."""
+    settings = (f"--{name}={value}" for name, value in {"data-dir": DATA, **membership}.items())
+    await run_tool(find_programs().restorer, "snapshot", "restore", snapshot, *settings, cwd=folder)
+
+
+def _copy_member(source: Path, target: Path) -> None:
+    shutil.copytree(source / "snap", target / "snap")
+    wal.copy_committed(source / "wal", target / "wal")
+
+
+async def _save(folder: Path, seed: Path, restored_s: int | None) -> None:
+    async def etcdctl(*arguments: object) -> None:
+        patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"
+        endpoint = f"--endpoints=unix://{_SOCKET}"
+        await run_tool(find_programs().etcdctl, endpoint, *patience, *arguments, cwd=folder)
+
+    while not (folder / _SOCKET).exists():  # noqa: ASYNC110 (nothing else tells us)
+        await asyncio.sleep(0.01)
+    # etcd answers only once it has applied its whole log.
+    if restored_s:
+        await etcdctl("alarm", "disarm")
+        await etcdctl("put", RESTORED_KEY.decode(), restored_s)
+    await etcdctl("snapshot", "save", seed)

@@ -1,0 +1,229 @@
+"""Runs one replica's store member: it looks around, asks `rules` what to do, and does it."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from hocket.model.errors import HocketError
+from hocket.scheduler.store.gateway import Gateway
+from hocket.scheduler.store.member import rules, upkeep
+from hocket.scheduler.store.member.disk import SEED, Disk, Life
+from hocket.scheduler.store.member.membership import Membership, new_peer_url
+from hocket.scheduler.store.member.peers import Peers, Report
+from hocket.scheduler.store.member.process import LOG, Etcd, last_words
+from hocket.scheduler.store.member.rules import Joining, Order, Roll, Running, Stop, Stopped, View
+from hocket.scheduler.store.member.seed import make_seed, unpack
+from hocket.site.config import Site
+from hocket.site.tls import supervisor_context
+
+HURRIED_S = 0.05  # between looks, just after something has changed
+RELAXED_S = 0.5
+ORDER_LIFE_S = 60.0
+MOST_LOG_BYTES = 2**24
+
+log = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(
+        self, site: Site, me: int, folder: Path, gateway: Gateway, quota_bytes: int
+    ) -> None:
+        self.status: rules.Status = Joining()
+        self.note = "it is starting"
+        self._site, self._me, self._gateway, self._quota_bytes = site, me, gateway, quota_bytes
+        self._replica = site.replicas[me]
+        self._disk = Disk(folder)
+        self._peers = Peers(gateway.session, site)
+        self._etcd: Etcd | None = None
+        self._life: Life | None = None
+        self._pledged: Roll | None = None
+        self._order: Order | None = None  # given, and not yet taken up
+        self._changed_s = self._led_s = time.monotonic()
+
+    @contextlib.asynccontextmanager
+    async def serving(self) -> AsyncIterator[None]:
+        """Holding the port also keeps a second supervisor off this member."""
+        app = web.Application(client_max_size=2**14)
+        app.router.add_get("/report", self._serve_report)
+        app.router.add_get("/seeds/{roll}", self._serve_seed)
+        app.router.add_post("/order", self._serve_order)
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            context = supervisor_context(self._site, self._me)
+            address = self._replica.host, self._replica.supervisor_port
+            await web.TCPSite(runner, *address, ssl_context=context).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def run(self) -> None:
+        await self._adopt()
+        while True:
+            try:
+                await self._take_stock()
+                await self._step(await self._look())
+            except (HocketError, OSError) as error:
+                self._say(f"it will try again: {error}")
+                await asyncio.sleep(RELAXED_S)
+            calm_s = time.monotonic() - self._changed_s
+            await asyncio.sleep(min(max(calm_s / 20, HURRIED_S), RELAXED_S))
+
+    async def _adopt(self) -> None:
+        life = self._disk.life()
+        for etcd in Etcd.find(self._disk.folder):
+            if life and etcd.lives_in(self._disk.current()):
+                log.info("Adopting store member process %d, which kept running", etcd.pid)
+                self._enter(etcd, life)
+            else:
+                log.info("Ending store process %d, because its folder is not in use", etcd.pid)
+                await etcd.stop()
+
+    async def _take_stock(self) -> None:
+        """Bring our own status up to date."""
+        current = self._disk.current()
+        if self._etcd and not self._etcd.lives_in(current):
+            words = last_words(current) if current else "nothing"
+            await self._halt(f"it ended or lost its folder; it last said {words}")
+        if self._order and self._order.kind == "restore":
+            await self._halt("an operator ordered a restore")
+        if self._etcd:
+            self._order = None
+            await self._check_health()
+        elif not isinstance(self.status, Stopped) or self._order or self._order_has_lapsed():
+            first_start = Order("create") if self._site.new_store_file.exists() else None
+            order, self._order = self._order or first_start, None
+            position = await asyncio.to_thread(self._disk.position)
+            self._become(Stopped(Stop(secrets.token_hex(8), int(time.time()), position, order)))
+
+    def _order_has_lapsed(self) -> bool:
+        assert isinstance(self.status, Stopped)
+        return bool(self.status.stop.order) and time.monotonic() - self._changed_s > ORDER_LIFE_S
+
+    async def _check_health(self) -> None:
+        assert isinstance(self.status, Running)
+        health = await upkeep.ask_health(self._gateway, self._replica.store_url)
+        learner = health.is_learner if health else self.status.learner
+        led = bool(health and health.leader)
+        self._become(msgspec.structs.replace(self.status, learner=learner, led=led))
+        if health and led and not learner:
+            with contextlib.suppress(HocketError):
+                endpoint = self._replica.store_url
+                await upkeep.free_space(self._gateway, endpoint, health, self._quota_bytes)
+        with contextlib.suppress(OSError):
+            etcd_log = (self._disk.current() or self._disk.folder) / LOG
+            if etcd_log.stat().st_size > MOST_LOG_BYTES:
+                etcd_log.write_bytes(b"")
+
+    async def _look(self) -> View:
+        view = [report.status if report else None for report in await self._peers.reports()]
+        view[self._me] = self.status
+        if rules.leading(view):
+            self._led_s = time.monotonic()
+        return view
+
+    async def _step(self, view: View) -> None:
+        match rules.decide(self._me, view, time.monotonic() - self._led_s):
+            case rules.Wait(why):
+                self._say(why)
+            case rules.Halt(why):
+                await self._halt(why)
+            case rules.Join(through, generation):
+                await self._join(through, generation, view)
+            case rules.Promote(through):
+                assert self._life
+                self._say("it has caught up, and asks to vote")
+                await Membership(self._gateway, self._site, through).promote(self._life.peer_url)
+            case rules.Pledge(roll):
+                assert isinstance(self.status, Stopped)
+                self._pledged = roll
+                self._become(Stopped(self.status.stop, roll.name))
+            case rules.Seed() | rules.Follow() as how:
+                await self._found(how)
+
+    async def _halt(self, why: str) -> None:
+        if self._etcd:
+            log.warning("Stopping the store member, because %s", why)
+            await self._etcd.stop()
+            self._etcd = None
+
+    async def _join(self, through: int, generation: int, view: View) -> None:
+        self._say("it is joining as a new learner, because its disk may be out of date")
+        self._become(Joining())
+        life = Life(generation, new_peer_url(self._replica))
+        scratch = await asyncio.to_thread(self._disk.new_scratch)
+        membership = Membership(self._gateway, self._site, through)
+        members = await membership.replace(self._me, life.peer_url, view)
+        await self._begin(life, scratch, members)
+
+    async def _found(self, how: rules.Seed | rules.Follow) -> None:
+        roll = self._pledged
+        assert roll
+        scratch = await asyncio.to_thread(self._disk.new_scratch)
+        try:
+            if isinstance(how, rules.Follow):
+                self._say(f"it is founding a generation on the seed of replica {how.founder}")
+                await self._peers.fetch_seed(how.founder, roll.name, scratch / SEED)
+            else:
+                self._say(f"it is founding a generation on its own seed, made from {how.source}")
+                order = roll.present[self._me].order
+                backup = Path(order.backup) if order else None
+                source = {"disk": self._disk.current(), "backup": backup}.get(how.source)
+                await make_seed(scratch, source, roll.generation if how.may_have_lost else None)
+            replicas = enumerate(self._site.replicas)
+            members = ",".join(f"replica-{n}={replica.store_peer_url}" for n, replica in replicas)
+            life = Life(roll.generation, self._replica.store_peer_url, roll.name)
+            founding = self._membership(life, members) | {"initial-cluster-token": roll.name}
+            await unpack(scratch / SEED, scratch, founding)
+            await self._begin(life, scratch, members)
+        except (HocketError, OSError):
+            self._become(Joining())  # a pledge is good for one try
+            raise
+
+    async def _begin(self, life: Life, scratch: Path, members: str) -> None:
+        settings = await asyncio.to_thread(upkeep.settings, self._site, self._me, self._quota_bytes)
+        settings |= self._membership(life, members) | {"initial-cluster-state": "existing"}
+        folder = await asyncio.to_thread(self._disk.begin, life, scratch)
+        self._site.new_store_file.unlink(missing_ok=True)
+        self._enter(Etcd.start(folder, settings), life)
+
+    def _membership(self, life: Life, members: str) -> dict[str, object]:
+        return {
+            "name": f"replica-{self._me}",
+            "initial-advertise-peer-urls": life.peer_url,
+            "initial-cluster": members,
+        }
+
+    def _enter(self, etcd: Etcd, life: Life) -> None:
+        self._etcd, self._life, self._led_s = etcd, life, time.monotonic()
+        self._become(Running(life.generation, life.roll, learner=life.roll is None))
+
+    def _become(self, status: rules.Status) -> None:
+        if status != self.status:
+            self.status, self._changed_s = status, time.monotonic()
+
+    def _say(self, note: str) -> None:
+        if note != self.note:
+            self.note = note
+            log.info("Store member %d: %s", self._me, note or "it is running")
+
+    async def _serve_report(self, _: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(Report(self.status, self.note, time.time())))
+
+    async def _serve_seed(self, request: web.Request) -> web.StreamResponse:
+        current = self._disk.current()
+        if not (current and self._life and self._life.roll == request.match_info["roll"]):
+            raise web.HTTPNotFound
+        return web.FileResponse(current / SEED)
+
+    async def _serve_order(self, request: web.Request) -> web.Response:
+        self._order = msgspec.json.decode(await request.read(), type=Order)
+        log.warning("An operator gave the store an order: %s", self._order)
+        return web.Response()

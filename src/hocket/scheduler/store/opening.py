@@ -1,0 +1,54 @@
+"""Where a replica gets its store."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from hocket.scheduler.store.client import Store
+from hocket.scheduler.store.gateway import Gateway
+from hocket.scheduler.store.member.process import GRACE_S, Etcd
+from hocket.scheduler.store.member.supervisor import Supervisor
+from hocket.scheduler.store.member.upkeep import QUOTA_BYTES
+from hocket.scheduler.store.programs import find_programs
+from hocket.site.config import Site
+from hocket.site.tls import store_context
+
+
+@contextlib.asynccontextmanager
+async def open_store(
+    site: Site,
+    replica: int,
+    data_folder: Path,
+    *,
+    keep_member: bool = False,
+    quota_bytes: int = QUOTA_BYTES,
+) -> AsyncIterator[Store]:
+    """A client, at once, though its requests fail until the store has a leader.
+
+    Unless the site has an etcd of its own, this replica's member is supervised meanwhile. The
+    member outlives a replica that crashes and, with `keep_member`, one that is stopped.
+    """
+    gateway = Gateway(store_context(site, replica))
+    async with gateway.session:
+        if site.store_endpoints:
+            yield Store(gateway, site.store_endpoints)
+            return
+        find_programs()
+        endpoints = [member.store_url for member in site.replicas]
+        supervisor = Supervisor(site, replica, data_folder / "store", gateway, quota_bytes)
+        async with supervisor.serving():
+            supervising = asyncio.create_task(supervisor.run())
+            try:
+                yield Store(gateway, endpoints[replica:] + endpoints[:replica])
+            finally:
+                supervising.cancel()
+                await asyncio.wait([supervising])
+                if not keep_member:
+                    await stop_member(data_folder, GRACE_S)
+
+
+async def stop_member(data_folder: Path, grace_s: float = 0.0) -> None:
+    """End the member that a replica left running, if there is one."""
+    for etcd in Etcd.find(data_folder / "store"):
+        await etcd.stop(grace_s)

@@ -1,0 +1,96 @@
+"""Finding a safe etcd, or fetching Debian's without root: `python -m` this module."""
+
+import functools
+import os
+import platform
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from msgspec import Struct
+
+from hocket.model.errors import HocketError
+
+OWN_FOLDER = Path(sys.prefix) / "libexec" / "hocket"
+HOW_TO_INSTALL = (
+    "install etcd 3.4.21 or later, but not 3.5.0 to 3.5.4, so that etcd and etcdctl (from 3.6, "
+    "etcdutl too) are in one folder on the PATH; on Debian 12 or Ubuntu 24.04, "
+    "`apt-get install etcd-server etcd-client`"
+)
+# Settings in the caller's environment, such as ETCD_* or a proxy, must not reach etcd.
+ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+
+
+class Programs(Struct, frozen=True):
+    etcd: Path
+    version: tuple[int, ...]
+
+    @property
+    def etcdctl(self) -> Path:
+        return self.etcd.with_name("etcdctl")
+
+    @property
+    def restorer(self) -> Path:
+        return self.etcd.with_name("etcdutl") if self.version >= (3, 6) else self.etcdctl
+
+
+def is_safe(version: tuple[int, ...]) -> bool:
+    """3.5.0 to 3.5.2 lose writes in a crash, and so does a lone member before 3.4.21 and 3.5.5."""
+    return (3, 4, 21) <= version < (3, 5, 0) or version >= (3, 5, 5)
+
+
+@functools.cache
+def find_programs() -> Programs:
+    problems = []
+    for folder in (*os.get_exec_path(), str(OWN_FOLDER)):
+        if etcd := shutil.which("etcd", path=folder):
+            programs = Programs(Path(etcd).absolute(), _version(etcd))
+            if not is_safe(programs.version):
+                problems.append(f"{etcd} is a version that can lose acknowledged writes")
+            elif not (programs.etcdctl.exists() and programs.restorer.exists()):
+                problems.append(f"{etcd} has no {programs.restorer.name} beside it")
+            else:
+                return programs
+    raise HocketError("; ".join([*(problems or ["there is no etcd"]), HOW_TO_INSTALL]))
+
+
+def _version(etcd: str) -> tuple[int, ...]:
+    printed = subprocess.run([etcd, "--version"], capture_output=True, env=ENVIRONMENT).stdout
+    found = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", printed)
+    return tuple(map(int, found.groups())) if found else ()
+
+
+def fetch_programs() -> None:
+    """Unpack the distribution's packages, with package lists of our own, which need no root."""
+    with tempfile.TemporaryDirectory() as scratch:
+        (Path(scratch) / "partial").mkdir()
+        run = functools.partial(subprocess.run, cwd=scratch, check=True, capture_output=True)
+        apt = ["apt-get", "-o", f"Dir::State::Lists={scratch}", "-o", f"Dir::Cache={scratch}"]
+        run([*apt, "update"], check=False)  # one dead source among many is no reason to give up
+        run([*apt, "download", "etcd-server", "etcd-client"])
+        for package in Path(scratch).glob("*.deb"):
+            run(["dpkg", "--extract", package, "unpacked"])
+        OWN_FOLDER.mkdir(parents=True, exist_ok=True)
+        for program in Path(scratch).glob("unpacked/usr/bin/etcd*"):
+            shutil.copy(program, OWN_FOLDER)
+
+
+def main() -> None:
+    try:
+        find_programs()
+    except HocketError:
+        try:
+            fetch_programs()
+        except (OSError, subprocess.CalledProcessError):
+            print("Could not fetch etcd with apt-get.", file=sys.stderr)
+    try:
+        print(f"Using {find_programs().etcd}")
+    except HocketError as error:
+        print(f"The simulator works, but a cluster cannot run yet: {error}", file=sys.stderr)
+
+
+if __name__ == "__main__":
+    main()

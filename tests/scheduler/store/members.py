@@ -1,0 +1,119 @@
+"""Real etcd members under real supervisors, all in the test's own event loop."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import signal
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+from hocket.model.cluster import Cluster
+from hocket.scheduler.store.client import Operation, Outcome, Put, Range, Store
+from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
+from hocket.scheduler.store.member.peers import Peers, Report
+from hocket.scheduler.store.member.process import Etcd
+from hocket.scheduler.store.member.rules import leading
+from hocket.scheduler.store.member.upkeep import QUOTA_BYTES
+from hocket.scheduler.store.opening import open_store, stop_member
+from hocket.site.create import create_site, local_replicas
+from hocket.site.tls import store_context
+
+DEADLINE_S = 90.0
+
+
+class Members:
+    def __init__(self, folder: Path, count: int, quota_bytes: int) -> None:
+        self.site = create_site(folder / "site", Cluster.regular(1, 1), local_replicas(count))
+        self.all = range(count)
+        self.gateway = Gateway(store_context(self.site, 0))
+        self.peers = Peers(self.gateway.session, self.site)
+        self.store = self.new_client()
+        self._folder = folder
+        self._quota_bytes = quota_bytes
+        self._replicas = [contextlib.AsyncExitStack() for _ in self.all]
+
+    def new_client(self) -> Store:
+        return Store(self.gateway, [replica.store_url for replica in self.site.replicas])
+
+    def disk(self, member: int) -> Path:
+        return self._folder / f"disk{member}"
+
+    def pid(self, member: int) -> int:
+        (etcd,) = Etcd.find(self.disk(member))
+        return etcd.pid
+
+    def signal(self, member: int, how: signal.Signals) -> None:
+        os.kill(self.pid(member), how)
+
+    async def start(self, *members: int) -> None:
+        for member in members:
+            opening = open_store(
+                self.site,
+                member,
+                self.disk(member),
+                keep_member=True,
+                quota_bytes=self._quota_bytes,
+            )
+            await self._replicas[member].enter_async_context(opening)
+
+    async def stop_replica(self, *members: int) -> None:
+        for member in members:
+            await self._replicas[member].aclose()
+
+    async def kill(self, *members: int) -> None:
+        await self.stop_replica(*members)
+        await asyncio.gather(*(stop_member(self.disk(member)) for member in members))
+
+    def copy_disk(self, member: int) -> Path:
+        copy = self._folder / f"old{member}"
+        self.signal(member, signal.SIGSTOP)
+        shutil.copytree(self.disk(member), copy, ignore=shutil.ignore_patterns("*.tmp"))
+        self.signal(member, signal.SIGCONT)
+        return copy
+
+    def swap_disk(self, member: int, copy: Path | None) -> None:
+        shutil.rmtree(self.disk(member))
+        if copy:
+            copy.rename(self.disk(member))
+
+    async def until(self, holds: Callable[[list[Report | None]], object]) -> None:
+        async with asyncio.timeout(DEADLINE_S):
+            while not holds(await self.peers.reports()):  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+
+    async def until_voting(self, *members: int) -> None:
+        await self.until(
+            lambda reports: set(members) <= set(leading([r.status if r else None for r in reports]))
+        )
+
+    async def until_saying(self, member: int, words: str) -> None:
+        await self.until(lambda reports: (report := reports[member]) and words in report.note)
+
+    async def insist(self, *operations: Operation) -> Outcome:
+        async with asyncio.timeout(DEADLINE_S):
+            while True:
+                with contextlib.suppress(OutcomeUnknown):
+                    return await self.store.transact([], operations)
+                await asyncio.sleep(0.05)
+
+    async def write(self, *numbers: int) -> None:
+        for number in numbers:
+            await self.insist(Put(b"n/%06d" % number, b"x"))
+
+    async def written(self) -> list[int]:
+        return [int(item.key[2:]) for item in (await self.insist(Range(b"n/", b"n0"))).ranges[0]]
+
+
+@contextlib.asynccontextmanager
+async def running_members(
+    folder: Path, count: int = 3, quota_bytes: int = QUOTA_BYTES
+) -> AsyncIterator[Members]:
+    members = Members(folder, count, quota_bytes)
+    async with members.gateway.session:
+        try:
+            await members.start(*members.all)
+            await members.until_voting(*members.all)
+            yield members
+        finally:
+            await members.kill(*members.all)
