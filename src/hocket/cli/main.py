@@ -34,6 +34,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
     },
     "Set up a site": {},
     "Try it on one machine": {"lab": ["up", "down"]},
+    "Simulate": {"simulate": ["simulate"]},
 }
 ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours
 

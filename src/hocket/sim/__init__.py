@@ -1,1 +1,12 @@
-"""The cluster on one machine, modelled: bursts on links, without processes or bytes."""
+"""The cluster on one machine, modelled: workloads, bursts on links, and the numbers they give.
+
+docs/simulator.md says how it works. Only what the command line needs at start-up is defined here.
+"""
+
+from typing import Literal
+
+from hocket.model.planning import Policy
+
+SimulatedPolicy = Literal[Policy, "ideal"]
+
+DEFAULT_STRIDE = 8

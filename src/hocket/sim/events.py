@@ -1,0 +1,47 @@
+"""The decision log, which holds all that is needed to score a run again without its planner."""
+
+from typing import Annotated, Self
+
+from msgspec import Meta, Struct
+
+from hocket.model.plan import Pin, Plan, Turns
+
+Flow = Annotated[str, Meta(pattern=r"^\d+>\d+$")]
+
+
+class _Event(Struct, frozen=True, tag_field="event", omit_defaults=True):
+    t: float  # seconds
+    job: str
+
+
+class Started(_Event, frozen=True, tag="start"):
+    servers: tuple[int, ...]  # in rank order
+
+
+class Planned(_Event, frozen=True, tag="plan"):
+    spines: dict[Flow, int] = {}
+    period_ms: Annotated[float, Meta(gt=0)] | None = None
+    shift_ms: float | None = None
+    slip_ms: Annotated[float, Meta(ge=0)] | None = None
+
+    @classmethod
+    def of(cls, t: float, job: str, plan: Plan) -> Self:
+        spines = {f"{pin.source}>{pin.destination}": int(pin.spine) for pin in plan.pins}
+        if (turns := plan.turns) is None:
+            return cls(t, job, spines)
+        return cls(t, job, spines, *map(float, [turns.period_ms, turns.shift_ms, turns.slip_ms]))
+
+    @property
+    def plan(self) -> Plan:
+        named = [(flow.split(">"), spine) for flow, spine in self.spines.items()]
+        pins = tuple(Pin(int(ends[0]), int(ends[1]), spine) for ends, spine in named)
+        if self.period_ms is None:
+            return Plan(None, pins)
+        return Plan(Turns(self.period_ms, self.shift_ms or 0.0, self.slip_ms or 0.0), pins)
+
+
+class Finished(_Event, frozen=True, tag="finish"):
+    pass
+
+
+Event = Started | Planned | Finished

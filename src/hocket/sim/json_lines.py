@@ -1,0 +1,42 @@
+"""Files of one JSON object a line, read so that a mistake is told in one line."""
+
+import gzip
+import re
+import zlib
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from hocket.site.files import BadFile
+
+T = TypeVar("T")
+
+
+def read_lines(path: Path, decoder: msgspec.json.Decoder[T]) -> Iterator[tuple[int, T]]:
+    """Each object, with the number of its line."""
+    try:
+        content = path.read_bytes()
+        lines = (gzip.decompress(content) if path.suffix == ".gz" else content).splitlines()
+    except (OSError, EOFError, zlib.error) as error:
+        raise BadFile(f"{path}: {getattr(error, 'strerror', None) or error}") from None
+    for number, line in enumerate(lines, 1):
+        try:
+            if line.strip():
+                yield number, decoder.decode(line)
+        except msgspec.ValidationError as error:
+            problem, _, where = str(error).partition(" - at `$")
+            field = ".".join(re.findall(r"\w+", where) + re.findall(r"field `(.*)`", problem))
+            raise bad_line(path, number, field, problem[0].lower() + problem[1:]) from None
+        except ValueError as error:
+            raise bad_line(path, number, "", str(error)) from None
+
+
+def write_lines(path: Path, objects: Iterable[object]) -> None:
+    content = msgspec.json.Encoder().encode_lines(objects)
+    path.write_bytes(gzip.compress(content, mtime=0) if path.suffix == ".gz" else content)
+
+
+def bad_line(path: Path, number: int, field: str, problem: str) -> BadFile:
+    return BadFile(": ".join(filter(None, [f"{path}:{number}", field, problem])))

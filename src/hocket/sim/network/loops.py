@@ -1,0 +1,142 @@
+"""A job's life as events: compute, wait at the gate, burst, and round again."""
+
+import math
+
+from hocket.gate import rule
+from hocket.sim.network.agenda import ROOT, schedule
+from hocket.sim.network.compiled import compiled, entry_point
+from hocket.sim.network.sharing import begin_burst, end_burst
+from hocket.sim.network.state import (
+    ABSENT,
+    BURSTING,
+    COMPUTING,
+    EARLY_REPORT_LOOPS,
+    ENDING,
+    HOLDING,
+    State,
+)
+
+NOBODY = -1
+NORMALS = 1 << 16
+
+_next_turn = compiled(rule.next_turn)
+
+
+@entry_point
+def advance(state: State, until_ms: float) -> tuple[int, float]:
+    """Run until a job is done, and return it and the time; or else `NOBODY` and `until_ms`."""
+    while state.due_ms[ROOT] <= until_ms:
+        job, now_ms = int(state.due_job[ROOT]), state.due_ms[ROOT]
+        phase = state.bursts[job].phase
+        if phase == ENDING:
+            _account_last_share(state, job, now_ms)
+            return job, now_ms
+        if phase == BURSTING:
+            end_burst(state, job, now_ms)
+            _account_loop(state, job, now_ms)
+            _begin_loop(state, job, now_ms)
+        elif phase == HOLDING or _pass_gate(state, job, now_ms):
+            state.loops[job].burst_began_ms = now_ms
+            begin_burst(state, job, state.loops[job].burst_ms, now_ms)
+    return NOBODY, until_ms
+
+
+@entry_point
+def launch(state: State, job: int, now_ms: float) -> None:
+    state.loops[job].started_ms = now_ms
+    listen(state, job)
+    _begin_loop(state, job, now_ms)
+
+
+@entry_point
+def halt(state: State, job: int) -> None:
+    state.bursts[job].phase = ABSENT
+    state.tallies[job].loops = 0
+    schedule(state, job, math.inf)
+
+
+@compiled
+def listen(state: State, job: int) -> None:
+    """Something changed, so the job's hosts measure afresh and report early."""
+    tally = state.tallies[job]
+    tally.loops, tally.due = 0, EARLY_REPORT_LOOPS
+
+
+@compiled
+def _begin_loop(state: State, job: int, now_ms: float) -> None:
+    loop = state.loops[job]
+    loop.began_ms = now_ms
+    if loop.done == loop.loops:
+        unhindered_ms = loop.compute_ms + loop.burst_ms
+        mean_ms = (now_ms - loop.started_ms) / loop.done if loop.done else unhindered_ms
+        state.bursts[job].phase = ENDING
+        schedule(state, job, now_ms + loop.last_share * mean_ms)
+        return
+    if loop.done == loop.change_at:
+        loop.compute_ms, loop.burst_ms = loop.later_compute_ms, loop.later_burst_ms
+        listen(state, job)
+    loop.random = loop.random * 6364136223846793005 + 1442695040888963407
+    normal = state.normals[(loop.random >> 48) & (NORMALS - 1)]
+    loop.noise = loop.correlation * loop.noise + math.sqrt(1 - loop.correlation**2) * normal
+    jitter_ms = loop.jitter * (loop.compute_ms + loop.burst_ms)
+    compute_ms = max(0.0, loop.compute_ms + loop.noise * jitter_ms)
+    if loop.stall_every and (loop.done + 1) % loop.stall_every == 0:
+        compute_ms += loop.stall_ms
+    state.bursts[job].phase = COMPUTING
+    schedule(state, job, now_ms + compute_ms)
+
+
+@compiled
+def _pass_gate(state: State, job: int, now_ms: float) -> bool:
+    loop = state.loops[job]
+    loop.at_gate_ms, loop.skipped = now_ms, 0
+    if loop.period_ms == 0:
+        return True
+    turn, go_ms = _next_turn(now_ms, loop.last_turn, loop.period_ms, loop.shift_ms, loop.slip_ms)
+    if loop.last_turn != rule.NO_TURN:
+        loop.skipped = turn - loop.last_turn - 1
+    loop.last_turn = turn
+    if go_ms <= now_ms:
+        return True
+    state.bursts[job].phase = HOLDING
+    schedule(state, job, go_ms)
+    return False
+
+
+@compiled
+def _account_loop(state: State, job: int, now_ms: float) -> None:
+    loop, total, tally = state.loops[job], state.totals[job], state.tallies[job]
+    compute_ms = loop.at_gate_ms - loop.began_ms
+    hold_ms = loop.burst_began_ms - loop.at_gate_ms
+    burst_ms = now_ms - loop.burst_began_ms
+    alone_ms = loop.burst_ms / state.bursts[job].top_speed
+    loop.done += 1
+
+    total.elapsed_ms += now_ms - loop.began_ms
+    total.worth_ms += loop.compute_ms + loop.burst_ms
+    total.own_ms += alone_ms - loop.burst_ms
+    total.collision_ms += burst_ms - alone_ms
+    total.skip_ms += hold_ms if loop.skipped else 0.0
+    total.padding_ms += 0.0 if loop.skipped else hold_ms
+
+    if tally.loops == 0:
+        tally.compute_ms = tally.compute_squares = tally.burst_ms = tally.work_ms = 0.0
+        tally.hold_ms = tally.drift_ms = 0.0
+        tally.fastest_burst_ms, tally.skips = burst_ms, 0
+    tally.loops += 1
+    tally.compute_ms += compute_ms
+    tally.compute_squares += compute_ms**2
+    tally.burst_ms += burst_ms
+    tally.fastest_burst_ms = min(tally.fastest_burst_ms, burst_ms)
+    tally.work_ms += loop.burst_ms
+    tally.hold_ms += hold_ms
+    tally.skips += loop.skipped
+    if loop.last_turn != rule.NO_TURN:
+        tally.drift_ms += loop.burst_began_ms - loop.shift_ms - loop.last_turn * loop.period_ms
+
+
+@compiled
+def _account_last_share(state: State, job: int, now_ms: float) -> None:
+    loop, total = state.loops[job], state.totals[job]
+    total.elapsed_ms += now_ms - loop.began_ms
+    total.worth_ms += loop.last_share * (loop.compute_ms + loop.burst_ms)

@@ -1,0 +1,170 @@
+"""Running jobs on a cluster's links, behind a plain Python face.
+
+There is one short cut. With a stride of k, each simulated loop stands for k real ones: a job runs
+a k-th of its loops, and the bursts' clock runs k times slower than the scheduler's. Nothing is ever
+restarted or extrapolated, so slow beats and rare skips are sampled as often as they happen. What
+it costs is noise, and a k-fold weight on the moments after a new plan. A stride of 1 is exact.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from statistics import NormalDist
+
+import numpy as np
+
+from hocket.gate.rule import NO_TURN
+from hocket.model.cluster import Cluster
+from hocket.model.flows import link_shares
+from hocket.model.job import Report
+from hocket.model.plan import Pin, Plan, Turns
+from hocket.sim.network import state as arrays
+from hocket.sim.network.loops import NOBODY, NORMALS, advance, halt, launch
+from hocket.sim.network.state import EARLY_REPORT_LOOPS, STEADY_REPORT_LOOPS, Records, State
+from hocket.sim.network.wiring import rewire
+from hocket.sim.workload import JobSpec
+
+BYTES_PER_GBIT_MS = 125_000
+_NORMALS = np.array([NormalDist().inv_cdf((i + 0.5) / NORMALS) for i in range(NORMALS)])
+
+
+class Network:
+    """Jobs are known by their index in `jobs`. Each has random numbers of its own.
+
+    A job stops by itself when its loops are done. Replanning or stopping it then does nothing.
+    """
+
+    def __init__(
+        self, cluster: Cluster, jobs: Sequence[JobSpec], *, seed: int = 0, stride: int = 1
+    ) -> None:
+        self.now_s = 0.0
+        self._cluster = cluster
+        self._jobs = jobs
+        self._stride = stride
+        self._state = _empty_state(len(jobs), len(cluster.link_gbps))
+        self._state.loops["random"] = np.random.default_rng(seed).integers(2**63, size=len(jobs))
+        self._servers: dict[int, Sequence[int]] = {}
+        self._plans: dict[int, Plan] = {}
+        self._edges: dict[int, bytes] = {}
+        self._wired = True
+
+    @property
+    def totals(self) -> Records:
+        """By job, where the time of its finished loops went: `state.TOTAL`, in real time."""
+        return (self._state.totals.view(np.float64) * self._stride).view(arrays.TOTAL)
+
+    def start(self, job: int, servers: Sequence[int]) -> None:
+        """The job runs free on hashed spines until it gets a plan."""
+        self._servers[job], self._plans[job] = servers, Plan()
+        self._describe(job)
+        self._route(job, ())
+        self._time(job, None)
+        launch(self._state, job, self._clock_ms(self.now_s))
+
+    def replan(self, job: int, plan: Plan) -> None:
+        if job not in self._plans:
+            return
+        old, self._plans[job] = self._plans[job], plan
+        if plan.pins != old.pins:
+            self._route(job, plan.pins)
+        if plan.turns != old.turns:
+            self._time(job, plan.turns)
+        tally = self._state.tallies[job]
+        tally["loops"], tally["due"] = 0, EARLY_REPORT_LOOPS
+
+    def stop(self, job: int) -> None:
+        if self._plans.pop(job, None) is None:
+            return
+        halt(self._state, job)
+        del self._servers[job]
+        if self._edges.pop(job, None):
+            self._wired = False
+
+    def run(self, until_s: float) -> int | None:
+        """Go on until then, or until a job has done all its loops: it is stopped and returned."""
+        if not self._wired:
+            edges = np.frombuffer(b"".join(self._edges.values()), arrays.EDGE)
+            self._state = rewire(self._state, edges, self._clock_ms(self.now_s))
+            self._wired = True
+        job, now_ms = advance(self._state, self._clock_ms(until_s))
+        if job == NOBODY:
+            self.now_s = until_s
+            return None
+        self.now_s = min(until_s, max(self.now_s, now_ms * self._stride / 1000))
+        self.stop(job)
+        return job
+
+    def reports(self) -> Iterator[tuple[int, Report]]:
+        """What hosts have to say: soon after a change, and now and then otherwise."""
+        tallies = self._state.tallies
+        due = np.flatnonzero(tallies["loops"] >= tallies["due"])
+        measured = tallies[due].tolist()
+        tallies["loops"][due], tallies["due"][due] = 0, STEADY_REPORT_LOOPS
+        for job, tally in zip(due.tolist(), measured, strict=True):
+            if len(self._servers[job]) > 1:
+                yield job, _report(tally, self._jobs[job].gbps)
+
+    def _clock_ms(self, at_s: float) -> float:
+        return at_s * 1000 / self._stride
+
+    def _describe(self, job: int) -> None:
+        spec, loop = self._jobs[job], self._state.loops[job]
+        loop["loops"], remainder = divmod(spec.iterations, self._stride)
+        loop["last_share"] = remainder / self._stride
+        loop["compute_ms"], loop["burst_ms"] = spec.profile.compute_ms, spec.profile.burst_ms
+        loop["jitter"], loop["correlation"] = spec.jitter, spec.jitter_correlation
+        loop["change_at"] = spec.change.after // self._stride if spec.change else -1
+        loop["later_compute_ms"] = spec.last_profile.compute_ms
+        loop["later_burst_ms"] = spec.last_profile.burst_ms
+        if spec.checkpoint:
+            loop["stall_every"], loop["stall_ms"] = spec.checkpoint.every, spec.checkpoint.stall_ms
+
+    def _time(self, job: int, turns: Turns | None) -> None:
+        loop, turns = self._state.loops[job], turns or Turns(0.0, 0.0, 0.0)
+        loop["period_ms"], loop["shift_ms"] = turns.period_ms, turns.shift_ms
+        loop["slip_ms"], loop["last_turn"] = turns.slip_ms, NO_TURN
+
+    def _route(self, job: int, pins: Sequence[Pin]) -> None:
+        spec, capacity = self._jobs[job], self._cluster.link_gbps
+        shares = link_shares(self._cluster, self._servers[job], spec.pattern, spec.stages, pins)
+        loads = {link: share * spec.gbps / capacity[link] for link, share in shares.items()}
+        self._state.bursts[job]["top_speed"] = 1 / max([1.0, *loads.values()])
+        if loads:
+            edges = [(load, job, link) for link, load in loads.items()]
+            self._edges[job] = np.array(edges, arrays.EDGE).tobytes()
+            self._wired = False
+
+
+def _empty_state(jobs: int, links: int) -> State:
+    nodes = 2 << jobs.bit_length()
+    tallies = np.zeros(jobs, arrays.TALLY)
+    tallies["due"] = EARLY_REPORT_LOOPS
+    return State(
+        loops=np.zeros(jobs, arrays.LOOP),
+        bursts=np.zeros(jobs, arrays.BURST),
+        links=np.zeros(links, arrays.LINK),
+        by_job=np.zeros(0, arrays.EDGE),
+        by_link=np.zeros(0, arrays.EDGE),
+        totals=np.zeros(jobs, arrays.TOTAL),
+        tallies=tallies,
+        due_ms=np.full(nodes, math.inf),
+        due_job=np.zeros(nodes, np.int64),
+        group_jobs=np.zeros(jobs, np.int64),
+        group_links=np.zeros(links, np.int64),
+        normals=_NORMALS,
+    )
+
+
+def _report(tally: Sequence[float], gbps: float) -> Report:
+    compute_ms, squares, burst_ms, fastest_ms, work_ms, hold_ms, drift_ms, loops, skips, _ = tally
+    variance = (squares - compute_ms**2 / loops) / (loops - 1)
+    return Report(
+        loops=int(loops),
+        compute_ms=compute_ms / loops,
+        compute_sd_ms=math.sqrt(max(0.0, variance)),
+        burst_ms=burst_ms / loops,
+        fastest_burst_ms=fastest_ms,
+        sent_bytes=work_ms / loops * gbps * BYTES_PER_GBIT_MS,
+        hold_ms=hold_ms / loops,
+        drift_ms=drift_ms / loops,
+        skips=int(skips),
+    )

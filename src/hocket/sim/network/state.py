@@ -1,0 +1,62 @@
+"""The arrays that the compiled parts share. A job is its row in each of them."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Records = NDArray[Any]
+
+ABSENT, COMPUTING, HOLDING, BURSTING, ENDING = range(5)
+
+EARLY_REPORT_LOOPS = 32
+STEADY_REPORT_LOOPS = 256
+
+
+def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
+    fields = [(name, "f8") for name in floats.split()] + [(name, "i8") for name in integers.split()]
+    return np.dtype(fields)
+
+
+# A job's loop, its turns (none while period_ms is 0), and how far it has got.
+LOOP = _record(
+    "compute_ms burst_ms jitter correlation stall_ms later_compute_ms later_burst_ms last_share"
+    " period_ms shift_ms slip_ms noise started_ms began_ms at_gate_ms burst_began_ms",
+    "stall_every change_at loops done random last_turn skipped",
+)
+
+# A job's burst. Its edges are by_job[first:stop], and top_speed is the most it can reach alone.
+BURST = _record(
+    "top_speed speed left_ms as_of_ms",
+    "phase first stop rising neighbours",
+)
+
+# Its users are by_link[first:stop]. Demand and spare are shares of its capacity.
+LINK = _record("demand spare rising_load", "first stop gathered dominated")
+
+# The share of a link's capacity that a job's unhindered burst takes.
+EDGE = _record("load", "job link")
+
+# Where the time of a job's finished loops went. Worth is what they would have taken unhindered.
+TOTAL = _record("elapsed_ms worth_ms own_ms collision_ms padding_ms skip_ms")
+
+# What a job's hosts have measured since they last reported.
+TALLY = _record(
+    "compute_ms compute_squares burst_ms fastest_burst_ms work_ms hold_ms drift_ms",
+    "loops skips due",
+)
+
+
+class State(NamedTuple):
+    loops: Records
+    bursts: Records
+    links: Records
+    by_job: Records
+    by_link: Records
+    totals: Records
+    tallies: Records
+    due_ms: NDArray[np.float64]  # the agenda
+    due_job: NDArray[np.int64]
+    group_jobs: NDArray[np.int64]  # scratch for sharing
+    group_links: NDArray[np.int64]
+    normals: NDArray[np.float64]

@@ -1,0 +1,129 @@
+"""The numbers that a run is judged by. docs/workloads.md defines them."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec import Struct, structs
+
+from hocket.sim.network.state import Records
+from hocket.sim.playback import Playback
+from hocket.sim.workload import JobSpec
+
+LONG_BURST = 0.45
+SIZES = {"1 server or less": 1, "2 to 8 servers": 8, "9 to 32 servers": 32, "more": np.inf}
+GUARDED = ("size", "pattern", "burst")
+
+
+class Losses(Struct, frozen=True):
+    """Shares of the cluster's accelerator time. With goodput they add up to 1."""
+
+    idle: float  # slots that no job held
+    own_links: float  # jobs overloading their links all by themselves
+    collisions: float
+    padding: float  # holds for the next turn
+    skips: float  # holds for a later turn, having missed one
+    other: float  # checkpoint stalls, jitter, and loops cut by the window's edges
+
+    def by_cause(self) -> dict[str, float]:
+        return {name.replace("_", " "): share for name, share in structs.asdict(self).items()}
+
+
+class Wait(Struct, frozen=True):
+    jobs: int
+    mean_s: float
+    p99_s: float
+
+
+class Score(Struct, frozen=True):
+    goodput: float
+    occupancy: float
+    efficiency: float
+    slowdown_p99: float
+    slowdown_mean: float
+    losses: Losses
+    wait: Wait
+    waits: dict[str, dict[str, Wait]]  # by size, pattern, burst and tenant
+
+
+def score(playback: Playback) -> Score:
+    """For a playback that has run to the end of its window."""
+    workload = playback.workload
+    window = workload.from_s, workload.to_s
+    weights = np.array([job.accelerators for job in workload.jobs]) / (
+        workload.cluster.accelerators * (workload.to_s - workload.from_s)
+    )
+    held_s = np.clip(playback.finished_s, *window) - np.clip(playback.started_s, *window)
+    occupancy = float(weights @ held_s)
+    goodput, own, collisions, padding, skips = (
+        float(weights @ playback.window_total(field)) / 1000
+        for field in ("worth_ms", "own_ms", "collision_ms", "padding_ms", "skip_ms")
+    )
+    other = occupancy - goodput - own - collisions - padding - skips
+    slowed = slowdowns(playback)
+    waits = _waits(playback)
+    return Score(
+        goodput=goodput,
+        occupancy=occupancy,
+        efficiency=goodput / occupancy if occupancy else 1.0,
+        slowdown_p99=float(np.percentile(slowed, 99)),
+        slowdown_mean=float(slowed.mean()),
+        losses=Losses(1 - occupancy, own, collisions, padding, skips, other),
+        wait=waits.pop("all", {}).get("all", Wait(0, 0.0, 0.0)),
+        waits=waits,
+    )
+
+
+def slowdowns(playback: Playback) -> Records:
+    """Of the jobs that span servers and finished a loop in the window; just 1 if there are none."""
+    width = playback.workload.cluster.accelerators_per_server
+    worth_ms, elapsed_ms = playback.window_total("worth_ms"), playback.window_total("elapsed_ms")
+    counted = (worth_ms > 0) & [job.accelerators > width for job in playback.workload.jobs]
+    return np.divide(elapsed_ms[counted], worth_ms[counted]) if counted.any() else np.ones(1)
+
+
+def guard_breaches(run: Score, best_fit: Score) -> list[str]:
+    """Where a run makes some kind of job wait much longer than best-fit does. Empty is good."""
+    return [
+        f"{kind} {group}: {figure} wait {waited_s / 60:.0f} min, limit {limit_s / 60:.0f}"
+        for kind, group, figure, waited_s, limit_s in _guarded_waits(run, best_fit)
+        if waited_s > limit_s
+    ]
+
+
+def guard_use(run: Score, best_fit: Score) -> float:
+    """The largest wait as a share of its limit. The guard is kept up to 1."""
+    waits = _guarded_waits(run, best_fit)
+    return max((waited_s / limit_s for *_, waited_s, limit_s in waits), default=0.0)
+
+
+def _guarded_waits(run: Score, best_fit: Score) -> Iterator[tuple[str, str, str, float, float]]:
+    for kind in GUARDED:
+        for group, wait in run.waits.get(kind, {}).items():
+            base = best_fit.waits.get(kind, {}).get(group, Wait(0, 0.0, 0.0))
+            yield kind, group, "mean", wait.mean_s, 1.25 * base.mean_s + 5 * 60
+            yield kind, group, "p99", wait.p99_s, 1.5 * base.p99_s + 30 * 60
+
+
+def _waits(playback: Playback) -> dict[str, dict[str, Wait]]:
+    workload = playback.workload
+    samples: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for job, started_s in zip(workload.jobs, playback.started_s.tolist(), strict=True):
+        if started_s >= workload.from_s and job.submit_s <= workload.to_s:
+            for kind, group in _groups(job, workload.cluster.servers_for(job.accelerators)):
+                samples[kind][group].append(min(started_s, workload.to_s) - job.submit_s)
+    return {
+        kind: {
+            group: Wait(len(waits), float(np.mean(waits)), float(np.percentile(waits, 99)))
+            for group, waits in sorted(groups.items())
+        }
+        for kind, groups in samples.items()
+    }
+
+
+def _groups(job: JobSpec, servers: int) -> Iterator[tuple[str, str]]:
+    yield "all", "all"
+    yield "size", next(name for name, most in SIZES.items() if servers <= most)
+    yield "pattern", job.pattern
+    yield "burst", "short" if job.comm_fraction < LONG_BURST else "long"
+    yield "tenant", job.tenant

@@ -1,0 +1,171 @@
+"""A planner run against a workload. It is told only what a real scheduler could know."""
+
+import math
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Self
+
+import msgspec
+import numpy as np
+from msgspec import Struct, structs
+
+from hocket.model.plan import Placement
+from hocket.model.planning import Decision, Fact, JobGone, JobMeasured, JobQueued, Start
+from hocket.planner.planner import TICK_S, Planner
+from hocket.planner.policies import make_planner
+from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
+from hocket.sim.json_lines import write_lines
+from hocket.sim.playback import BadDecision, Playback
+from hocket.sim.score import Score, score
+from hocket.sim.workload import Workload
+
+MOST_DECIDES_AT_ONCE = 1_000_000
+
+
+class Spread(Struct, frozen=True):
+    count: int
+    p50: float
+    p99: float
+    max: float
+
+    @classmethod
+    def of(cls, samples: Sequence[float]) -> Self:
+        return cls(len(samples), *np.percentile(samples or [0], [50, 99, 100]).tolist())
+
+
+class Summary(Score, frozen=True):
+    decision_ms: Spread  # to place and time one job: a call of `decide`, over the jobs it starts
+    call_ms: Spread  # every call of `decide`, with the facts told before it
+    replanned: Spread  # other jobs given a new plan at a moment when jobs start or finish
+    replans: int  # new plans for running jobs, whatever the cause
+    planner_s: float
+    wall_s: float
+
+
+class Result(Struct, frozen=True):
+    summary: Summary
+    playback: Playback
+
+    def save(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        write_lines(folder / "events.jsonl", self.playback.events)
+        summary = msgspec.json.format(msgspec.json.encode(self.summary), indent=2)
+        (folder / "summary.json").write_bytes(summary + b"\n")
+
+
+def simulate(
+    workload: Workload,
+    planner: Planner | SimulatedPolicy,
+    *,
+    seed: int = 0,
+    stride: int = DEFAULT_STRIDE,
+    on_progress: Callable[[float], object] = lambda share: None,
+) -> Result:
+    """Run to the end of the window. `hocket.sim.network.network` explains the stride."""
+    if isinstance(planner, Planner):
+        return _Simulation(workload, planner, seed, stride).run(on_progress)
+    made = make_planner("best-fit" if planner == "ideal" else planner, workload.cluster, seed)
+    if planner == "ideal":
+        workload = without_limits(workload)
+    return _Simulation(workload, made, seed, stride).run(on_progress)
+
+
+def without_limits(workload: Workload) -> Workload:
+    link_gbps = (math.inf,) * len(workload.cluster.link_gbps)
+    return structs.replace(workload, cluster=structs.replace(workload.cluster, link_gbps=link_gbps))
+
+
+class _Simulation:
+    def __init__(self, workload: Workload, planner: Planner, seed: int, stride: int) -> None:
+        self._began_s = time.perf_counter()
+        self._workload = workload
+        self._planner = planner
+        self._playback = Playback(workload, seed, stride)
+        self._arrivals = deque(workload.jobs)
+        self._tick_s = 0.0
+        self._placements: dict[int, Placement] = {}
+        self._held: set[tuple[int, int]] = set()
+        self._decision_ms: list[float] = []
+        self._call_ms: list[float] = []
+        self._replanned: list[int] = []
+        self._replans = 0
+
+    def run(self, on_progress: Callable[[float], object]) -> Result:
+        playback, end_s = self._playback, self._workload.to_s
+        while True:
+            arrival_s = self._arrivals[0].submit_s if self._arrivals else math.inf
+            done = playback.run(min(arrival_s, self._tick_s, end_s))
+            if done is None and playback.now_s >= end_s:
+                return Result(self._summary(), playback)
+            self._step(done)
+            on_progress(playback.now_s / end_s)
+
+    def _step(self, done: int | None) -> None:
+        jobs, now_s = self._workload.jobs, self._playback.now_s
+        facts: list[Fact] = []
+        if done is not None:
+            self._playback.finish(done)
+            self._held -= _slots(self._placements.pop(done))
+            facts.append(JobGone(jobs[done].name, now_s))
+        while self._arrivals and self._arrivals[0].submit_s <= now_s:
+            facts.append(JobQueued(self._arrivals.popleft().request))
+        if now_s >= self._tick_s:
+            self._tick_s += TICK_S
+            reports = self._playback.network.reports()
+            facts += (JobMeasured(jobs[job].name, report) for job, report in reports)
+
+        started: set[int] = set()
+        replanned: set[int] = set()
+        for decision in self._consult(facts):
+            job = self._playback.index(decision.job)
+            if isinstance(decision, Start):
+                self._start(job, decision.placement)
+                started.add(job)
+            if self._playback.replan(job, decision.plan) and job not in started:
+                replanned.add(job)
+        self._replans += len(replanned)
+        if started or done is not None:
+            self._replanned.append(len(replanned))
+
+    def _consult(self, facts: list[Fact]) -> list[Decision]:
+        decisions: list[Decision] = []
+        began_s = time.perf_counter()
+        for fact in facts:
+            self._planner.tell(fact)
+        for _ in range(MOST_DECIDES_AT_ONCE):
+            batch = self._planner.decide(self._playback.now_s)
+            self._call_ms.append((time.perf_counter() - began_s) * 1000)
+            if starts := sum(isinstance(decision, Start) for decision in batch):
+                self._decision_ms += [self._call_ms[-1] / starts] * starts
+            decisions += batch
+            if not self._planner.busy:
+                return decisions
+            began_s = time.perf_counter()
+        raise BadDecision(f"at {self._playback.now_s:.3f} s, the planner is busy for ever")
+
+    def _start(self, job: int, placement: Placement) -> None:
+        spec, slots = self._workload.jobs[job], _slots(placement)
+        self._playback.start(job, placement.servers)
+        width = self._workload.cluster.accelerators_per_server
+        free = self._held.isdisjoint(slots) and all(0 <= slot < width for slot in placement.slots)
+        if not free or len(slots) != spec.accelerators:
+            raise BadDecision(f"{spec.name} cannot have the slots of {placement}")
+        self._held |= slots
+        self._placements[job] = placement
+
+    def _summary(self) -> Summary:
+        return Summary(
+            **structs.asdict(score(self._playback)),
+            decision_ms=Spread.of(self._decision_ms),
+            call_ms=Spread.of(self._call_ms),
+            replanned=Spread.of(self._replanned),
+            replans=self._replans,
+            planner_s=sum(self._call_ms) / 1000,
+            wall_s=time.perf_counter() - self._began_s,
+        )
+
+
+def _slots(placement: Placement) -> set[tuple[int, int]]:
+    return {(server, slot) for server in placement.servers for slot in placement.slots}

@@ -1,0 +1,162 @@
+"""A workload: a cluster, its jobs as they truly are, and the window in which they are measured.
+
+docs/workloads.md describes the files.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct, structs
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import DEFAULT_JITTER, Pattern, Profile, Request
+from hocket.sim.json_lines import bad_line, read_lines, write_lines
+from hocket.site.cluster_file import format_cluster, load_cluster
+from hocket.site.files import BadFile, bad_field, read_toml
+
+Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+LoopMs = Annotated[float, Meta(ge=0.001, le=1e9)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Gbps = Annotated[float, Meta(ge=0, le=1e9)]
+Count = Annotated[int, Meta(ge=1, le=10**15)]
+
+
+class _Entry(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Declared(_Entry, frozen=True):
+    """What the user says in place of the truth."""
+
+    iteration_ms: LoopMs | None = None
+    comm_fraction: Share | None = None
+    gbps: Gbps | None = None
+
+
+class Checkpoint(_Entry, frozen=True):
+    every: Count  # loops
+    stall_ms: LoopMs
+
+
+class Change(_Entry, frozen=True):
+    after: Count  # loops
+    iteration_ms: LoopMs
+    comm_fraction: Share
+
+
+class JobSpec(_Entry, frozen=True):
+    name: Annotated[str, Meta(min_length=1)]
+    submit_s: Seconds
+    accelerators: Count
+    iterations: Count
+    iteration_ms: LoopMs
+    comm_fraction: Share
+    gbps: Gbps
+    pattern: Pattern = "ring"
+    stages: Count = 1
+    jitter: Share = DEFAULT_JITTER
+    jitter_correlation: Annotated[float, Meta(ge=0, lt=1)] = 0.0
+    checkpoint: Checkpoint | None = None
+    change: Change | None = None
+    time_limit_s: Annotated[float, Meta(gt=0)] | None = None
+    declared: Declared | None = Declared()
+    priority: int = 0
+    tenant: str = "default"
+
+    @property
+    def profile(self) -> Profile:
+        return Profile(self.iteration_ms, self.comm_fraction, self.gbps, self.jitter)
+
+    @property
+    def last_profile(self) -> Profile:
+        loop = self.change or self
+        return Profile(loop.iteration_ms, loop.comm_fraction, self.gbps, self.jitter)
+
+    @property
+    def request(self) -> Request:
+        """All that a scheduler is told, which leaves out the job's length and its jitter."""
+        declared = None
+        if self.declared is not None:
+            told = {k: v for k, v in structs.asdict(self.declared).items() if v is not None}
+            truth = Profile(self.iteration_ms, self.comm_fraction, self.gbps)
+            declared = structs.replace(truth, **told)
+        return Request(
+            name=self.name,
+            accelerators=self.accelerators,
+            submit_s=self.submit_s,
+            pattern=self.pattern,
+            stages=self.stages,
+            declared=declared,
+            time_limit_s=self.time_limit_s,
+            priority=self.priority,
+            tenant=self.tenant,
+        )
+
+
+class Workload(Struct, frozen=True):
+    cluster: Cluster
+    jobs: tuple[JobSpec, ...]  # in order of arrival
+    from_s: float
+    to_s: float
+
+
+class _Measure(_Entry, frozen=True):
+    from_s: Seconds | None = None
+    to_s: Seconds | None = None
+
+
+class _ClusterFile(Struct):
+    measure: _Measure = _Measure()
+
+
+def load_workload(folder: Path) -> Workload:
+    cluster_file = folder / "cluster.toml"
+    cluster = load_cluster(cluster_file)
+    if not all(cluster.link_gbps):
+        raise bad_field(cluster_file, ["links"], "a simulated link cannot be down")
+    plain, packed = folder / "jobs.jsonl", folder / "jobs.jsonl.gz"
+    jobs = _load_jobs(packed if packed.exists() and not plain.exists() else plain, cluster)
+    measure = read_toml(cluster_file, _ClusterFile).measure
+    from_s = jobs[0].submit_s if measure.from_s is None else measure.from_s
+    to_s = jobs[-1].submit_s if measure.to_s is None else measure.to_s
+    if to_s <= from_s:
+        problem = f"the window from {from_s:g} to {to_s:g} s is empty; give a later end"
+        raise bad_field(cluster_file, ["measure", "to_s"], problem)
+    return Workload(cluster, jobs, from_s, to_s)
+
+
+def save_workload(workload: Workload, folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    measure = f"[measure]\nfrom_s = {workload.from_s}\nto_s = {workload.to_s}\n"
+    (folder / "cluster.toml").write_text(f"{format_cluster(workload.cluster)}\n{measure}")
+    write_lines(folder / "jobs.jsonl", workload.jobs)
+
+
+def _load_jobs(path: Path, cluster: Cluster) -> tuple[JobSpec, ...]:
+    jobs: dict[str, JobSpec] = {}
+    latest_s = 0.0
+    for number, job in read_lines(path, msgspec.json.Decoder(JobSpec)):
+        if job.name in jobs:
+            raise bad_line(path, number, "name", f"{job.name} is used twice")
+        if job.submit_s < latest_s:
+            raise bad_line(path, number, "submit_s", "earlier than the job before it")
+        for field, problem in _misfits(job, cluster):
+            raise bad_line(path, number, field, problem)
+        jobs[job.name], latest_s = job, job.submit_s
+    if not jobs:
+        raise BadFile(f"{path}: there are no jobs in it")
+    return tuple(jobs.values())
+
+
+def _misfits(job: JobSpec, cluster: Cluster) -> Iterator[tuple[str, str]]:
+    width, servers = cluster.accelerators_per_server, cluster.servers_for(job.accelerators)
+    if job.accelerators > cluster.accelerators:
+        yield "accelerators", f"the cluster has only {cluster.accelerators}"
+    if servers > 1 and job.accelerators % width:
+        yield "accelerators", f"must be at most {width}, or a multiple of {width}"
+    if job.stages > 1 and job.pattern != "grid":
+        yield "stages", "only a grid has stages"
+    if servers % job.stages:
+        yield "stages", f"must divide the job's {servers} servers"
