@@ -1,1 +1,1 @@
-"""The agent: starts, adopts and stops the job processes of one server."""
+"""The agent: runs one server's ranks as the scheduler desires. See docs/agent.md."""

@@ -32,7 +32,9 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "handover",
         ],
     },
-    "Set up a site": {},
+    "Set up a site": {
+        "agent": ["agent"],
+    },
     "Try it on one machine": {"lab": ["up", "down"]},
     "Simulate": {"simulate": ["simulate"]},
 }

@@ -75,7 +75,7 @@ class Gate:
             self._clock.sleep((turn_ms - now_ms) / 1000)
             self._released_s = self._clock.monotonic()
         self._began_ms = now_ms + (self._released_s - self._arrived_s) * 1000
-        self._drift_ms = self._began_ms - turn_ms
+        self._drift_ms = max(0.0, self._began_ms - turn_ms)
 
     def end_burst(self, sent_bytes: float = 0) -> None:
         ended_s = self._clock.monotonic()

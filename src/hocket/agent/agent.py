@@ -1,0 +1,157 @@
+"""The agent's shell: keeps one connection to some replica, and carries out the state's orders.
+
+It knows nothing of processes, files or signals, which belong to its `Runner`. So thousands of
+agents can share one event loop, each with a runner that only pretends.
+"""
+
+import asyncio
+import itertools
+import logging
+import random
+import secrets
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import NoReturn, Protocol
+
+from hocket.agent.clock import ClockError
+from hocket.agent.connection import Connection
+from hocket.agent.events import (
+    Audit,
+    Disconnected,
+    Event,
+    Leave,
+    RankInstruction,
+    Survivor,
+)
+from hocket.agent.state import AgentState
+from hocket.model.messages import (
+    PING_EVERY_S,
+    REPLICA_SILENT_S,
+    TELEMETRY_EVERY_S,
+    Desired,
+    LogChunk,
+    Measurement,
+    Ping,
+    Pong,
+    ReadLog,
+    Status,
+    Telemetry,
+    ToAgent,
+)
+
+FIRST_RETRY_S = 0.1
+LONGEST_RETRY_S = 1.0
+LONGEST_PATIENCE_S = 10.0  # in a storm of handshakes, giving up early only adds another
+MOST_LOG_READS = 64
+
+log = logging.getLogger(__name__)
+
+
+class Runner(Protocol):
+    async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
+        """Takes the inventory. After it returns, calls `tell` from the event loop with each
+        `RankStarted` and `RankGone`, but never from inside `obey`."""
+
+    def obey(self, instruction: RankInstruction) -> None: ...
+
+    def measure(self) -> Sequence[Measurement]: ...
+
+    async def read_log(self, request: ReadLog) -> LogChunk: ...
+
+
+class Agent:
+    def __init__(
+        self,
+        replicas: Sequence[tuple[str, int]],
+        tls: ssl.SSLContext,
+        address: str,
+        first_port: int,
+        runner: Runner,
+        audit: Callable[[Audit], None],
+    ) -> None:
+        self._replicas = random.sample(replicas, len(replicas))
+        self._tls = tls
+        self._runner = runner
+        self._audit = audit
+        self.state = AgentState(secrets.token_hex(8), address, first_port)
+        self._clock_error = ClockError()
+        self._connection: Connection | None = None
+        self._log_reads: set[asyncio.Task[None]] = set()
+        self._retry_s = FIRST_RETRY_S
+        self._patience_s = REPLICA_SILENT_S
+
+    async def run(self) -> NoReturn:
+        """Until cancelled, which leaves the jobs running."""
+        self.state.adopt(await self._runner.adopt(self._handle))
+        replicas = itertools.cycle(self._replicas)
+        while True:
+            await self._visit(*next(replicas))
+            await asyncio.sleep(random.uniform(0, self._retry_s))
+            self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
+
+    async def _visit(self, host: str, port: int) -> None:
+        self._connection = connection = Connection(self._receive)
+        try:
+            await connection.open(host, port, self._tls, self._patience_s)
+            self._patience_s = REPLICA_SILENT_S
+            log.info("Connected to the replica at %s:%d.", host, port)
+            why = await self._converse(connection)
+            log.warning("Left the replica at %s:%d: %s.", host, port, why)
+        except OSError as error:
+            if isinstance(error, TimeoutError):
+                self._patience_s = min(2 * self._patience_s, LONGEST_PATIENCE_S)
+            why = str(error) or "it does not answer"
+            log.warning("Cannot use the replica at %s:%d: %s.", host, port, why)
+        finally:
+            connection.close("the agent is done with it")
+            self._handle(Disconnected())
+
+    async def _converse(self, connection: Connection) -> str:
+        """Pings and reports until the connection ends, and says why it did."""
+        pings_per_telemetry = round(TELEMETRY_EVERY_S / PING_EVERY_S)
+        pings = itertools.count(random.randrange(pings_per_telemetry))
+        while not connection.closed.done():
+            connection.heard = False
+            connection.send(Ping(time.monotonic(), self._clock_error.estimate_ms))
+            if next(pings) % pings_per_telemetry == 0 and (loops := self._runner.measure()):
+                connection.send(Telemetry(tuple(loops)))
+            await asyncio.wait([connection.closed], timeout=PING_EVERY_S)
+            if not connection.heard:
+                await asyncio.wait([connection.closed], timeout=REPLICA_SILENT_S - 2 * PING_EVERY_S)
+            if not connection.heard:
+                connection.close("it has gone silent")
+        return connection.closed.result()
+
+    def _receive(self, connection: Connection, message: ToAgent) -> None:
+        match message:
+            case Desired():
+                self._handle(message)
+            case Pong():
+                self._retry_s = FIRST_RETRY_S
+                round_trip_s = time.monotonic() - message.sent_s
+                self._clock_error.observe(round_trip_s, time.time(), message.now_s)
+                self._handle(message)
+            case ReadLog() if len(self._log_reads) < MOST_LOG_READS:
+                task = asyncio.create_task(self._send_log(connection, message))
+                self._log_reads.add(task)
+                task.add_done_callback(self._log_reads.discard)
+
+    async def _send_log(self, connection: Connection, request: ReadLog) -> None:
+        with suppress(OSError):  # the replica tells its client that no answer came
+            connection.send(await self._runner.read_log(request))
+
+    def _handle(self, event: Event) -> None:
+        for instruction in self.state.handle(event):
+            match instruction:
+                case Audit():
+                    self._audit(instruction)
+                case Status():
+                    assert self._connection
+                    self._connection.send(instruction)
+                case Leave(why):
+                    assert self._connection
+                    self._connection.close(why)
+                case _:
+                    self._runner.obey(instruction)

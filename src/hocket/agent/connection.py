@@ -1,0 +1,63 @@
+"""One TLS connection from an agent to a replica."""
+
+import asyncio
+import ssl
+from collections.abc import Callable
+from typing import cast
+
+from hocket.model.frames import FrameError, FrameReader, frame
+from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, ToAgent
+
+MOST_UNSENT_BYTES = 16 << 20
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, receive: Callable[["Connection", ToAgent], None]) -> None:
+        loop = asyncio.get_running_loop()
+        self.closed: asyncio.Future[str] = loop.create_future()  # with the reason
+        self.heard = False  # set by every byte that comes, and cleared by whoever watches
+        self._greeted = asyncio.Event()
+        self._receive = receive
+        self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
+        self._transport: asyncio.Transport | None = None
+
+    async def open(self, host: str, port: int, tls: ssl.SSLContext, patience_s: float) -> None:
+        """Returns once the replica has spoken."""
+        async with asyncio.timeout(patience_s):
+            await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=tls)
+            await self._greeted.wait()
+        if self.closed.done():
+            raise ConnectionError(self.closed.result())
+
+    def send(self, message: FromAgent) -> None:
+        if self._transport is None or self.closed.done():
+            return
+        self._transport.write(frame(message))
+        if self._transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
+            self.close("it reads nothing")
+
+    def close(self, why: str) -> None:
+        if not self.closed.done():
+            self.closed.set_result(why)
+            self._greeted.set()
+            if self._transport is not None:
+                self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self.closed.done():
+            self._transport.abort()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.close(str(error or "it closed the connection"))
+
+    def data_received(self, data: bytes) -> None:
+        self.heard = True
+        self._greeted.set()
+        try:
+            for message in self._reader.feed(data):
+                if self.closed.done():
+                    return
+                self._receive(self, message)
+        except FrameError as error:
+            self.close(f"it sent nonsense: {error}")

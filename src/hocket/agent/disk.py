@@ -1,0 +1,114 @@
+"""The agent's data folder. No promise rests on it, since it may come back old or empty.
+
+held/MARK           a rank's record, from before it starts until it is forgotten
+logs/JOB.ATTEMPT/   its output, kept until newer logs push it out
+work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
+audit.jsonl         every accept and reject
+"""
+
+import logging
+import os
+import shutil
+from collections.abc import Container, Iterator
+from contextlib import suppress
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+from time import monotonic, time
+
+import msgspec
+
+from hocket.agent.events import Audit, RankId
+from hocket.agent.keeper import Orders
+from hocket.agent.keepers import format_record, parse_record
+from hocket.model.messages import Exit
+
+KEPT_LOGS = 2000
+KEPT_LOG_BYTES = 4 << 30
+AUDIT_BYTES = 64 << 20
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.absolute()
+
+    def record_file(self, mark: int) -> Path:
+        return self.folder / "held" / str(mark)
+
+    def log_folder(self, rank: RankId) -> Path:
+        return self.folder / "logs" / _name(rank)
+
+    def work_folder(self, rank: RankId) -> Path:
+        return self.folder / "work" / _name(rank)
+
+    def create(self) -> None:
+        """A job's account can reach its own working folder, and nothing else."""
+        for name, mode in ("", 0o711), ("held", 0o700), ("logs", 0o700), ("work", 0o711):
+            (self.folder / name).mkdir(mode, parents=True, exist_ok=True)
+            (self.folder / name).chmod(mode)
+
+    def prepare(self, rank: RankId, orders: Orders) -> None:
+        """Makes a rank's folders, and returns once its record is durable."""
+        self.create()
+        shutil.rmtree(self.log_folder(rank), ignore_errors=True)  # an earlier site's
+        self.log_folder(rank).mkdir(0o700)
+        if (workdir := self.work_folder(rank)) == Path(orders["workdir"]):
+            workdir.mkdir(0o700, exist_ok=True)
+            if account := orders["account"]:
+                os.chown(workdir, account["uid"], account["gid"])
+        record_file = Path(orders["record_file"])
+        record_file.write_bytes(format_record(orders))
+        _sync(record_file)
+        _sync(record_file.parent)
+
+    def records(self, marks: Container[int]) -> Iterator[tuple[int, Orders, Exit | None]]:
+        for path in (self.folder / "held").glob("[0-9]*"):
+            try:
+                if int(path.name) in marks:
+                    yield int(path.name), *parse_record(path.read_bytes())
+            except (OSError, ValueError):  # cut short by a crash
+                with suppress(OSError):
+                    path.unlink()
+
+    def forget(self, rank: RankId, mark: int) -> None:
+        with suppress(OSError):
+            self.record_file(mark).unlink()
+        with suppress(OSError):
+            self.work_folder(rank).rmdir()
+
+    def prune_logs(self, in_use: Container[Path]) -> None:
+        logs = []
+        for folder in (self.folder / "logs").glob("*"):
+            with suppress(OSError):
+                files = [path.stat() for path in (folder, *folder.iterdir())]
+                written_s = max(file.st_mtime for file in files)
+                logs.append((written_s, sum(file.st_size for file in files), folder))
+        total_bytes = 0
+        for newer, (_, size, folder) in enumerate(sorted(logs, reverse=True)):
+            total_bytes += size
+            if (newer >= KEPT_LOGS or total_bytes > KEPT_LOG_BYTES) and folder not in in_use:
+                shutil.rmtree(folder, ignore_errors=True)
+
+
+class AuditFile:
+    """One JSON object a line. When the file is full it takes the suffix `.1`, and a new begins."""
+
+    def __init__(self, path: Path, server: int) -> None:
+        self._server = server
+        self._file = RotatingFileHandler(path, maxBytes=AUDIT_BYTES, backupCount=1)
+
+    def append(self, audit: Audit) -> None:
+        stamp = {"server": self._server, "at_s": time(), "monotonic_s": monotonic()}
+        line = msgspec.json.encode(stamp | msgspec.structs.asdict(audit)).decode()
+        self._file.emit(logging.makeLogRecord({"msg": line}))
+
+
+def _name(rank: RankId) -> str:
+    return f"{rank.job.replace('/', '_')}.{rank.attempt}"
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

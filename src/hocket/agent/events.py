@@ -1,0 +1,93 @@
+"""What goes into the agent's state machine besides messages, and what comes out of it."""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from hocket.model.messages import Desired, Exit, Launch, Pong, Status
+from hocket.model.plan import Turns
+
+
+class RankId(NamedTuple):
+    """One server's part of one attempt of a job, however many processes that is."""
+
+    job: str
+    attempt: int
+
+    def __str__(self) -> str:
+        return f"job {self.job}, attempt {self.attempt}"
+
+
+class Survivor(Struct, frozen=True):
+    """A rank that an earlier agent started."""
+
+    rank: RankId
+    slots: tuple[int, ...]
+    version: int = 0  # of the plan that its gates have
+    exit: Exit | None = None
+
+
+class Disconnected(Struct, frozen=True):
+    pass
+
+
+class RankStarted(Struct, frozen=True):
+    rank: RankId
+
+
+class RankGone(Struct, frozen=True):
+    """Every process of the rank is proven gone. It may never have started."""
+
+    rank: RankId
+    exit: Exit
+
+
+Event = Desired | Pong | Disconnected | RankStarted | RankGone
+
+
+class StartRank(Struct, frozen=True):
+    launch: Launch
+
+
+class ApplyPlan(Struct, frozen=True):
+    launch: Launch
+
+
+class StopRank(Struct, frozen=True):
+    rank: RankId
+    why: str
+
+
+class ForgetRank(Struct, frozen=True):
+    """Nobody needs its exit any more."""
+
+    rank: RankId
+
+
+class Leave(Struct, frozen=True):
+    """Close this connection, and try another replica."""
+
+    why: str
+
+
+class AuditedLaunch(Struct, frozen=True):
+    job: str
+    attempt: int
+    version: int
+    turns: Turns | None
+    stop: bool
+
+
+class Audit(Struct, frozen=True):
+    """A line for the audit file, to be written before the instructions that follow it."""
+
+    verdict: Literal["accept", "reject"]
+    incarnation: str
+    epoch: int
+    position: int | None  # none: only an epoch was heard
+    launches: tuple[AuditedLaunch, ...] = ()
+    why: str = ""
+
+
+RankInstruction = StartRank | ApplyPlan | StopRank | ForgetRank
+Instruction = RankInstruction | Status | Leave | Audit  # a status is to be sent

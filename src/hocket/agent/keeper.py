@@ -1,0 +1,211 @@
+"""The keeper: one small process for each rank, the parent of its processes. It outlives agents.
+
+It is a subreaper, so every orphan of the job becomes its child, however it was forked. When the
+kernel says that it has no children, the job is gone: that is the proof on which slots are freed.
+It then lingers until the agent kills it, because a live keeper is a record that no old or empty
+disk can take away.
+
+It holds all that an agent needs in open files, which a later agent opens again through /proc:
+
+    RECORD   in memory: a line of orders, then a line for the outcome once the job is gone
+    BELL     a pipe that gets a byte when the job has started, and another when it is gone
+    CHANNEL  the memory shared with the job's gates
+
+Its one command is STOP: warn the job, wait, then kill what is left. It imports the standard
+library only, to start quickly and stay small.
+"""
+
+import ctypes
+import json
+import os
+import signal
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn, TypedDict
+
+from hocket.agent.logs import copy_to_log
+from hocket.agent.marks import bear_mark, channel_path
+
+RECORD, BELL, ERRORS, CHANNEL = range(4)
+STOP = signal.SIGTERM
+SIGNALS = (signal.SIGCHLD, STOP)  # blocked from birth, and waited for
+
+_SET_CHILD_SUBREAPER = 36
+_LOOK_AGAIN_S = 0.1  # no signal announces a new orphan
+_FLUSH_S = 5.0
+_LINGER_S = 86_400
+_FOREVER_S = 1e9
+_CANNOT_RUN = 127
+
+
+class Account(TypedDict):
+    uid: int
+    gid: int
+    groups: list[int]
+
+
+class Orders(TypedDict):
+    job: str
+    attempt: int
+    slots: list[int]
+    command: list[str]
+    workdir: str
+    account: Account | None  # none: the keeper's own
+    environment: dict[str, str]
+    processes: list[dict[str, str]]  # what each adds to the environment
+    log_folder: str
+    record_file: str  # the record's copy on disk, for after a reboot
+    time_limit_s: float | None
+    warning_signal: int
+    grace_s: float
+
+
+class Outcome(TypedDict):
+    cause: str
+    code: int | None
+    detail: str
+
+
+class Keeper:
+    def __init__(self, orders: Orders) -> None:
+        self._orders = orders
+        self._running: dict[int, str] = {}  # by process id, its RANK
+        self._failure: Outcome | None = None  # the first
+        self._complaints, self._complain = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+
+    def run(self) -> Outcome:
+        """Returns once every descendant is gone."""
+        output, job_output = os.pipe()
+        self._start(job_output)
+        os.close(job_output)
+        arguments = (output, Path(self._orders["log_folder"]))
+        copier = threading.Thread(target=copy_to_log, args=arguments, daemon=True)
+        copier.start()
+        _ring()
+        self._wait()
+        self._warn()
+        while self._reap():
+            for child in _children():
+                _signal_group(os.getpgid(child), signal.SIGKILL)
+            signal.sigtimedwait(SIGNALS, _LOOK_AGAIN_S)
+        copier.join(_FLUSH_S)
+        return self._failure or Outcome(cause="exited", code=0, detail="")
+
+    def _start(self, output: int) -> None:
+        for variables in self._orders["processes"]:
+            if (pid := os.fork()) == 0:
+                _become_job(self._orders, variables, output, self._complain)
+            with suppress(PermissionError):  # the child got there first
+                os.setpgid(pid, pid)
+            self._running[pid] = variables["RANK"]
+
+    def _wait(self) -> None:
+        """Until the processes have all ended, or one has failed, or it is time to stop."""
+        limit_s = self._orders["time_limit_s"] or _FOREVER_S
+        deadline_s = time.monotonic() + limit_s
+        while self._reap() and self._running and not self._failure:
+            if (left_s := deadline_s - time.monotonic()) <= 0:
+                detail = f"it reached its time limit of {limit_s:g} s"
+                self._failure = Outcome(cause="time_limit", code=None, detail=detail)
+            elif (caught := signal.sigtimedwait(SIGNALS, left_s)) and caught.si_signo == STOP:
+                return
+
+    def _warn(self) -> None:
+        deadline_s = time.monotonic() + self._orders["grace_s"]
+        warned: set[int] = set()
+        while self._reap() and time.monotonic() < deadline_s:
+            groups = {os.getpgid(child) for child in _children()}
+            for group in groups - warned:
+                _signal_group(group, self._orders["warning_signal"])
+                _signal_group(group, signal.SIGCONT)
+            warned |= groups
+            signal.sigtimedwait(SIGNALS, _LOOK_AGAIN_S)
+
+    def _reap(self) -> bool:
+        """Collects the dead. False once no descendant is left."""
+        while True:
+            try:
+                pid, wait_status = os.waitpid(-1, os.WNOHANG)
+            except ChildProcessError:
+                return False
+            if pid == 0:
+                return True
+            process = self._running.pop(pid, None)
+            if process is not None and wait_status and not self._failure:
+                self._failure = self._describe(process, os.waitstatus_to_exitcode(wait_status))
+
+    def _describe(self, process: str, code: int) -> Outcome:
+        with suppress(BlockingIOError):
+            complaint = os.read(self._complaints, 4096).decode(errors="replace").partition("\n")[0]
+            return Outcome(cause="spawn_failed", code=_CANNOT_RUN, detail=complaint)
+        if code > 0:
+            return Outcome(cause="exited", code=code, detail=f"RANK {process} exited with {code}")
+        detail = f"RANK {process} ended by signal {-code} ({signal.strsignal(-code)})"
+        return Outcome(cause="exited", code=128 - code, detail=detail)
+
+
+def _become_job(orders: Orders, variables: dict[str, str], output: int, complain: int) -> NoReturn:
+    command = orders["command"]
+    attempting = "become the job's account"
+    try:
+        os.setpgid(0, 0)
+        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        os.dup2(output, 1)
+        os.dup2(output, 2)
+        os.close(CHANNEL)
+        if account := orders["account"]:
+            os.setgroups(account["groups"])
+            os.setgid(account["gid"])
+            os.setuid(account["uid"])
+        attempting = f"enter {orders['workdir']!r}"
+        os.chdir(orders["workdir"])
+        attempting = f"run {command[0]!r}"
+        for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+            signal.signal(number, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+        os.execvpe(command[0], command, orders["environment"] | variables)
+    except OSError as error:
+        complaint = f"cannot {attempting}: {error.strerror}\n".encode()
+        os.write(complain, complaint)
+        os.write(2, b"hocket: " + complaint)
+    finally:
+        os._exit(_CANNOT_RUN)
+
+
+def _ring() -> None:
+    with suppress(BrokenPipeError):  # no agent is listening
+        os.write(BELL, b"!")
+
+
+def _children() -> list[int]:
+    """The main thread forks the job, and the kernel hands it the orphans."""
+    return [int(pid) for pid in Path("/proc/thread-self/children").read_text().split()]
+
+
+def _signal_group(group: int, number: int) -> None:
+    with suppress(ProcessLookupError, PermissionError):
+        os.killpg(group, number)
+
+
+def main() -> None:
+    mark = int(sys.argv[1])
+    bear_mark(mark)
+    if ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
+        sys.exit("this kernel has no subreapers")
+    os.closerange(CHANNEL + 1, os.sysconf("SC_OPEN_MAX"))
+    orders = json.loads(os.pread(RECORD, os.fstat(RECORD).st_size, 0))
+    outcome = json.dumps(Keeper(orders).run()).encode() + b"\n"
+    with suppress(OSError):
+        channel_path(mark).unlink()
+    os.write(RECORD, outcome)
+    _ring()
+    with suppress(OSError):
+        os.write(os.open(orders["record_file"], os.O_WRONLY | os.O_APPEND | os.O_SYNC), outcome)
+    time.sleep(_LINGER_S)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,148 @@
+"""The agent's hold on keepers: starting one, finding those that survive, reading their records."""
+
+import asyncio
+import hashlib
+import json
+import os
+import signal
+import sys
+from collections.abc import Container, Iterator
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+import hocket
+from hocket.agent import keeper
+from hocket.agent.keeper import BELL, CHANNEL, ERRORS, RECORD, Orders
+from hocket.agent.marks import channel_path, kill_marked, marks_of, process_ids
+from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
+from hocket.model.messages import Exit
+from hocket.site.config import Site
+
+KILL_AGAIN_S = 0.05
+_ARGUMENTS = ["-S", "-P", "-m", keeper.__name__]
+_REOPENED = {RECORD: os.O_RDONLY, BELL: os.O_RDONLY, CHANNEL: os.O_RDWR}
+
+
+@dataclass(frozen=True)
+class KeeperHandle:
+    """Open files, which stay valid whatever becomes of the keeper or its process id."""
+
+    mark: int
+    process: int  # readable once the keeper is dead
+    record: int
+    bell: int
+    channel: int
+
+    def read_record(self) -> tuple[Orders, Exit | None]:
+        return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0))
+
+    def send(self, number: int) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.process, number)
+
+    def close(self) -> None:
+        with suppress(ChildProcessError):  # an earlier agent's child
+            os.waitid(os.P_PIDFD, self.process, os.WEXITED | os.WNOHANG)
+        for descriptor in self.process, self.record, self.bell, self.channel:
+            os.close(descriptor)
+
+
+def server_marks(site: Site, server: int) -> range:
+    return marks_of(hashlib.sha256(site.ca_file.read_bytes() + b"%d" % server).digest())
+
+
+def format_record(orders: Orders) -> bytes:
+    return json.dumps(orders).encode() + b"\n"
+
+
+def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
+    """Raises ValueError if the orders are damaged. An unfinished line is not read."""
+    orders, *outcomes, _ = record.split(b"\n")
+    return json.loads(orders), make_exit(**json.loads(outcomes[0])) if outcomes else None
+
+
+def make_exit(cause: str, detail: str, code: int | None = None) -> Exit:
+    """With the detail cut down to what the protocol carries."""
+    line = "".join(letter if letter.isprintable() else " " for letter in detail)[:256]
+    return msgspec.convert({"cause": cause, "code": code, "detail": line}, Exit)
+
+
+def spawn_keeper(mark: int, orders: Orders, timing: Timing, errors_file: Path) -> KeeperHandle:
+    with ExitStack() as on_failure, ExitStack() as always:
+        record = _closed_by(on_failure, os.memfd_create("hocket-record"))
+        os.write(record, format_record(orders))
+        bell, ringer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+        _closed_by(on_failure, bell)
+        _closed_by(always, ringer)
+        errors = _closed_by(always, os.open(errors_file, os.O_WRONLY | os.O_CREAT, 0o600))
+        channel = os.open(channel_path(mark), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        _closed_by(on_failure, channel)
+        os.posix_fallocate(channel, 0, CHANNEL_BYTES)
+        os.write(channel, pack_timing(timing))
+        if account := orders["account"]:
+            os.fchown(channel, account["uid"], account["gid"])
+        files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
+        process = _spawn(mark, files)
+        on_failure.pop_all()
+        return KeeperHandle(mark, process, record, bell, channel)
+
+
+def _closed_by(stack: ExitStack, descriptor: int) -> int:
+    stack.callback(os.close, descriptor)
+    return descriptor
+
+
+def _spawn(mark: int, files: dict[int, int]) -> int:
+    pid = os.posix_spawn(
+        sys.executable,
+        [sys.executable, *_ARGUMENTS, str(mark)],
+        {**os.environ, "PYTHONPATH": str(Path(hocket.__file__).parents[1])},
+        file_actions=[(os.POSIX_SPAWN_DUP2, ours, its) for its, ours in files.items()],
+        setsid=True,
+        setsigmask=keeper.SIGNALS,
+    )
+    try:
+        return os.pidfd_open(pid)
+    except OSError:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        raise
+
+
+def find_keepers(marks: Container[int]) -> Iterator[KeeperHandle]:
+    """One that dies while it is looked at is left out, like one that died before."""
+    for pid in process_ids():
+        with suppress(FileNotFoundError, ProcessLookupError), ExitStack() as on_failure:
+            if (mark := _keeper_mark(pid)) not in marks:
+                continue
+            process = _closed_by(on_failure, os.pidfd_open(pid))
+            files = [
+                _closed_by(on_failure, os.open(f"/proc/{pid}/fd/{number}", mode | os.O_NONBLOCK))
+                for number, mode in _REOPENED.items()
+            ]
+            if _keeper_mark(pid) == mark:
+                on_failure.pop_all()
+                yield KeeperHandle(mark, process, *files)
+
+
+def _keeper_mark(pid: int) -> int:
+    """0 for any other process, a keeper's fresh fork and another user's imitation included."""
+    try:
+        arguments = Path(f"/proc/{pid}/cmdline").read_bytes().decode("latin-1").split("\0")
+    except PermissionError:
+        return 0
+    if arguments[1:-2] != _ARGUMENTS or not arguments[-2].isdecimal() or len(arguments[-2]) > 20:
+        return 0
+    is_ours = b"\nUid:\t%d\t" % os.getuid() in Path(f"/proc/{pid}/status").read_bytes()
+    return int(arguments[-2]) if is_ours and os.getsid(pid) == pid else 0
+
+
+async def end_marked(marks: Container[int], spared: Container[int] = ()) -> None:
+    """Returns once no process bears one of the marks, however long that takes."""
+    pause_s = KILL_AGAIN_S
+    while not await asyncio.to_thread(kill_marked, marks, spared):
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, 2.0)

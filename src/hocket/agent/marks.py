@@ -1,0 +1,105 @@
+"""How a rank's processes are recognised with no disk, no parent and no cgroup.
+
+A keeper gives itself a mark before it forks: a large number, set as its limit on file locks.
+Linux has not enforced that limit since 2.4, but hands it down through fork, exec, setsid, setuid
+and a cleared environment, and shows it in /proc. The upper bits name the site and the server, so
+agents that share a machine never take each other's processes; the lower bits name the rank.
+"""
+
+import os
+import resource
+import signal
+from collections.abc import Container
+from contextlib import suppress
+from pathlib import Path
+
+SHARED_MEMORY = Path("/dev/shm")
+
+_LOCKS_LIMIT = 10
+_LOCKS_LINE = b"Max file locks"
+_SCAN_ROUNDS = 100
+_RANK_BITS = 24
+
+
+def marks_of(digest: bytes) -> range:
+    """All the marks of one server, from a hash that names it and its site."""
+    first = (1 << 37 | int.from_bytes(digest) % (1 << 37)) << _RANK_BITS
+    return range(first, first + (1 << _RANK_BITS))
+
+
+def bear_mark(mark: int) -> None:
+    resource.setrlimit(_LOCKS_LIMIT, (mark, resource.getrlimit(_LOCKS_LIMIT)[1]))
+
+
+def channel_path(mark: int) -> Path:
+    return SHARED_MEMORY / f"hocket-{mark:x}"
+
+
+def channel_glob(marks: range) -> Path:
+    """Matches the channels of all of a server's marks."""
+    return SHARED_MEMORY / f"hocket-{marks.start >> _RANK_BITS:x}{'[0-9a-f]' * (_RANK_BITS // 4)}"
+
+
+def remove_channels(marks: range, spared: Container[int] = ()) -> None:
+    for path in SHARED_MEMORY.glob(channel_glob(marks).name):
+        if int(path.name.partition("-")[2], 16) not in spared:
+            with suppress(OSError):
+                path.unlink()
+
+
+def process_ids() -> set[int]:
+    return {int(entry.name) for entry in os.scandir("/proc") if entry.name.isdigit()}
+
+
+def kill_marked(marks: Container[int], spared: Container[int] = ()) -> bool:
+    """Kills every process that bears a mark that is not spared. True if there was provably none.
+
+    A process can fork and exit between the listing of /proc and the look at it, so the listing
+    is repeated until every process in one has been seen to be a stranger.
+    """
+    strangers: set[int] = set()
+    dead: set[int] = set()
+    for _ in range(_SCAN_ROUNDS):
+        unknown = process_ids() - strangers - dead
+        found = False
+        for pid in sorted(unknown, reverse=True):
+            try:
+                if (mark := _mark_of(pid)) not in marks or mark in spared:
+                    strangers.add(pid)
+                elif _is_dead(pid):
+                    dead.add(pid)
+                else:
+                    found = True
+                    _kill(pid, mark)
+            except (FileNotFoundError, ProcessLookupError):
+                continue
+        if found or unknown <= strangers:
+            return not found
+    return False
+
+
+def _mark_of(pid: int) -> int:
+    try:
+        limits = Path(f"/proc/{pid}/limits").read_bytes()
+    except PermissionError:
+        return 0
+    if not limits:
+        raise ProcessLookupError
+    soft_limit = limits.partition(_LOCKS_LINE)[2].split()[0]
+    return int(soft_limit) if soft_limit.isdigit() else 0
+
+
+def _is_dead(pid: int) -> bool:
+    """A process whose first thread has ended looks like a zombie while its others run."""
+    status = Path(f"/proc/{pid}/status").read_bytes()
+    return b"\nState:\tZ" in status and b"\nThreads:\t1\n" in status
+
+
+def _kill(pid: int, mark: int) -> None:
+    handle = os.pidfd_open(pid)
+    try:
+        if _mark_of(pid) == mark:  # still, now that the number cannot come to mean another
+            with suppress(PermissionError):
+                signal.pidfd_send_signal(handle, signal.SIGKILL)
+    finally:
+        os.close(handle)

@@ -1,0 +1,73 @@
+"""Pinned spines, put into effect by a command of the site's own.
+
+The command gets one line on its standard input for each destination whose spine has changed:
+`SERVER ADDRESS SPINE`, with `none` for a flow that is left to the fabric's hash. A new job names
+all its peers, pinned or not, which also clears whatever an earlier agent left behind.
+"""
+
+import asyncio
+import logging
+import subprocess
+from collections.abc import Sequence
+from typing import NoReturn
+
+from hocket.agent.events import RankId
+from hocket.model.messages import Launch
+
+HOOK_TIMEOUT_S = 10.0
+RETRY_S = 2.0
+
+Table = dict[tuple[int, str], int | None]  # by destination server and address, the spine
+
+log = logging.getLogger(__name__)
+
+
+class Routes:
+    def __init__(self, hook: Sequence[str]) -> None:
+        self._hook = hook
+        self._wanted: dict[RankId, Table] = {}
+        self._applied: Table = {}
+        self._changed = asyncio.Event()
+
+    def follow(self, launch: Launch) -> None:
+        here = launch.peers[launch.rank].server
+        spines = {pin.destination: pin.spine for pin in launch.plan.pins if pin.source == here}
+        if spines and not self._hook:
+            log.warning("Job %s has pinned spines, but no --route-hook applies them.", launch.job)
+        self._wanted[RankId(launch.job, launch.attempt)] = {
+            (peer.server, peer.address): spines.get(peer.server)
+            for peer in launch.peers
+            if peer.server != here
+        }
+        self._changed.set()
+
+    def drop(self, rank: RankId) -> None:
+        if self._wanted.pop(rank, None):
+            self._changed.set()
+
+    async def run(self) -> NoReturn:
+        while True:
+            await self._changed.wait()
+            self._changed.clear()
+            wanted = {to: spine for table in self._wanted.values() for to, spine in table.items()}
+            unpinned = {to: None for to, spine in self._applied.items() if spine is not None}
+            changes = dict((unpinned | wanted).items() - self._applied.items())
+            if not changes or not self._hook or await asyncio.to_thread(self._call, changes):
+                self._applied = wanted
+                continue
+            self._applied |= dict.fromkeys(changes, -1)  # unknown, so unlike anything wanted
+            await asyncio.sleep(RETRY_S)
+            self._changed.set()
+
+    def _call(self, changes: Table) -> bool:
+        lines = "".join(
+            f"{server} {address} {'none' if spine is None else spine}\n"
+            for (server, address), spine in sorted(changes.items())
+        )
+        try:
+            subprocess.run(self._hook, input=lines.encode(), timeout=HOOK_TIMEOUT_S, check=True)
+        except (OSError, subprocess.SubprocessError) as error:
+            log.warning("The route hook failed, and will be tried again: %s", error)
+            return False
+        log.info("Set the spines towards %d servers, as their plans say.", len(changes))
+        return True

@@ -1,0 +1,197 @@
+"""The agent's decisions: events in, instructions out, with no I/O and no clock.
+
+model/messages.py has the protocol. The promises rest on three rules here.
+
+Never twice. A rank is remembered from the order to start it until an accepted `Desired` omits it.
+Every later `Desired` omits it too, and every earlier one is below the floor. A new boot remembers
+nothing, but obeys nothing until the log has judged its inventory.
+
+One job a slot. A rank holds its slots until it is proven gone, whatever the scheduler believes.
+
+No going back. The floor is the newest (epoch, position) accepted. A replica that says anything
+older is behind or deposed, and would not repeat itself once it had caught up, so it is left.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from hocket.agent.events import (
+    ApplyPlan,
+    Audit,
+    AuditedLaunch,
+    Disconnected,
+    Event,
+    ForgetRank,
+    Instruction,
+    Leave,
+    RankGone,
+    RankId,
+    RankStarted,
+    StartRank,
+    StopRank,
+    Survivor,
+)
+from hocket.model.messages import Desired, Exit, Launch, Pong, RankStatus, Status
+
+
+@dataclass(slots=True)
+class _Rank:
+    slots: tuple[int, ...]
+    version: int
+    exit: Exit | None = None
+    starting: bool = False
+    listed: bool = True  # in the status; a rank that is starting is not, except in an inventory
+    planned: bool = True  # false until this boot has applied a plan to it
+    stopping: bool = False
+
+
+class AgentState:
+    def __init__(self, boot: str, address: str, first_port: int) -> None:
+        """`boot` must be random, and never the same for two runs of an agent."""
+        self.epoch = 0
+        self.position = 0
+        self._boot = boot
+        self._registrations = 0
+        self._address = address
+        self._first_port = first_port
+        self._desired: Desired | None = None  # the last accepted by this incarnation
+        self._replaces: str | None = None  # none until this connection has brought a `Desired`
+        self._sent: Status | None = None  # on this connection
+        self._ranks: dict[RankId, _Rank] = {}
+
+    def adopt(self, survivors: Iterable[Survivor]) -> None:
+        """Before the first event."""
+        for found in survivors:
+            self._ranks[found.rank] = _Rank(found.slots, found.version, found.exit, planned=False)
+
+    @property
+    def incarnation(self) -> str:
+        return f"{self._boot}.{self._registrations}"
+
+    @property
+    def registered(self) -> bool:
+        return self._desired is not None
+
+    def handle(self, event: Event) -> list[Instruction]:
+        instructions: list[Instruction] = []
+        match event:
+            case Pong():
+                return self._hear_epoch(event.epoch)
+            case Desired():
+                instructions += self._hear_desired(event)
+            case Disconnected():
+                self._replaces = self._sent = None
+            case RankStarted(name):
+                self._ranks[name].starting, self._ranks[name].listed = False, True
+            case RankGone(name, exit):
+                self._ranks[name].exit, self._ranks[name].listed = exit, True
+        if self._desired is not None:
+            instructions += self._reconcile(self._desired)
+        return [*instructions, *self._report()]
+
+    def validate(self) -> None:
+        held = [slot for rank in self._ranks.values() if not rank.exit for slot in rank.slots]
+        assert len(held) == len(set(held)), "a slot holds two ranks"
+        assert all(rank.listed or self.registered for rank in self._ranks.values())
+
+    def _hear_epoch(self, epoch: int) -> list[Instruction]:
+        if epoch < self.epoch:
+            why = f"its epoch {epoch} is older than {self.epoch}"
+            return [Audit("reject", self.incarnation, epoch, None, why=why), Leave(why)]
+        if epoch > self.epoch and self.registered:
+            self.epoch = epoch
+            return [Audit("accept", self.incarnation, epoch, None)]
+        return []
+
+    def _hear_desired(self, desired: Desired) -> list[Instruction]:
+        stamp, floor = (desired.epoch, desired.position), (self.epoch, self.position)
+        if stamp < floor:
+            why = f"its epoch and position {stamp} are older than {floor}"
+            return [self._audit(desired, desired.launches, why), Leave(why)]
+        self._replaces = desired.incarnation
+        if desired.incarnation == self.incarnation:
+            self.epoch, self.position = stamp
+            self._desired = desired
+            return self._judge_versions(desired)
+        audit = self._audit(desired, desired.launches, "it is meant for another incarnation")
+        if self.registered:
+            self.epoch, self.position = stamp
+            self._register_again()
+        return [audit]
+
+    def _register_again(self) -> None:
+        self._registrations += 1
+        self._desired = None
+        for rank in self._ranks.values():
+            rank.listed = True
+
+    def _judge_versions(self, desired: Desired) -> list[Instruction]:
+        current = [launch for launch in desired.launches if not self._is_outdated(launch)]
+        outdated = [launch for launch in desired.launches if self._is_outdated(launch)]
+        audits: list[Instruction] = [self._audit(desired, current)]
+        if outdated:
+            audits.append(self._audit(desired, outdated, "a newer plan is in force"))
+        return audits
+
+    def _is_outdated(self, launch: Launch) -> bool:
+        rank = self._ranks.get(RankId(launch.job, launch.attempt))
+        return rank is not None and launch.version < rank.version
+
+    def _audit(self, desired: Desired, launches: Iterable[Launch], objection: str = "") -> Audit:
+        audited = tuple(
+            AuditedLaunch(
+                launch.job, launch.attempt, launch.version, launch.plan.turns, launch.stop
+            )
+            for launch in launches
+        )
+        stamp = self.incarnation, desired.epoch, desired.position
+        return Audit("reject" if objection else "accept", *stamp, audited, objection)
+
+    def _reconcile(self, desired: Desired) -> Iterator[Instruction]:
+        launches = {RankId(launch.job, launch.attempt): launch for launch in desired.launches}
+        for name, rank in list(self._ranks.items()):
+            if rank.exit and name not in launches:
+                del self._ranks[name]
+                yield ForgetRank(name)
+            elif not rank.exit and not rank.starting:
+                yield from self._steer(name, rank, launches.get(name), desired.spare_strays)
+        for name, launch in launches.items():
+            if name in self._ranks:
+                continue
+            if launch.stop:
+                self._ranks[name] = _Rank(launch.slots, launch.version, Exit("unstarted"))
+            elif self._has_room_for(launch):
+                self._ranks[name] = _Rank(launch.slots, launch.version, starting=True, listed=False)
+                yield StartRank(launch)
+
+    def _steer(
+        self, name: RankId, rank: _Rank, launch: Launch | None, spare_strays: bool
+    ) -> Iterator[Instruction]:
+        least_version = rank.version + 1 if rank.planned else rank.version
+        if launch and launch.version >= least_version:
+            rank.version, rank.planned = launch.version, True
+            yield ApplyPlan(launch)
+        unwanted = launch.stop if launch else not spare_strays
+        if unwanted and not rank.stopping:
+            rank.stopping = True
+            yield StopRank(name, "the scheduler says so" if launch else "it is a stray")
+
+    def _has_room_for(self, launch: Launch) -> bool:
+        return all(
+            rank.exit or (name.job != launch.job and set(rank.slots).isdisjoint(launch.slots))
+            for name, rank in self._ranks.items()
+        )
+
+    def _report(self) -> list[Status]:
+        if self._replaces is None:
+            return []
+        ranks = tuple(
+            RankStatus(name.job, name.attempt, rank.exit)
+            for name, rank in self._ranks.items()
+            if rank.listed
+        )
+        status = Status(self.incarnation, self._replaces, self._address, self._first_port, ranks)
+        if status == self._sent:
+            return []
+        self._sent = status
+        return [status]

@@ -1,0 +1,105 @@
+"""`hocket agent`."""
+
+import logging
+import os
+import shlex
+import socket
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from hocket.cli.options import SiteFolder
+from hocket.model.errors import HocketError
+from hocket.model.spec import Name
+from hocket.site.config import Site, find_site
+from hocket.site.files import read_toml
+from hocket.site.identity import Identity
+
+
+def agent(
+    site: SiteFolder = None,
+    server: Annotated[
+        int | None,
+        typer.Option(min=0, help="This server's number. By default the one with credentials here."),
+    ] = None,
+    data: Annotated[Path, typer.Option(help="The folder for jobs' logs and records.")] = Path(
+        "/var/lib/hocket/agent"
+    ),
+    address: Annotated[
+        str, typer.Option(help="Where other servers' jobs reach this one. By default its name.")
+    ] = "",
+    first_port: Annotated[
+        int, typer.Option(min=1, max=65_000, help="Jobs get one port a slot, from this one up.")
+    ] = 29_500,
+    accounts: Annotated[
+        Path | None,
+        typer.Option(help='A file of lines such as `alice = "asmith"`: a user and her account.'),
+    ] = None,
+    single_user: Annotated[
+        bool, typer.Option("--single-user", help="Run every job under the agent's own account.")
+    ] = False,
+    launcher: Annotated[
+        str, typer.Option(help="A command to put before every job's, such as `numactl -l`.")
+    ] = "",
+    route_hook: Annotated[
+        str, typer.Option(help="A command that pins spines. It reads `SERVER ADDRESS SPINE` lines.")
+    ] = "",
+    audit: Annotated[
+        Path | None,
+        typer.Option(help="The file of accepts and rejects. By default in the data folder."),
+    ] = None,
+) -> None:
+    """Run this server's agent. Its jobs outlive it, and the next agent adopts them."""
+    import uvloop
+
+    from hocket.agent.service import Settings, serve_until_signalled
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    found = find_site(site)
+    settings = Settings(
+        site=found,
+        server=_only_server(found) if server is None else server,
+        data_folder=data,
+        audit_file=audit or data / "audit.jsonl",
+        address=_checked_address(address or socket.gethostname()),
+        first_port=first_port,
+        accounts=None if single_user else _account_map(accounts),
+        launcher=_words(launcher),
+        route_hook=_words(route_hook),
+    )
+    uvloop.run(serve_until_signalled(settings))
+
+
+def _only_server(site: Site) -> int:
+    files = list(site.credentials_folder.glob("server-*.pem"))
+    if len(files) != 1:
+        raise HocketError(
+            f"{site.credentials_folder} has credentials for {len(files)} servers; "
+            "say which this is with --server"
+        )
+    return Identity.parse(files[0].stem).number
+
+
+def _checked_address(address: str) -> str:
+    try:
+        return str(msgspec.convert(address, Name))
+    except msgspec.ValidationError:
+        raise HocketError(f"{address!r} is not a host name or an IP address") from None
+
+
+def _account_map(path: Path | None) -> dict[str, str]:
+    if os.geteuid() != 0:
+        raise HocketError(
+            "only root can run jobs under their submitters' accounts; "
+            "to run them all under yours, say --single-user"
+        )
+    return read_toml(path, dict[str, str]) if path else {}
+
+
+def _words(command: str) -> list[str]:
+    try:
+        return shlex.split(command)
+    except ValueError as error:
+        raise HocketError(f"cannot read the command {command!r}: {error}") from None

@@ -1,0 +1,178 @@
+"""A real agent process, and replicas whose every word is the test's."""
+
+import itertools
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from hocket.agent.keepers import server_marks
+from hocket.agent.marks import kill_marked, remove_channels
+from hocket.model.cluster import Cluster
+from hocket.model.frames import FrameReader, frame
+from hocket.model.messages import (
+    FROM_AGENT,
+    MAX_FROM_AGENT_BYTES,
+    MAX_LOG_CHUNK_BYTES,
+    Desired,
+    Exit,
+    FromAgent,
+    Launch,
+    LogChunk,
+    Measurement,
+    Ping,
+    Pong,
+    RankStatus,
+    ReadLog,
+    Status,
+    Telemetry,
+    ToAgent,
+)
+from hocket.site.config import Site
+from hocket.site.create import create_site, local_replicas
+from hocket.site.tls import server_context
+
+T = TypeVar("T")
+
+DEADLINE_S = 60
+POLL_S = 0.002
+
+
+def until(condition: Callable[[], T | None]) -> T:
+    deadline_s = time.monotonic() + DEADLINE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s, "the condition never came true"
+        time.sleep(POLL_S)
+    return result
+
+
+def make_site(folder: Path) -> Site:
+    return create_site(folder, Cluster.regular(1, 2), local_replicas(3))
+
+
+class Scheduler:
+    """Stands in for all the replicas of a site, towards one agent."""
+
+    def __init__(self, site: Site, server: int = 0) -> None:
+        self.desired = Desired(epoch=1, position=1, server=server, incarnation="")
+        self.status: Status | None = None
+        self.ping: Ping | None = None
+        self.measurements: list[Measurement] = []
+        self.clock_ahead_s = 0.0
+        self.replica: int | None = None  # the one that the agent spoke to last
+        self.paused: set[int | None] = set()
+        self._chunks: dict[int, LogChunk] = {}
+        self._requests = itertools.count()
+        self._outbox: list[ToAgent] = []
+        self._closed = False
+        self._acceptors: list[threading.Thread] = []
+        self._tls = server_context(site, 0)
+        self._listeners = [socket.create_server((r.host, r.agent_port)) for r in site.replicas]
+        for replica in range(len(site.replicas)):
+            self._acceptors.append(threading.Thread(target=self._accept, args=(replica,)))
+            self._acceptors[-1].start()
+
+    def close(self) -> None:
+        self._closed = True
+        for listener in self._listeners:
+            with suppress(OSError):
+                listener.shutdown(socket.SHUT_RDWR)
+            listener.close()
+        for acceptor in self._acceptors:
+            acceptor.join()
+
+    def send(self, message: ToAgent) -> None:
+        self._outbox.append(message)
+
+    def desire(self, *launches: Launch) -> None:
+        self._commit(self.desired.incarnation, launches)
+
+    def rank(self, job: str) -> RankStatus | None:
+        ranks = self.status.ranks if self.status else ()
+        return next((rank for rank in ranks if rank.job == job), None)
+
+    def exit_of(self, job: str) -> Exit:
+        return until(lambda: rank.exit if (rank := self.rank(job)) else None)
+
+    def log(self, job: str) -> str:
+        request = next(self._requests)
+        self.send(ReadLog(request, job, 1, 0, MAX_LOG_CHUNK_BYTES))
+        return until(lambda: self._chunks.get(request)).data.decode()
+
+    def _commit(self, incarnation: str, launches: tuple[Launch, ...]) -> None:
+        last = self.desired
+        self.desired = Desired(last.epoch, last.position + 1, last.server, incarnation, launches)
+
+    def _accept(self, replica: int) -> None:
+        with suppress(OSError):
+            while True:
+                arguments = replica, self._listeners[replica].accept()[0]
+                threading.Thread(target=self._serve, args=arguments, daemon=True).start()
+
+    def _serve(self, replica: int, plain: socket.socket) -> None:
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        reader, told = FrameReader(FROM_AGENT, MAX_FROM_AGENT_BYTES), None
+        with suppress(OSError), self._tls.wrap_socket(plain, server_side=True) as connection:
+            connection.settimeout(POLL_S)
+            while not self._closed:
+                if replica in self.paused:
+                    time.sleep(POLL_S)
+                    continue
+                if told != self.desired:
+                    connection.sendall(frame(told := self.desired))
+                while self._outbox:
+                    connection.sendall(frame(self._outbox.pop(0)))
+                with suppress(TimeoutError):
+                    if not (data := connection.recv(1 << 16)):
+                        return
+                    self.replica = replica
+                    for message in reader.feed(data):
+                        self._hear(message)
+
+    def _hear(self, message: FromAgent) -> None:
+        match message:
+            case Status():
+                if message.replaces == self.desired.incarnation != message.incarnation:
+                    listed = {rank.job for rank in message.ranks}
+                    adopted = (each for each in self.desired.launches if each.job in listed)
+                    self._commit(message.incarnation, tuple(adopted))
+                self.status = message
+            case Ping():
+                self.ping = message
+                self.send(
+                    Pong(message.sent_s, time.time() + self.clock_ahead_s, self.desired.epoch)
+                )
+            case Telemetry():
+                self.measurements += message.measurements
+            case LogChunk():
+                self._chunks[message.request] = message
+
+
+class AgentProcess:
+    def __init__(self, site: Site, data: Path, server: int = 0) -> None:
+        self.data = data
+        self.marks = server_marks(site, server)
+        self.command = [sys.executable, "-c", "from hocket.cli.main import main; main()", "agent"]
+        self.command += [f"--site={site.folder}", f"--server={server}", f"--data={data}"]
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def start(self, scheduler: Scheduler, *options: str, single_user: bool = True) -> None:
+        """Returns once it is registered, and knows it."""
+        before = scheduler.desired.incarnation
+        self.process = subprocess.Popen([*self.command, *options, *["--single-user"] * single_user])
+        until(lambda: scheduler.status and before != scheduler.status.replaces)
+
+    def kill(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    def close(self) -> None:
+        self.kill()
+        until(lambda: kill_marked(self.marks))
+        remove_channels(self.marks)

@@ -1,0 +1,208 @@
+"""Real processes under a real agent: how they start, end, and survive it."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.marks import channel_glob
+from hocket.model.messages import Exit, Peer
+from hocket.site.config import Site
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler, until
+
+# Leaves a child that has a new session, no parent, no environment and no ear for SIGTERM.
+ESCAPE = """(setsid env -i sh -c 'trap "" TERM; echo $$; exec sleep 600' >escaped 2>&1 &)
+    until [ -s escaped ]; do sleep 0.01; done; echo $PPID $$ $(cat escaped)"""
+
+
+def processes_of(scheduler: Scheduler, job: str) -> list[psutil.Process]:
+    """The keeper, the job's shell and the child that ESCAPE left."""
+    return [psutil.Process(int(pid)) for pid in until(lambda: scheduler.log(job)).split()]
+
+
+def is_alive(process: psutil.Process) -> bool:
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_processes_get_the_environment_of_torchrun(
+    agent: AgentProcess, scheduler: Scheduler
+) -> None:
+    script = "echo $RANK $LOCAL_RANK $WORLD_SIZE $LOCAL_WORLD_SIZE $MASTER_ADDR:$MASTER_PORT"
+    script += " $CUDA_VISIBLE_DEVICES $HOCKET_SERVER $OWN $PET_NPROC_PER_NODE"
+    gang = {"rank": 1, "peers": (Peer(7, "first", 123), Peer(0, "here", 456)), "env": {"OWN": "x"}}
+    scheduler.desire(
+        launch("1", script, slots=(2, 3), **gang),
+        launch("2", script, slots=(4, 5), process_per="server", **gang),
+    )
+    assert scheduler.exit_of("1") == scheduler.exit_of("2") == Exit("exited", 0)
+    assert sorted(scheduler.log("1").splitlines()) == [
+        "2 0 4 2 first:123 2,3 0 x",
+        "3 1 4 2 first:123 2,3 0 x",
+    ]
+    assert scheduler.log("2") == "1 0 2 1 first:123 4,5 0 x 2\n"
+
+    scheduler.desire()
+    assert agent.process
+    parent = psutil.Process(agent.process.pid)
+    until(lambda: not parent.children() and not list(agent.data.glob("[hw]*/*")))
+    assert not list(Path("/dev/shm").glob(channel_glob(agent.marks).name))
+
+
+@pytest.mark.usefixtures("agent")
+def test_each_way_to_end_is_told_apart(scheduler: Scheduler) -> None:
+    scheduler.desire(
+        launch("1", "[ $RANK = 1 ] && exit 3; sleep 600", slots=(0, 1)),
+        launch("2", "kill -SEGV $$", slots=(2,)),
+        launch("3", command=("no-such-program",), slots=(3,)),
+        launch("4", workdir="/no/such\nfolder", slots=(4,)),
+        launch("5", "trap 'exit 0' TERM; sleep 600 & wait", time_limit_s=0.2, slots=(5,)),
+    )
+    assert scheduler.exit_of("1") == Exit("exited", 3, "RANK 1 exited with 3")
+    assert scheduler.exit_of("2").code == 128 + signal.SIGSEGV
+    assert scheduler.exit_of("3") == Exit(
+        "spawn_failed", 127, "cannot run 'no-such-program': No such file or directory"
+    )
+    assert scheduler.exit_of("4").detail.startswith("cannot enter '/no/such")
+    assert scheduler.exit_of("5").cause == "time_limit"
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_paused_job_is_woken_to_hear_its_warning(scheduler: Scheduler) -> None:
+    script = "trap 'echo saved; exit 0' USR1; echo $PPID $$; while :; do sleep 0.01; done"
+    job = launch("1", script, warning_signal="SIGUSR1", grace_s=600)
+    scheduler.desire(job)
+    for process in processes_of(scheduler, "1"):
+        process.suspend()
+    scheduler.desire(replace(job, stop=True))
+    assert scheduler.exit_of("1") == Exit("exited", 0)
+    assert scheduler.log("1").endswith("saved\n")
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize("ending", ["stop", "stray", "rank killed", "keeper killed"])
+def test_no_exit_is_reported_while_a_descendant_lives(scheduler: Scheduler, ending: str) -> None:
+    job = launch("1", f"{ESCAPE}; sleep 600", grace_s=0.2)
+    scheduler.desire(job)
+    keeper, shell, escaped = processes_of(scheduler, "1")
+    escaped.suspend()
+    match ending:
+        case "stop":
+            scheduler.desire(replace(job, stop=True))
+        case "stray":
+            scheduler.desire()
+        case _:
+            (shell if ending == "rank killed" else keeper).kill()
+    until(lambda: (rank := scheduler.rank("1")) is None or rank.exit)
+    assert not is_alive(shell) and not is_alive(escaped)
+
+
+@pytest.mark.parametrize("disk", ["intact", "old", "empty"])
+def test_jobs_are_adopted_with_their_exit_codes(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path, disk: str
+) -> None:
+    def waiting_for(file: str, code: int) -> str:
+        return f"""echo $$ | tee -a {tmp_path}/starts
+            until [ -e {tmp_path}/{file} ]; do sleep 0.01; done; echo bye; exit {code}"""
+
+    shutil.copytree(agent.data, tmp_path / "old")
+    scheduler.desire(launch("1", waiting_for("a", 4)), launch("2", waiting_for("b", 5), slots=(1,)))
+    (first,), (second,) = processes_of(scheduler, "1"), processes_of(scheduler, "2")
+    agent.kill()
+    if disk != "intact":
+        shutil.rmtree(agent.data)
+    if disk == "old":
+        shutil.copytree(tmp_path / "old", agent.data)
+    keeper = first.parent()
+    (tmp_path / "a").touch()
+    until(lambda: keeper and not keeper.children() and keeper.num_threads() == 1)
+
+    agent.start(scheduler)
+    assert scheduler.exit_of("1").code == 4
+    assert is_alive(second)
+    (tmp_path / "b").touch()
+    assert scheduler.exit_of("2").code == 5
+    assert scheduler.log("2").endswith("bye\n")
+    assert len((tmp_path / "starts").read_text().split()) == 2
+
+
+def test_after_a_reboot_the_disk_tells_what_ended_and_what_was_lost(
+    agent: AgentProcess, scheduler: Scheduler
+) -> None:
+    scheduler.desire(launch("1", "exit 6"), launch("2", "sleep 600", slots=(1,)))
+    until(lambda: scheduler.rank("2"))
+    until(lambda: any(b"exited" in path.read_bytes() for path in agent.data.glob("held/*")))
+    agent.close()
+    agent.start(scheduler)
+    assert scheduler.exit_of("1").code == 6
+    assert scheduler.exit_of("2").cause == "lost"
+
+
+def test_orphans_of_a_killed_keeper_end_before_a_wiped_agent_registers(
+    agent: AgentProcess, scheduler: Scheduler
+) -> None:
+    scheduler.desire(launch("1", f"{ESCAPE}; sleep 600"))
+    keeper, shell, escaped = processes_of(scheduler, "1")
+    agent.kill()
+    keeper.kill()
+    shutil.rmtree(agent.data)
+    agent.start(scheduler)
+    assert not is_alive(shell) and not is_alive(escaped)
+    assert scheduler.rank("1") is None
+
+
+def test_a_process_that_keeps_changing_its_id_is_caught(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    os.mkfifo(tmp_path / "alive")
+    alive = os.open(tmp_path / "alive", os.O_RDONLY | os.O_NONBLOCK)
+    hopper = f"""import os, time
+os.open({str(tmp_path / "alive")!r}, os.O_WRONLY)
+print(os.getppid())
+if os.fork(): time.sleep(600)
+for _ in range(20_000):
+    if os.fork(): os._exit(0)
+    time.sleep(0.003)"""
+    scheduler.desire(launch("1", command=(sys.executable, "-Sc", hopper)))
+    processes_of(scheduler, "1")[0].kill()
+    assert scheduler.exit_of("1").cause == "lost"
+    assert os.read(alive, 1) == b""
+
+
+def test_agents_that_share_a_machine_keep_to_their_own(
+    agent: AgentProcess, scheduler: Scheduler, site: Site, tmp_path: Path
+) -> None:
+    scheduler.desire(launch("1", f"{ESCAPE}; sleep 600"))
+    processes = processes_of(scheduler, "1")
+    twin = subprocess.run([*agent.command, "--single-user"], capture_output=True, text=True)
+    assert (twin.returncode, "already running" in twin.stderr) == (1, True)
+
+    agent.kill()
+    scheduler.close()
+    with (
+        closing(Scheduler(site, server=1)) as others,
+        closing(AgentProcess(site, agent.data, server=1)) as neighbour,
+    ):
+        neighbour.start(others)
+        assert others.status and others.status.ranks == ()
+    assert all(map(is_alive, processes))
+
+
+def test_a_disk_that_takes_no_record_starts_nothing(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    (agent.data / "held").rmdir()
+    (agent.data / "held").touch()
+    scheduler.desire(launch("1", f"touch {tmp_path}/ran"))
+    assert scheduler.exit_of("1").cause == "spawn_failed"
+    assert not (tmp_path / "ran").exists()
