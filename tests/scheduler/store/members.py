@@ -13,7 +13,7 @@ from hocket.scheduler.store.client import Operation, Outcome, Put, Range, Store
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member.peers import Peers, Report
 from hocket.scheduler.store.member.process import Etcd
-from hocket.scheduler.store.member.rules import leading
+from hocket.scheduler.store.member.rules import Running, leading
 from hocket.scheduler.store.member.upkeep import QUOTA_BYTES
 from hocket.scheduler.store.opening import open_store, stop_member
 from hocket.site.create import create_site, local_replicas
@@ -83,9 +83,17 @@ class Members:
                 await asyncio.sleep(0.05)
 
     async def until_voting(self, *members: int) -> None:
-        await self.until(
-            lambda reports: set(members) <= set(leading([r.status if r else None for r in reports]))
-        )
+        def are_voting(reports: list[Report | None]) -> bool:
+            view = [report.status if report else None for report in reports]
+            newest = {status.generation for status in leading(view).values()}
+            return all(
+                isinstance(status, Running)
+                and status.standing == "voter"
+                and status.generation in newest
+                for status in (view[member] for member in members)
+            )
+
+        await self.until(are_voting)
 
     async def until_saying(self, member: int, words: str) -> None:
         await self.until(lambda reports: (report := reports[member]) and words in report.note)

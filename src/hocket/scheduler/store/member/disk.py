@@ -25,6 +25,7 @@ class Life(Struct, frozen=True):
     generation: int
     peer_url: str
     roll: str | None = None  # the one that it was founded from
+    joined_at: int = 0  # or else the index that it must reach before it votes
 
 
 class Disk:

@@ -98,8 +98,8 @@ class Joining(Struct, frozen=True, tag=True):
 class Running(Struct, frozen=True, tag=True):
     generation: int
     roll: str | None = None  # the one that it was founded from, whose seed it offers
-    learner: bool = False
-    led: bool = False  # it answers, and knows of a leader
+    standing: Literal["behind", "caught up", "voter"] = "voter"  # the first two are learners
+    led: bool = False  # it is a voter that answers, and knows of a leader
 
 
 Status = Stopped | Joining | Running
@@ -149,7 +149,7 @@ def majority(members: int) -> int:
 
 def leading(view: View) -> dict[int, Running]:
     """The voters that know of a leader, in the newest generation that has one."""
-    led = {n: s for n, s in enumerate(view) if isinstance(s, Running) and s.led and not s.learner}
+    led = {n: s for n, s in enumerate(view) if isinstance(s, Running) and s.led}
     newest = max((status.generation for status in led.values()), default=0)
     return {member: status for member, status in led.items() if status.generation == newest}
 
@@ -170,7 +170,9 @@ def _while_running(mine: Running, view: View, leaderless_s: float) -> Instructio
     for member, status in leading(view).items():
         if status.generation > mine.generation:
             return Halt("the others have founded a newer generation")
-        return Promote(member) if mine.learner and mine.led else Wait()
+        if mine.standing == "caught up":
+            return Promote(member)
+        return Wait("it is catching up" if mine.standing == "behind" else "")
     if missing := _missing(view):
         return Wait(_waiting_for(missing))
     if len(stopped) >= majority(len(view)) or (stopped and leaderless_s > PATIENCE_S):

@@ -10,9 +10,10 @@ from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from msgspec import structs
 
 from hocket.model.errors import HocketError
-from hocket.scheduler.store.gateway import Gateway
+from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member import rules, upkeep
 from hocket.scheduler.store.member.disk import SEED, Disk, Life
 from hocket.scheduler.store.member.membership import Membership, new_peer_url
@@ -73,6 +74,9 @@ class Supervisor:
             except (HocketError, OSError) as error:
                 self._say(f"it will try again: {error}")
                 await asyncio.sleep(RELAXED_S)
+            except Exception:
+                log.exception("The store's supervisor met a bug, and will try again")
+                await asyncio.sleep(RELAXED_S)
             calm_s = time.monotonic() - self._changed_s
             await asyncio.sleep(min(max(calm_s / 20, HURRIED_S), RELAXED_S))
 
@@ -108,15 +112,17 @@ class Supervisor:
         return bool(self.status.stop.order) and time.monotonic() - self._changed_s > ORDER_LIFE_S
 
     async def _check_health(self) -> None:
-        assert isinstance(self.status, Running)
-        health = await upkeep.ask_health(self._gateway, self._replica.store_url)
-        learner = health.is_learner if health else self.status.learner
-        led = bool(health and health.leader)
-        self._become(msgspec.structs.replace(self.status, learner=learner, led=led))
-        if health and led and not learner:
-            with contextlib.suppress(HocketError):
-                endpoint = self._replica.store_url
+        assert isinstance(self.status, Running) and self._life
+        if self.status.standing == "behind":
+            position = await asyncio.to_thread(self._disk.position)
+            if position and position.index >= self._life.joined_at:
+                self._become(structs.replace(self.status, standing="caught up"))
+        elif self.status.standing == "voter":
+            endpoint, health = self._replica.store_url, upkeep.Health()
+            with contextlib.suppress(OutcomeUnknown):
+                health = await upkeep.ask_health(self._gateway, endpoint)
                 await upkeep.free_space(self._gateway, endpoint, health, self._quota_bytes)
+            self._become(structs.replace(self.status, led=bool(health.leader)))
         with contextlib.suppress(OSError):
             etcd_log = (self._disk.current() or self._disk.folder) / LOG
             if etcd_log.stat().st_size > MOST_LOG_BYTES:
@@ -138,9 +144,7 @@ class Supervisor:
             case rules.Join(through, generation):
                 await self._join(through, generation, view)
             case rules.Promote(through):
-                assert self._life
-                self._say("it has caught up, and asks to vote")
-                await Membership(self._gateway, self._site, through).promote(self._life.peer_url)
+                await self._promote(through)
             case rules.Pledge(roll):
                 assert isinstance(self.status, Stopped)
                 self._pledged = roll
@@ -157,11 +161,18 @@ class Supervisor:
     async def _join(self, through: int, generation: int, view: View) -> None:
         self._say("it is joining as a new learner, because its disk may be out of date")
         self._become(Joining())
-        life = Life(generation, new_peer_url(self._replica))
+        peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
         membership = Membership(self._gateway, self._site, through)
-        members = await membership.replace(self._me, life.peer_url, view)
-        await self._begin(life, scratch, members)
+        members = await membership.replace(self._me, peer_url, view)
+        health = await upkeep.ask_health(self._gateway, self._site.replicas[through].store_url)
+        await self._begin(Life(generation, peer_url, joined_at=health.raft_index), scratch, members)
+
+    async def _promote(self, through: int) -> None:
+        assert isinstance(self.status, Running) and self._life
+        self._say("it has caught up, and asks to vote")
+        await Membership(self._gateway, self._site, through).promote(self._life.peer_url)
+        self._become(structs.replace(self.status, standing="voter"))
 
     async def _found(self, how: rules.Seed | rules.Follow) -> None:
         roll = self._pledged
@@ -203,7 +214,7 @@ class Supervisor:
 
     def _enter(self, etcd: Etcd, life: Life) -> None:
         self._etcd, self._life, self._led_s = etcd, life, time.monotonic()
-        self._become(Running(life.generation, life.roll, learner=life.roll is None))
+        self._become(Running(life.generation, life.roll, "voter" if life.roll else "behind"))
 
     def _become(self, status: rules.Status) -> None:
         if status != self.status:

@@ -5,7 +5,7 @@ import socket
 
 from msgspec import Struct, field
 
-from hocket.scheduler.store.gateway import Gateway, Nothing, OutcomeUnknown
+from hocket.scheduler.store.gateway import Gateway, Nothing
 from hocket.site.config import Site
 
 QUOTA_BYTES = 2**31
@@ -16,14 +16,9 @@ DEFRAGMENT_DEADLINE_S = 60.0
 log = logging.getLogger(__name__)
 
 
-class _Header(Struct):
-    revision: int = 0
-
-
 class Health(Struct, rename="camel"):
-    header: _Header
     leader: int = 0
-    is_learner: bool = False
+    raft_index: int = 0  # the last that it knows to be committed
     db_size: int = 0
     db_size_in_use: int = 0
     errors: list[str] = []
@@ -66,12 +61,8 @@ def settings(site: Site, me: int, quota_bytes: int) -> dict[str, object]:
     }
 
 
-async def ask_health(gateway: Gateway, endpoint: str) -> Health | None:
-    """A member answers only once it has caught up with the moment at which it started."""
-    try:
-        return await gateway.call(endpoint, "maintenance/status", {}, Health, DEADLINE_S)
-    except OutcomeUnknown:
-        return None
+async def ask_health(gateway: Gateway, endpoint: str) -> Health:
+    return await gateway.call(endpoint, "maintenance/status", {}, Health, DEADLINE_S)
 
 
 async def free_space(gateway: Gateway, endpoint: str, health: Health, quota_bytes: int) -> None:
