@@ -1,0 +1,27 @@
+// Numbers and times as people read them, in the same forms as the command line.
+
+export const number = (value, digits = 0) =>
+  value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+
+export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+export const percent = (share, digits = 1) => `${(100 * share).toFixed(digits)}%`;
+
+export const ms = (value) => `${number(value, Math.abs(value) < 10 ? 1 : 0)} ms`;
+
+export const rate = (gbps) =>
+  gbps > 0 && gbps < 1 ? `${+(gbps * 1000).toPrecision(4)} Mbit/s` : `${+gbps.toFixed(1)} Gbit/s`;
+
+export const clock = (momentS) => new Date(momentS * 1000).toLocaleTimeString("en-GB");
+
+export const date = (momentS) => new Date(momentS * 1000).toLocaleString("sv");
+
+export const linkName = (name) => name.replace(">", " → ");
+
+export function duration(seconds) {
+  const whole = Math.max(0, Math.round(seconds));
+  const two = (value) => String(Math.floor(value)).padStart(2, "0");
+  if (whole >= 86400) return `${Math.floor(whole / 86400)}d${two((whole % 86400) / 3600)}h`;
+  if (whole >= 3600) return `${Math.floor(whole / 3600)}h${two((whole % 3600) / 60)}m`;
+  return whole >= 60 ? `${Math.floor(whole / 60)}m${two(whole % 60)}s` : `${whole}s`;
+}

@@ -1,0 +1,84 @@
+// One job: why it is where it is, whom it takes turns with, its loops, drift, history and log.
+
+import { get } from "./api.js";
+import { chart } from "./chart.js";
+import { h } from "./dom.js";
+import * as format from "./format.js";
+import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
+import { badge, card, empty, facts, heading, jobTime, legend } from "./parts.js";
+
+const CIRCLES = 6;
+const LOG_BYTES = 32 * 1024;
+const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
+
+export async function jobPage({ id, rank = "0" }) {
+  const [why, { samples }] = await Promise.all([get(`jobs/${id}/why`), get(`jobs/${id}/loops`)]);
+  const { job } = why;
+  const links = onePerGroup(why.shared_links).slice(0, CIRCLES).map(({ link }) => link);
+  const [circles, log] = await Promise.all([gallery(links), job.attempt > 0 && logCard(job, rank)]);
+  return [
+    heading(`Job ${job.job}`, badge(job.state), job.name),
+    h("div.columns",
+      card("Why", null, why.words.map((paragraph) => h("p", paragraph))),
+      card("What", null, jobFacts(job))),
+    links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles),
+    samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(samples)),
+    log,
+    card("History", null, h("ol.history", job.history.map((event) =>
+      h("li", h("time", format.date(event.at_s)), event.what)))),
+  ];
+}
+
+function jobFacts(job) {
+  const { spec, plan } = job;
+  return facts({
+    Command: h("code", spec.command.join(" ")),
+    User: `${job.user}, in tenant ${job.tenant}, at priority ${job.priority}`,
+    Accelerators: format.number(job.accelerators),
+    Time: jobTime(job) + (spec.time_limit_s ? ` of ${format.duration(spec.time_limit_s)}` : ""),
+    Attempt: spec.restarts && `${job.attempt} of at most ${spec.restarts + 1}`,
+    "Exit code": job.exit_code?.toString(),
+    Plan: plan.turns && `version ${job.version}: a turn every ${format.ms(plan.turns.period_ms)}, `
+      + `at a shift of ${format.ms(plan.turns.shift_ms)}`,
+  });
+}
+
+function overTime(label, samples, kinds, rule) {
+  return chart({
+    label,
+    edges: samples.map((sample) => sample.at_s),
+    layers: kinds.map((kind) => ({ kind, values: samples.slice(1).map((each) => each[`${kind}_ms`]) })),
+    rule,
+    xText: format.clock,
+    yText: format.ms,
+  });
+}
+
+function loopCard({ profile }, samples) {
+  const rule = profile && { at: profile.iteration_ms, label: "unhindered" };
+  return card("Loop times", legend(LOOP_PARTS),
+    overTime("Loop times", samples, Object.keys(LOOP_PARTS), rule));
+}
+
+function driftCard(samples) {
+  return card("Drift", "how long after its turn a burst began", overTime("Drift", samples, ["drift"]));
+}
+
+async function logCard(job, rank) {
+  const choose = (event) => (location.hash = `#/jobs/${job.job}?rank=${event.target.value}`);
+  const servers = h("select", { onchange: choose, "aria-label": "Server" },
+    job.ranks.map((each, index) =>
+      h("option", { value: index, selected: index === Number(rank) }, each.server_name)));
+  try {
+    const text = logText(await get(`jobs/${job.job}/log`, { rank, offset: -LOG_BYTES }));
+    return card("Log", servers, text ? h("div.log", h("pre", text)) : empty("Nothing is logged."));
+  } catch (problem) {
+    return card("Log", servers, empty(`The log cannot be read: ${problem.message}.`));
+  }
+}
+
+function logText({ data, offset }) {
+  const text = new TextDecoder().decode(Uint8Array.from(atob(data), (byte) => byte.charCodeAt(0)));
+  const wholeLines = offset > 0 ? text.slice(text.indexOf("\n") + 1) : text;
+  return wholeLines.replace(/\x1b\[[0-9;]*[A-Za-z]/g, "");
+}

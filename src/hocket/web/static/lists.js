@@ -1,0 +1,69 @@
+// The pages that are tables: jobs, servers and usage.
+
+import { get } from "./api.js";
+import { h } from "./dom.js";
+import * as format from "./format.js";
+import { badge, card, choices, empty, jobLink, jobTime, table } from "./parts.js";
+
+const ROWS = 100;
+const JOB_STATES = { active: "Active", queued: "Queued", running: "Running", finished: "Finished" };
+
+export async function jobsPage({ state = "active", before }) {
+  const { jobs, more } = await get("jobs", { state, before, limit: ROWS });
+  const hrefOf = (value) => `#/jobs?state=${value}`;
+  return card("Jobs", choices(JOB_STATES, state, hrefOf),
+    jobs.length > 0 ? jobTable(jobs, { Note: note }) : empty("There are no such jobs."),
+    more && h("a.more", { href: `${hrefOf(state)}&before=${jobs.at(-1).job}` }, "Older jobs"));
+}
+
+export function jobTable(jobs, moreColumns = {}) {
+  return table({
+    Job: (job) => jobLink(job.job),
+    Name: (job) => job.name || null,
+    User: (job) => job.user,
+    State: (job) => badge(job.state),
+    "Accelerators#": (job) => format.number(job.accelerators),
+    "Priority#": (job) => job.priority,
+    "Time#": jobTime,
+    ...moreColumns,
+  }, jobs);
+}
+
+function note(job) {
+  return job.reason || (job.timed && job.state === "running" ? "takes turns" : null);
+}
+
+export async function serversPage({ rack, show = "all", from = 0 }) {
+  const { servers } = await get("servers");
+  const found = servers.filter((server) =>
+    (!rack || server.rack === Number(rack)) && (show === "all" || server.state !== "up"));
+  const next = Number(from) + ROWS;
+  const hrefOf = (value) => `#/servers?show=${value}&rack=${rack ?? ""}`;
+  return card(rack ? `Servers in rack${rack}` : "Servers",
+    choices({ all: "All", out: "Out of service" }, show, hrefOf),
+    found.length === 0 ? empty("There are no such servers.") : table({
+      Server: (server) => server.name,
+      Rack: (server) => h("a", { href: `#/servers?rack=${server.rack}` }, `rack${server.rack}`),
+      State: (server) => badge(server.state),
+      "Busy slots#": (server) => server.busy_slots,
+      Jobs: (server) => server.jobs.map((job) => [jobLink(job), " "]),
+      Replica: (server) => server.replica,
+      Note: (server) => server.reason || null,
+    }, found.slice(from, next)),
+    next < found.length && h("a.more", { href: `${hrefOf(show)}&from=${next}` },
+      `${format.number(found.length - next)} more`));
+}
+
+export async function usagePage() {
+  const { rows, quotas } = await get("usage");
+  const lostShare = (row) => row.lost_accelerator_hours / (row.accelerator_hours || 1);
+  return card("Usage", null, rows.length === 0 ? empty("No job has run yet.") : table({
+    Tenant: (row) => row.tenant,
+    User: (row) => row.user,
+    "Accelerator-hours#": (row) => format.number(row.accelerator_hours, 2),
+    "Lost to the network#": (row) =>
+      `${format.number(row.lost_accelerator_hours, 2)} (${format.percent(lostShare(row))})`,
+    "Holds now#": (row) => format.number(row.held_accelerators),
+    "Tenant's quota#": (row) => (Object.hasOwn(quotas, row.tenant) ? quotas[row.tenant] : null),
+  }, rows));
+}

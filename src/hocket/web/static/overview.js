@@ -1,0 +1,90 @@
+// The first page: goodput, who takes turns with whom, the map, the queue and the replicas.
+
+import { get } from "./api.js";
+import { h } from "./dom.js";
+import * as format from "./format.js";
+import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
+import { jobTable } from "./lists.js";
+import { badge, card, empty, facts, legend, swatch, table } from "./parts.js";
+import { contention, rackMap } from "./racks.js";
+
+const CIRCLES = 6;
+const QUEUED_JOBS = 8;
+
+const SHARES = {
+  training: "training",
+  collisions: "lost to collisions",
+  holds: "held for a turn",
+  idle: "idle",
+  unavailable: "out of service",
+};
+
+export async function overviewPage() {
+  const [cluster, { links }, queue] = await Promise.all([
+    get("cluster"),
+    get("links"),
+    get("jobs", { state: "queued", limit: QUEUED_JOBS }),
+  ]);
+  return [
+    h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(cluster)),
+    await turnsCard(links, cluster),
+    rackMap(cluster, links),
+    h("div.columns.wide-first", queueCard(queue, cluster), replicasCard(cluster)),
+  ];
+}
+
+function goodputCard(goodput) {
+  const shares = Object.entries(SHARES).map(([kind, label]) => [kind, label, goodput[kind]]);
+  return card("Goodput", "of all accelerator time, just now",
+    h("div.headline", format.percent(goodput.training)),
+    h("div.split", shares.map(([kind, , share]) => h("span", { class: kind, "--share": share }))),
+    h("ul.legend", shares.slice(1).map(([kind, label, share]) =>
+      h("li", swatch(kind), h("b", format.percent(share)), label))));
+}
+
+function clusterCard(cluster) {
+  const servers = cluster.racks.reduce((sum, rack) => sum + rack.servers, 0);
+  const outOf = (part, whole) => [format.number(part), h("small", ` of ${format.number(whole)}`)];
+  return card("Cluster", `${cluster.policy} policy, ${cluster.routing} routing`,
+    h("div.figures", facts({
+      "Jobs running": format.number(cluster.jobs.running ?? 0),
+      "Jobs queued": format.number(cluster.jobs.queued ?? 0),
+      "Accelerators in use": outOf(cluster.busy_accelerators, cluster.accelerators),
+      "Servers up": outOf(cluster.servers.up ?? 0, servers),
+    })));
+}
+
+// The busiest links, half of them with turns and half without where there are enough of each.
+async function turnsCard(links, cluster) {
+  const load = (link) => link.mean_gbps / link.gbps;
+  const busiest = (kind) =>
+    links.filter((link) => contention(link) === kind).sort((a, b) => load(b) - load(a));
+  const [turns, collides] = [busiest("turns"), busiest("collides")];
+  const [timed, free] = [onePerGroup(turns), onePerGroup(collides)];
+  const chosen = [...timed.slice(0, Math.max(CIRCLES / 2, CIRCLES - free.length)), ...free];
+  return card("Who takes turns with whom", legend(RING_LEGEND),
+    chosen.length > 0
+      ? await gallery(chosen.slice(0, CIRCLES).map((link) => link.link))
+      : empty("No link is fought over just now."),
+    chosen.length > 0 && h("p.caption",
+      `Jobs take turns on ${format.count(turns.length, "link")} `,
+      `and collide on ${format.number(collides.length)}. `,
+      "Each circle is one of the busiest, with a ring for each job."),
+    !cluster.timing && h("p.warning", "Timing is switched off for the whole cluster."));
+}
+
+function queueCard({ jobs }, cluster) {
+  const all = h("a", { href: "#/jobs?state=queued" }, `${format.number(cluster.jobs.queued ?? 0)} queued`);
+  return card("Queue", all, jobs.length > 0 ? jobTable(jobs) : empty("None of your jobs is queued."));
+}
+
+function replicasCard(cluster) {
+  const role = (replica) =>
+    replica.reachable ? (replica.leader ? "leader" : "follower") : "unreachable";
+  return card("Replicas", `epoch ${cluster.epoch}`, table({
+    Replica: ({ name }) => (name === cluster.answered_by ? `${name} (this one)` : name),
+    Role: (replica) => badge(role(replica)),
+    "Position#": (replica) => format.number(replica.position),
+    "Agents#": (replica) => format.number(replica.agents),
+  }, cluster.replicas));
+}

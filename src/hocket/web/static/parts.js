@@ -1,0 +1,45 @@
+// The pieces that several pages are built from.
+
+import { h } from "./dom.js";
+import * as format from "./format.js";
+
+export const card = (title, aside, ...body) =>
+  h("section.card", h("header", h("h2", title), h("div.aside", aside)), body);
+
+export const heading = (title, ...aside) => h("div.heading", h("h1", title), aside);
+
+export const empty = (text) => h("p.empty", text);
+
+export const badge = (state) => h("span.badge", { class: state }, state);
+
+export const swatch = (kind) => h("span.swatch", { class: kind });
+
+export const jobLink = (job) => h("a", { href: `#/jobs/${job}` }, job);
+
+export const legend = (labels) =>
+  h("ul.legend", Object.entries(labels).map(([kind, label]) => h("li", swatch(kind), label)));
+
+export const facts = (values) =>
+  h("dl.facts", Object.entries(values).map(([name, value]) =>
+    Boolean(value) && h("div", h("dt", name), h("dd", value))));
+
+// Links that each set one parameter of the page's address.
+export const choices = (labels, chosen, hrefOf) =>
+  h("nav.choices", Object.entries(labels).map(([value, label]) =>
+    h("a", { href: hrefOf(value), "aria-current": value === chosen && "page" }, label)));
+
+// `columns` maps each title to a function of the row. A title that ends in # is of numbers.
+export function table(columns, rows) {
+  const cells = (tag, contentOf) =>
+    h("tr", Object.entries(columns).map(([title, cellOf]) =>
+      h(tag, { class: title.endsWith("#") && "number" }, contentOf(title, cellOf))));
+  return h("div.table", h("table",
+    h("thead", cells("th", (title) => title.replace("#", ""))),
+    h("tbody", rows.map((row, index) => cells("td", (_, cellOf) => cellOf(row, index) ?? "–")))));
+}
+
+// How long a job has waited, or else how long its latest attempt has run.
+export function jobTime(job) {
+  const beganS = job.state === "queued" ? job.submitted_s : (job.started_s ?? job.submitted_s);
+  return format.duration((job.finished_s ?? Date.now() / 1000) - beganS);
+}

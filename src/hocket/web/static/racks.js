@@ -1,0 +1,54 @@
+// The map: a tile for each rack, with how full it is and a cell for each of its links.
+
+import { h } from "./dom.js";
+import * as format from "./format.js";
+import { card, legend } from "./parts.js";
+
+const SLACK = 1.001;
+const LARGE_TILES_UP_TO = 16;
+
+export const CONTENTION = {
+  unused: "unused",
+  roomy: "room for all",
+  turns: "jobs take turns",
+  collides: "jobs collide",
+  overloaded: "one job overloads it",
+  down: "down",
+};
+
+export function contention(link) {
+  if (link.gbps === 0) return "down";
+  if (link.jobs.length === 0) return "unused";
+  if (link.peak_gbps <= link.gbps * SLACK) return "roomy";
+  if (link.jobs.length === 1) return "overloaded";
+  return link.timed_jobs === link.jobs.length ? "turns" : "collides";
+}
+
+export function rackMap(cluster, links) {
+  const linksOf = cluster.racks.map(() => []);
+  links.forEach((link) => linksOf[link.rack]?.push(link));
+  const size = cluster.racks.length <= LARGE_TILES_UP_TO && "large";
+  return card("Racks and links", legend(CONTENTION),
+    h("div.racks", { class: size, "--spines": cluster.spines },
+      cluster.racks.map((rack, index) => tile(rack, linksOf[index], cluster))),
+    h("p.caption",
+      "The bar is the share of a rack's accelerators in use. ",
+      "Below it, a column for each spine: the link up, and under that the link down."));
+}
+
+function tile(rack, links, cluster) {
+  const busy = rack.busy_slots / (rack.servers * cluster.accelerators_per_server || 1);
+  const out = rack.servers - rack.servers_up;
+  return h("div.rack",
+    h("a.name", { href: `#/servers?rack=${rack.rack}` },
+      `rack${rack.rack}`, out > 0 && h("span.out", `${out} out`)),
+    h("div.fill", { "--share": busy, title: `${format.percent(busy, 0)} in use` }),
+    h("div.links", links.map(cell)));
+}
+
+function cell(link) {
+  const kind = contention(link);
+  const title = `${format.linkName(link.name)}: ${CONTENTION[kind]}`;
+  const degraded = link.gbps < link.built_gbps ? "degraded" : "";
+  return h("a", { href: `#/links/${link.link}`, class: `${kind} ${degraded}`, title });
+}
