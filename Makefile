@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup test lint format lock
+.PHONY: setup demo test lint format lock
 
 setup: .venv/ready .venv/compiled
 
@@ -17,6 +17,9 @@ setup: .venv/ready .venv/compiled
 	rm -f src/hocket/planner/__pycache__/*.nb[ci]
 	$(BIN)/python -m hocket.planner.warm
 	touch $@
+
+demo: setup
+	$(BIN)/hocket demo
 
 test: lint
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile

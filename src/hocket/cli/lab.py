@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from hocket.cli.options import SiteFolder
-from hocket.cli.output import note
+from hocket.cli.output import note, print_table
 from hocket.model.cluster import Routing
 from hocket.model.planning import Policy
 from hocket.site.config import site_folder
@@ -73,6 +73,36 @@ def down(site: SiteFolder = None) -> None:
 
     folder = site_folder(site)
     note("The lab is down." if take_down(folder) else f"No lab is in {folder}.")
+
+
+def demo(
+    picture: Annotated[Path, typer.Option(help="Where the picture goes.")] = Path("demo.png"),
+    seconds: Annotated[float, typer.Option(min=5, help="How long each half lasts.")] = 40,
+    loopback: Loopback = False,
+) -> None:
+    """Run four jobs in a lab of their own, first untimed and then timed, and compare."""
+    from hocket.lab.demo import run_demo
+    from hocket.lab.picture import draw
+    from hocket.lab.trial import Slowdown
+
+    free, timed, neighbours = run_demo(seconds, loopback, note)
+    rows = []
+    for job in sorted(free):
+        ideal_ms = job.profile.iteration_ms
+        before, after = (Slowdown.of({job: loops[job]}) for loops in (free, timed))
+        times_ms = [
+            ideal_ms * ratio for ratio in (1, before.mean, after.mean, before.p99, after.p99)
+        ]
+        rows.append([job.name, *(f"{time_ms:.0f} ms" for time_ms in times_ms)])
+    note("")
+    print_table(["job", "ideal loop", "mean free", "mean timed", "p99 free", "p99 timed"], rows)
+    before, after = Slowdown.of(free), Slowdown.of(timed)
+    typer.echo(
+        f"\nRunning free, the mean loop took {before.mean / after.mean:.2f} times as long as "
+        f"timed, and the 99th percentile {before.p99 / after.p99:.2f} times. Holds are counted."
+    )
+    draw(free, timed, neighbours, picture)
+    typer.echo(f"The bursts are pictured in {picture}")
 
 
 def _welcome(lab: "Lab", first_step: str) -> str:

@@ -35,7 +35,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
     "Set up a site": {
         "agent": ["agent"],
     },
-    "Try it on one machine": {"lab": ["up", "down"]},
+    "Try it on one machine": {"lab": ["demo", "up", "down"]},
     "Simulate": {"simulate": ["simulate"]},
 }
 ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours

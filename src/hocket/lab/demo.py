@@ -1,0 +1,46 @@
+"""The demo: four jobs on a fabric where they must share links, first running free, then timed."""
+
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from hocket.lab.lab import LINK_GBPS, Lab, lab_cluster
+from hocket.lab.trial import Emulation, Loops, Trial
+from hocket.model.job import Profile
+
+# Three servers do not fit a rack of two, so every job shares a rack, and its links, with another.
+CLUSTER = lab_cluster(racks=6, servers_per_rack=2)
+JOBS = (
+    Emulation("vision-a", 3, Profile(300, 0.45, LINK_GBPS), seed=1),
+    Emulation("speech-a", 3, Profile(490, 0.44, LINK_GBPS), seed=2),
+    Emulation("vision-b", 3, Profile(310, 0.44, LINK_GBPS), seed=3),
+    Emulation("speech-b", 3, Profile(510, 0.45, LINK_GBPS), seed=4),
+)
+
+
+class Demo(NamedTuple):
+    free: Loops
+    timed: Loops
+    neighbours: list[tuple[Emulation, Emulation]]
+
+
+def run_demo(phase_s: float, loopback: bool, tell: Callable[[str], None]) -> Demo:
+    tell(f"Starting a lab: a store, 3 replicas and {CLUSTER.servers} servers in racks of 2.")
+    with Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-demo-")), loopback=loopback) as lab:
+        trial = Trial(lab)
+        tell(f"Submitting {len(JOBS)} jobs of 3 servers each.")
+        trial.start(JOBS)
+        neighbours = list(trial.neighbours())
+        for first, second in neighbours:
+            tell(f"  {first.name} and {second.name} share links.")
+        tell(f"Timing is off. The jobs run free for {phase_s:g} s.")
+        free = trial.run(timing=False, until=_after(phase_s))
+        tell(f"Timing is on. The same jobs, on the same servers, run for another {phase_s:g} s.")
+        return Demo(free, trial.run(timing=True, until=_after(phase_s)), neighbours)
+
+
+def _after(duration_s: float) -> Callable[[Loops], bool]:
+    end_s = time.monotonic() + duration_s
+    return lambda _: time.monotonic() >= end_s

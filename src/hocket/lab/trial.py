@@ -1,0 +1,122 @@
+"""Emulated jobs submitted to a lab through its API, and judged by their own records."""
+
+import time
+from collections.abc import Callable, Iterable, Iterator
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+
+from hocket.client import JobSpec
+from hocket.lab.emulated.record import Looped, Record, read_records
+from hocket.lab.lab import Lab
+from hocket.model.api import FINISHED
+from hocket.model.errors import HocketError
+from hocket.model.flows import link_shares
+from hocket.model.job import Profile
+
+START_TIMEOUT_S = 300.0
+POLL_S = 1.0
+
+
+class Emulation(NamedTuple):
+    """A job whose servers send in a ring, and whose user declares its profile truly."""
+
+    name: str
+    servers: int
+    profile: Profile
+    seed: int
+    loops: int = -1  # until it is stopped
+    time_limit_s: float | None = None
+
+
+Loops = dict[Emulation, list[Looped]]
+
+
+class Slowdown(NamedTuple):
+    """Loop times, holds included, over those on an empty network. Each job weighs the same."""
+
+    mean: float
+    p99: float
+
+    @classmethod
+    def of(cls, loops: Loops) -> "Slowdown":
+        by_job = [[loop.loop_ms / job.profile.iteration_ms for loop in loops[job]] for job in loops]
+        ratios = np.concatenate(by_job)
+        weights = np.concatenate([np.full(len(each), 1 / len(each)) for each in by_job])
+        p99 = np.quantile(ratios, 0.99, weights=weights, method="inverted_cdf")
+        return cls(float(np.average(ratios, weights=weights)), float(p99))
+
+
+class Trial:
+    def __init__(self, lab: Lab) -> None:
+        self.ids: dict[Emulation, str] = {}
+        self._cluster = lab.cluster
+        self._client = lab.client()
+        self._records = lab.folder / "records"
+
+    def submit(self, job: Emulation) -> None:
+        options = {
+            "iteration-ms": job.profile.iteration_ms,
+            "comm-fraction": job.profile.comm_fraction,
+            "gbps": job.profile.gbps,
+            "jitter": job.profile.jitter,
+            "loops": job.loops,
+            "seed": job.seed,
+            "record": self._records,
+        }
+        spec = JobSpec(
+            command=("hocket-emulate", *(f"--{name}={value}" for name, value in options.items())),
+            accelerators=job.servers * self._cluster.accelerators_per_server,
+            name=job.name,
+            process_per="server",
+            declared=job.profile,
+            time_limit_s=job.time_limit_s,
+        )
+        self.ids[job] = self._client.submit(spec).job
+
+    def start(self, jobs: Iterable[Emulation]) -> None:
+        """Submit them one by one, each once the last has been placed."""
+        for job in jobs:
+            self.submit(job)
+            deadline_s = time.monotonic() + START_TIMEOUT_S
+            while self._client.status(self.ids[job]).state == "queued":
+                if time.monotonic() > deadline_s:
+                    raise HocketError(f"job {job.name} was not placed in {START_TIMEOUT_S:g} s")
+                time.sleep(0.05)
+
+    def run(self, *, timing: bool, until: Callable[[Loops], bool]) -> Loops:
+        """Switch timing on or off. Gives every loop from then on, those that settle included."""
+        self._client.set_timing(timing)
+        since_ms = time.time() * 1000
+        while True:
+            time.sleep(POLL_S)
+            self._require_running()
+            loops = {job: self._loops(job, since_ms) for job in self.ids}
+            if all(loops.values()) and until(loops):
+                return loops
+
+    def record(self, job: Emulation) -> Record | None:
+        """Its first rank's."""
+        return next(read_records(self._records, f"{self.ids[job]}.*.0"), None)
+
+    def servers(self, job: Emulation) -> tuple[int, ...]:
+        return tuple(rank.server for rank in self._client.status(self.ids[job]).ranks)
+
+    def neighbours(self) -> Iterator[tuple[Emulation, Emulation]]:
+        """Every two jobs that share a link."""
+        links = {job: link_shares(self._cluster, self.servers(job), "ring") for job in self.ids}
+        return ((a, b) for a, b in combinations(links, 2) if links[a].keys() & links[b].keys())
+
+    def _loops(self, job: Emulation, since_ms: float) -> list[Looped]:
+        record = self.record(job)
+        return [loop for loop in record.loops if loop.began_ms > since_ms] if record else []
+
+    def _require_running(self) -> None:
+        for job in self._client.jobs().jobs:
+            if job.state in FINISHED:
+                raise HocketError(f"job {job.name} ended too soon: {job.reason}")
+
+
+def at_least(count: int) -> Callable[[Loops], bool]:
+    return lambda loops: min(map(len, loops.values())) >= count
