@@ -1,0 +1,40 @@
+"""`hocket scheduler`."""
+
+import resource
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hocket.cli.node_logs import start_logging
+from hocket.cli.options import SiteFolder
+from hocket.model.errors import HocketError
+from hocket.model.planning import Policy
+from hocket.site.config import find_site
+from hocket.site.identity import Identity
+
+
+def scheduler(
+    replica: Annotated[int, typer.Option(min=0, help="Its place in site.toml's list, from 0.")],
+    site: SiteFolder = None,
+    data: Annotated[Path, typer.Option(help="The folder for its member of the store.")] = Path(
+        "/var/lib/hocket/scheduler"
+    ),
+    policy: Annotated[Policy, typer.Option(help="How it plans when it leads.")] = "hocket",
+    keep_member: Annotated[
+        bool,
+        typer.Option("--keep-member", help="Leave its member of the store running when it stops."),
+    ] = False,
+) -> None:
+    """Run a replica of the scheduler, and beside it a member of the store."""
+    import uvloop
+
+    from hocket.scheduler.service import Settings, serve_until_signalled
+
+    found = find_site(site)
+    if replica >= len(found.replicas):
+        raise HocketError(f"{found.site_file} lists replicas 0 to {len(found.replicas) - 1}")
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    start_logging(Identity.replica(replica))
+    uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_member, lambda app: None)))

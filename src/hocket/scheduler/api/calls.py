@@ -1,0 +1,85 @@
+"""A request once it is authenticated and decoded, and the table of who handles which route."""
+
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, Generic
+
+from hocket.model.api import Done
+from hocket.model.planning import Policy
+from hocket.model.routes import Gives, Route, Takes
+from hocket.scheduler.api.link_views import LinkLoads
+from hocket.scheduler.core.commands import Command, Refused
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.replica import Replica
+from hocket.site.identity import Identity
+from hocket.site.tokens import Tokens
+
+
+@dataclass(frozen=True)
+class Services:
+    replica: Replica
+    policy: Policy
+    tokens: Tokens
+    link_loads: LinkLoads
+
+
+@dataclass(frozen=True)
+class Call(Generic[Takes]):
+    services: Services
+    caller: Identity
+    by_token: bool
+    path: Mapping[str, str]
+    input: Takes
+
+    @property
+    def replica(self) -> Replica:
+        return self.services.replica
+
+    @property
+    def is_operator(self) -> bool:
+        return self.caller.role == "operator"
+
+    async def job(self) -> Job:
+        """The job that the path names, as of now, if the caller may touch it."""
+        job = (await self.replica.read()).job(self.path["job"])
+        if job.user != self.caller.name and not self.is_operator:
+            raise Refused("forbidden", f"job {job.id} is another user's")
+        return job
+
+    async def server(self) -> int:
+        state = await self.replica.read()
+        number = _find(self.path["server"], len(state.servers), state.server_name)
+        if number is None or state.servers[number].removed:
+            raise Refused("not_found", f"there is no server {self.path['server']}")
+        return number
+
+    async def link(self) -> int:
+        cluster = (await self.replica.read()).ledger.cluster
+        number = _find(self.path["link"], len(cluster.link_gbps), cluster.link_name)
+        if number is None:
+            raise Refused("not_found", f"there is no link {self.path['link']}")
+        return number
+
+    async def change(self, command: Command) -> Done:
+        result = await self.replica.write(command)
+        assert isinstance(result, Done)
+        return result
+
+
+def _find(given: str, count: int, name_of: Callable[[int], str]) -> int | None:
+    """The last with this name or number, since a removed server's name may be used again."""
+    return next((n for n in reversed(range(count)) if given in (str(n), name_of(n))), None)
+
+
+Handler = Callable[[Call[Takes]], Awaitable[Gives]]
+
+
+class Handlers(dict[Route[Any, Any], Handler[Any, Any]]):
+    def of(
+        self, route: Route[Takes, Gives]
+    ) -> Callable[[Handler[Takes, Gives]], Handler[Takes, Gives]]:
+        def add(handler: Handler[Takes, Gives]) -> Handler[Takes, Gives]:
+            self[route] = handler
+            return handler
+
+        return add

@@ -1,0 +1,168 @@
+"""The routes about jobs."""
+
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import Literal
+
+from msgspec.structs import asdict
+
+from hocket.model import api, routes
+from hocket.model.messages import ReadLog
+from hocket.model.planning import Running
+from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import State
+from hocket.scheduler.replica import Replica
+
+handlers = Handlers()
+
+
+@handlers.of(routes.SUBMIT)
+async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
+    command = commands.Submit(call.caller.name, call.input.key, call.input.spec)
+    result = await call.replica.write(command)
+    assert isinstance(result, api.Acknowledgement)
+    return result
+
+
+@handlers.of(routes.CANCEL)
+async def cancel(call: Call[api.Input]) -> api.JobSummary:
+    job = await call.job()
+    if not (job.is_finished or job.cancelled):
+        await call.replica.write(commands.Cancel(job.id, call.caller.name))
+    return summary(call.replica.state.job(job.id))
+
+
+@handlers.of(routes.RELEASE)
+async def release(call: Call[api.Input]) -> api.Done:
+    return await call.change(commands.Release((await call.job()).id, call.caller.name))
+
+
+@handlers.of(routes.JOB_TIMING)
+async def switch_timing(call: Call[api.Switch]) -> api.Done:
+    return await call.change(commands.SwitchTiming((await call.job()).id, call.input.on))
+
+
+@handlers.of(routes.JOBS)
+async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
+    query = call.input
+    user = query.user if call.is_operator else call.caller.name
+    if query.user not in (None, user):
+        raise Refused("forbidden", "only an operator sees other users' jobs")
+    state = await call.replica.read()
+    found = list(islice(_matching(state, user, query), query.limit + 1))
+    return api.JobList(list(map(summary, found[: query.limit])), more=len(found) > query.limit)
+
+
+def _matching(state: State, user: str | None, query: api.JobQuery) -> Iterator[Job]:
+    users = list(state.by_key) if user is None else [user]
+    if query.key:
+        found = (state.by_key.get(name, {}).get(query.key) for name in users)
+        ids: Iterable[str] = sorted(filter(None, found), key=int, reverse=True)
+    else:
+        ids = reversed(state.jobs if user is None else state.by_key.get(user, {}).values())
+    for job in map(state.jobs.__getitem__, ids):
+        stage = "finished" if job.is_finished else "active"
+        older = query.before is None or (len(job.id), job.id) < (len(query.before), query.before)
+        if older and query.state in (None, stage, job.state) and query.tenant in (None, job.spec.tenant):
+            yield job
+
+
+@handlers.of(routes.STATUS)
+async def status(call: Call[api.Input]) -> api.JobDetail:
+    return detail(call.replica, await call.job())
+
+
+@handlers.of(routes.WHY)
+async def why(call: Call[api.Input]) -> api.Why:
+    replica, job = call.replica, await call.job()
+    explanation = None if job.is_finished else await replica.explain(job.id)
+    job, cluster = replica.state.job(job.id), replica.state.ledger.cluster
+    if isinstance(explanation, Running) != job.is_placed or job.is_finished:
+        explanation = None
+    neighbours = explanation.neighbours if isinstance(explanation, Running) else {}
+    servers = job.placement.servers if job.is_placed else ()
+    return api.Why(
+        job=detail(replica, job),
+        explanation=explanation,
+        racks=sorted({cluster.rack_of[server] for server in servers}),
+        shared_links=[
+            api.SharedLink(link, cluster.link_name(link), jobs)
+            for link, jobs in sorted(neighbours.items())
+        ],
+        measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
+    )
+
+
+@handlers.of(routes.LOOPS)
+async def loops(call: Call[api.Input]) -> api.Loops:
+    track = call.replica.telemetry.tracks.get((await call.job()).id)
+    return api.Loops(track.loops() if track else [])
+
+
+@handlers.of(routes.LOG)
+async def log(call: Call[api.LogQuery]) -> api.LogPage:
+    job, query, state = await call.job(), call.input, call.replica.state
+    attempt = job.attempt if query.attempt is None else query.attempt
+    if query.rank >= state.ledger.cluster.servers_for(job.spec.accelerators):
+        raise Refused("not_found", f"job {job.id} has no server of rank {query.rank}")
+    if (placement := dict(job.placements).get(attempt)) is None:
+        if query.attempt:
+            raise Refused("not_found", f"no log is known of attempt {attempt} of job {job.id}")
+        return api.LogPage(attempt, b"", 0, 0, complete=job.is_finished)
+
+    number = placement.servers[query.rank]
+    rank = state.servers[number].rank_of(job.id)
+    gone = rank is None or rank.attempt != attempt
+    read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes)
+    if (chunk := await call.replica.read_log(number, read)) is None:
+        raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
+    end = chunk.offset + len(chunk.data)
+    return api.LogPage(attempt, chunk.data, chunk.offset, end, gone and end >= chunk.size_bytes)
+
+
+def summary(job: Job) -> api.JobSummary:
+    return api.JobSummary(
+        job=job.id,
+        key=job.key,
+        name=job.spec.name,
+        user=job.user,
+        tenant=job.spec.tenant,
+        accelerators=job.spec.accelerators,
+        priority=job.spec.priority,
+        state=job.state,
+        reason=job.reason,
+        cancelled=job.cancelled,
+        attempt=job.attempt,
+        exit_code=job.exit_code,
+        timed=job.plan.turns is not None,
+        submitted_s=job.submitted_s,
+        started_s=job.placed_s if job.placements else None,
+        finished_s=job.finished_s,
+    )
+
+
+def detail(replica: Replica, job: Job) -> api.JobDetail:
+    servers = job.placement.servers if job.placements else ()
+    track = replica.telemetry.tracks.get(job.id)
+    return api.JobDetail(
+        **asdict(summary(job)),
+        spec=job.spec,
+        ranks=[_rank_view(replica.state, job, number) for number in servers],
+        slots=job.placement.slots if job.placements else (),
+        version=job.version,
+        plan=job.plan,
+        profile=job.profile,
+        measured=track.latest.report if track else None,
+        history=[api.JobEvent(job.submitted_s, f"was submitted by {job.user}"), *job.history],
+    )
+
+
+def _rank_view(state: State, job: Job, number: int) -> api.RankView:
+    server, name = state.servers[number], state.server_name(number)
+    if (rank := server.rank_of(job.id)) is None:
+        return api.RankView(number, name, "gone", silent=False)
+    stage: Literal["running", "starting"] = "running" if rank.started else "starting"
+    return api.RankView(number, name, stage, silent=server.replica is None)

@@ -1,0 +1,64 @@
+"""What a replica tells Prometheus. Figures of the cluster are as this replica last saw it."""
+
+from collections.abc import Iterator, Mapping
+from typing import get_args
+
+from msgspec.structs import asdict
+from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from hocket.model.api import ServerState
+from hocket.scheduler.api import cluster_views
+from hocket.scheduler.api.calls import Services
+
+_BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 5.0)
+
+
+class Metrics(Collector):
+    def __init__(self, services: Services) -> None:
+        self._services = services
+        self._registry = CollectorRegistry()
+        self._registry.register(self)
+        ProcessCollector(registry=self._registry)
+        self.request_s = Histogram(
+            "hocket_request_seconds",
+            "Time to answer a request",
+            ["route", "status"],
+            buckets=_BUCKETS_S,
+            registry=self._registry,
+        )
+
+    def render(self) -> bytes:
+        return generate_latest(self._registry)
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        replica = self._services.replica
+        view = cluster_views.cluster(replica, self._services.policy)
+        worst_clock_ms = max(map(abs, view.clock_errors_ms.values()), default=0.0)
+        for name, meaning, value in (
+            ("ready", "Whether it is in touch with the store and the leader", replica.ready),
+            ("leader", "Whether it leads", replica.leadership.leading),
+            ("store_full", "Whether the store refuses writes", replica.leadership.store_full),
+            ("epoch", "The latest epoch", view.epoch),
+            ("position", "The last entry applied", view.position),
+            ("proposals", "Commands waiting for the log", len(replica.proposals)),
+            ("agents", "Agents connected to this replica", len(replica.sessions)),
+            ("timing", "Whether timing is on", view.timing),
+            ("accelerators", "Accelerators in the cluster", view.accelerators),
+            ("busy_accelerators", "Accelerators that jobs hold", view.busy_accelerators),
+            ("clock_error_seconds", "The worst clock error of any server", worst_clock_ms / 1000),
+        ):
+            yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
+        servers = {state: view.servers.get(state, 0) for state in get_args(ServerState)}
+        jobs = {str(state): count for state, count in view.jobs.items()}
+        yield _by("state", "servers", "Servers", servers)
+        yield _by("state", "jobs", "Jobs that are remembered", jobs)
+        yield _by("use", "accelerator_time_ratio", "Goodput and the rest", asdict(view.goodput))
+
+
+def _by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> GaugeMetricFamily:
+    family = GaugeMetricFamily(f"hocket_{name}", meaning, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family

@@ -1,0 +1,147 @@
+"""From an HTTP request to a handler and back: who asks, whether there is room, and what it says."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from hocket.model.api import MAX_BODY_BYTES, Problem
+from hocket.model.routes import HTTP_STATUS, Route
+from hocket.model.spec import Name
+from hocket.scheduler.api import jobs, openapi, site
+from hocket.scheduler.api.calls import Call, Services
+from hocket.scheduler.api.metrics import Metrics
+from hocket.scheduler.core.admission import has_room
+from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.timeouts import REQUEST_S, now_s
+from hocket.site.identity import Identity, identity_of
+
+MOST_IN_FLIGHT = 2048
+HANDLERS = jobs.handlers | site.handlers
+
+_encoder = msgspec.json.Encoder()
+
+
+def make_app(services: Services) -> web.Application:
+    server = _Server(services)
+    app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_answer_problems])
+    for route in HANDLERS:
+        app.router.add_route(route.method, route.path, partial(server.serve, route))
+    app.router.add_get("/healthz", server.health)
+    app.router.add_get("/readyz", server.readiness)
+    app.router.add_get("/metrics", server.metrics)
+    app.router.add_get("/openapi.json", server.description)
+    return app
+
+
+class _Server:
+    def __init__(self, services: Services) -> None:
+        self._services = services
+        self._metrics = Metrics(services)
+        self._in_flight = 0
+        self._in_flight_of: Counter[str] = Counter()
+
+    async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
+        began_s = now_s()
+        try:
+            response = _json(await self._call(route, request))
+        except Refused as refusal:
+            response = _problem(refusal.problem)
+        label = f"{route.method} {route.path}"
+        self._metrics.request_s.labels(label, response.status).observe(now_s() - began_s)
+        return response
+
+    async def health(self, request: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def readiness(self, request: web.Request) -> web.Response:
+        if not self._services.replica.ready:
+            raise Refused("unavailable", "this replica is out of touch with the store or the leader")
+        return web.Response(text="ok\n")
+
+    async def metrics(self, request: web.Request) -> web.Response:
+        self._caller(request)
+        headers = {"Content-Type": CONTENT_TYPE_LATEST}
+        return web.Response(body=self._metrics.render(), headers=headers)
+
+    async def description(self, request: web.Request) -> web.Response:
+        self._caller(request)
+        return _json(openapi.document(HANDLERS))
+
+    async def _call(self, route: Route[Any, Any], request: web.Request) -> object:
+        caller = self._caller(request)
+        if route.operator and caller.role != "operator":
+            raise Refused("forbidden", "only an operator may do that")
+        if not has_room(self._in_flight_of[caller.name], 1, self._in_flight, MOST_IN_FLIGHT):
+            raise Refused("retry_later", f"{caller.name} has too many requests under way")
+        self._count(caller, +1)
+        try:
+            given = await _decode(route, request)
+            by_token = "Authorization" in request.headers
+            call = Call(self._services, caller, by_token, request.match_info, given)
+            return await HANDLERS[route](call)
+        finally:
+            self._count(caller, -1)
+
+    def _count(self, caller: Identity, sign: int) -> None:
+        self._in_flight += sign
+        self._in_flight_of[caller.name] += sign
+
+    def _caller(self, request: web.Request) -> Identity:
+        if (header := request.headers.get("Authorization")) is not None:
+            token = header.removeprefix("Bearer ")
+            caller = self._services.tokens.verify(token, self._services.replica.clock())
+        else:
+            caller = identity_of(request.get_extra_info("peercert"))
+        if caller is None:
+            raise Refused("unauthenticated", "show a certificate, or a token that has not expired")
+        if not caller.is_person:
+            raise Refused("forbidden", f"the API is for people, not for {caller}")
+        return caller
+
+
+async def _decode(route: Route[Any, Any], request: web.Request) -> object:
+    try:
+        if tenant := request.match_info.get("tenant"):
+            msgspec.convert(tenant, Name)
+        if route.method == "GET":
+            return msgspec.convert(dict(request.query), route.takes, strict=False)
+        async with asyncio.timeout(REQUEST_S):
+            body = await request.read()
+        return msgspec.json.decode(body or b"{}", type=route.takes)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Refused("malformed", str(error)[:500]) from None
+    except web.HTTPRequestEntityTooLarge:
+        raise Refused("too_large", f"a request may have {MAX_BODY_BYTES} bytes at most") from None
+    except (OSError, web.RequestPayloadError, HttpProcessingError):
+        raise Refused("malformed", "the body did not arrive whole") from None
+
+
+@web.middleware
+async def _answer_problems(
+    request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except Refused as refusal:
+        return _problem(refusal.problem)
+    except (web.HTTPNotFound, web.HTTPMethodNotAllowed) as error:
+        problem = Problem("not_found", f"there is no route for {request.method} {request.raw_path}")
+        return _json(problem, error.status)
+
+
+def _json(body: object, status: int = 200) -> web.Response:
+    return web.Response(body=_encoder.encode(body), status=status, content_type="application/json")
+
+
+def _problem(problem: Problem) -> web.Response:
+    response = _json(problem, HTTP_STATUS[problem.code])
+    if problem.code in ("retry_later", "unavailable"):
+        response.headers["Retry-After"] = "1"
+    return response

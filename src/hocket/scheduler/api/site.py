@@ -1,0 +1,124 @@
+"""The routes about servers, links and the cluster as a whole."""
+
+import asyncio
+
+from hocket.model import api, routes
+from hocket.scheduler import timeouts
+from hocket.scheduler.api import cluster_views, link_views
+from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.commands import Refused
+from hocket.site.identity import Identity
+
+handlers = Handlers()
+
+
+@handlers.of(routes.WHOAMI)
+async def whoami(call: Call[api.Input]) -> api.Caller:
+    return api.Caller(call.caller.name, call.is_operator)
+
+
+@handlers.of(routes.TOKEN)
+async def token(call: Call[api.TokenRequest]) -> api.Token:
+    if call.by_token:
+        raise Refused("forbidden", "a token cannot be traded for another; show a certificate")
+    expires_s = call.replica.clock() + call.input.lifetime_s
+    return api.Token(call.services.tokens.sign(call.caller, expires_s), expires_s)
+
+
+@handlers.of(routes.CLUSTER)
+async def cluster(call: Call[api.Input]) -> api.ClusterView:
+    await call.replica.read()
+    return cluster_views.cluster(call.replica, call.services.policy)
+
+
+@handlers.of(routes.SERVERS)
+async def servers(call: Call[api.Input]) -> api.ServerList:
+    return cluster_views.servers(await call.replica.read())
+
+
+@handlers.of(routes.USAGE)
+async def usage(call: Call[api.Input]) -> api.Usage:
+    await call.replica.read()
+    return cluster_views.usage(call.replica, None if call.is_operator else call.caller.name)
+
+
+@handlers.of(routes.LINKS)
+async def links(call: Call[api.Input]) -> api.LinkList:
+    state = await call.replica.read()
+    loads = await call.services.link_loads.by_link(state)
+    numbers = range(len(state.ledger.cluster.link_gbps))
+    return api.LinkList([link_views.link(state, n, loads.get(n, [])) for n in numbers])
+
+
+@handlers.of(routes.CIRCLE)
+async def circle(call: Call[api.Input]) -> api.Circle:
+    link = await call.link()
+    loads = await call.services.link_loads.by_link(call.replica.state)
+    return link_views.circle(call.replica, link, loads.get(link, []))
+
+
+@handlers.of(routes.ADD_SERVER)
+async def add_server(call: Call[api.NewServer]) -> api.Done:
+    return await call.change(commands.AddServer(call.input))
+
+
+@handlers.of(routes.REMOVE_SERVER)
+async def remove_server(call: Call[api.Input]) -> api.Done:
+    return await call.change(commands.RemoveServer(await call.server()))
+
+
+@handlers.of(routes.DRAIN)
+async def drain(call: Call[api.Reason]) -> api.Done:
+    return await call.change(commands.Drain(await call.server(), _signed(call)))
+
+
+@handlers.of(routes.UNDRAIN)
+async def undrain(call: Call[api.Input]) -> api.Done:
+    return await call.change(commands.Drain(await call.server(), None))
+
+
+@handlers.of(routes.FENCE)
+async def fence(call: Call[api.Reason]) -> api.Done:
+    number = await call.server()
+    incarnation = call.replica.state.servers[number].incarnation
+    return await call.change(commands.Fence(number, incarnation, _signed(call)))
+
+
+def _signed(call: Call[api.Reason]) -> str:
+    return call.input.reason or f"by {call.caller.name}"
+
+
+@handlers.of(routes.SET_LINK)
+async def set_link(call: Call[api.LinkCapacity]) -> api.Done:
+    return await call.change(commands.SetLink(await call.link(), call.input.gbps))
+
+
+@handlers.of(routes.TIMING)
+async def switch_timing(call: Call[api.Switch]) -> api.Done:
+    return await call.change(commands.SwitchTiming(None, call.input.on))
+
+
+@handlers.of(routes.SET_QUOTA)
+async def set_quota(call: Call[api.Quota]) -> api.Done:
+    return await call.change(commands.SetQuota(call.path["tenant"], call.input.accelerators))
+
+
+@handlers.of(routes.HANDOVER)
+async def hand_over(call: Call[api.Handover]) -> api.Done:
+    replica, wanted = call.replica, call.input.to
+    leader = (await replica.read()).ledger.leader
+    live = list(filter(replica.peers.reaches, range(replica.peers.replicas)))
+    if wanted is None:
+        candidates = [number for number in live if number != leader]
+    else:
+        candidates = [n for n in live if wanted in (str(n), str(Identity.replica(n)))]
+    if not candidates:
+        raise Refused("conflict", f"{wanted or 'another replica'} cannot be reached")
+    await call.change(commands.HandOver(candidates[0]))
+    deadline_s = timeouts.now_s() + timeouts.ELECTION_S
+    while (ledger := replica.state.ledger).leader != candidates[0]:
+        if timeouts.now_s() > deadline_s:
+            raise Refused("unknown", f"replica {candidates[0]} was asked, but does not lead yet")
+        await asyncio.sleep(timeouts.RETRY_S)
+    return api.Done(f"Replica {ledger.leader} leads, in epoch {ledger.epoch}.")

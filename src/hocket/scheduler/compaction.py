@@ -1,0 +1,54 @@
+"""Keeping the log short: once it outweighs the last snapshot, the leader writes the next.
+
+A leader writes only positions of its own epoch, so no two replicas ever write the same snapshot.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from hocket.scheduler.core import snapshot
+from hocket.scheduler.leadership import Leadership
+from hocket.scheduler.log import Log, Manifest
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.store.gateway import OutcomeUnknown
+
+logger = logging.getLogger(__name__)
+
+LEAST_LOG_BYTES = 4_000_000
+CHECK_S = 1.0
+
+
+class Compaction:
+    def __init__(self, log: Log, mirror: Mirror, leadership: Leadership) -> None:
+        self._log = log
+        self._mirror = mirror
+        self._leadership = leadership
+
+    async def run(self) -> None:
+        mirror = self._mirror
+        while True:
+            await asyncio.sleep(CHECK_S)
+            if mirror.log_bytes < max(LEAST_LOG_BYTES, mirror.snapshot.size_bytes):
+                continue
+            with suppress(OutcomeUnknown):
+                latest = await self._log.manifest()
+                if latest.position > mirror.snapshot.position:
+                    mirror.snapshot, mirror.log_bytes = latest, 0
+                elif self._leadership.leading and latest == mirror.snapshot:
+                    await self._write(latest)
+
+    async def _write(self, old: Manifest) -> None:
+        position, chunks, size_bytes = self._mirror.position, 0, 0
+        for chunk in snapshot.encode(self._mirror.state):
+            while not await self._put(position, chunks, chunk):  # noqa: ASYNC110
+                await asyncio.sleep(CHECK_S)
+            chunks, size_bytes = chunks + 1, size_bytes + len(chunk)
+        await self._log.publish_snapshot(old, Manifest(position, chunks, size_bytes))
+        logger.info("Wrote a snapshot of %d bytes at %d, to shorten the log.", size_bytes, position)
+
+    async def _put(self, position: int, number: int, chunk: bytes) -> bool:
+        with suppress(OutcomeUnknown):
+            await self._log.put_chunk(position, number, chunk)
+            return True
+        return False

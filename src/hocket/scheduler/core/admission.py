@@ -1,0 +1,104 @@
+"""Which submissions become jobs, and when a finished job is forgotten.
+
+A key makes at most one job, ever. While the job is remembered, its key finds it. Forgetting it
+either raises its user's horizon to the key's date, below which unknown keys are refused, or, for a
+key with no date, leaves the key behind for good. No clock has to be right for this to hold.
+"""
+
+from hocket.model.api import Acknowledgement
+from hocket.model.planning import JobQueued
+from hocket.model.spec import JobSpec, key_date_s
+from hocket.scheduler.core.commands import Refused, Submit
+from hocket.scheduler.core.records import Account, Job, Spent
+from hocket.scheduler.core.state import State
+
+HISTORY_S = 7 * 86_400.0
+HISTORY_BYTES = 150_000_000
+ACTIVE_BYTES = 400_000_000
+JOB_BYTES = 1_200
+STRING_BYTES = 60
+
+KEY_AHEAD_S = 3600.0
+PLAIN_KEYS = 300_000
+TENANTS_OF_A_USER = 100
+
+
+def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
+    """Nobody may hold more than is left for the others, so a flood never shuts anyone out."""
+    return held + wanted <= capacity - all_held
+
+
+def submit(state: State, command: Submit) -> Acknowledgement:
+    user, key, spec, ledger = command.user, command.key, command.spec, state.ledger
+    if known := state.by_key[user].get(key):
+        if state.jobs[known].spec != spec:
+            raise Refused("conflict", f"the key {key} already made job {known}, which differs")
+        return Acknowledgement(known, duplicate=True)
+
+    account = ledger.accounts.get(user) or Account()
+    size_bytes = _size_bytes(spec)
+    _check_key(state, account, key)
+    _check_fit(state, spec)
+    if spec.tenant not in account.spent and len(account.spent) >= TENANTS_OF_A_USER:
+        raise Refused("conflict", f"{user} has already used {TENANTS_OF_A_USER} tenants")
+    if not has_room(state.active_bytes_of[user], size_bytes, state.active_bytes, ACTIVE_BYTES):
+        raise Refused("retry_later", f"{user} has as many jobs waiting as the queue has room for")
+
+    ledger.accounts[user] = account
+    account.spent.setdefault(spec.tenant, Spent())
+    if key_date_s(key) is None:
+        account.plain_keys.add(key)
+    job_id = str(ledger.next_job)
+    ledger.next_job += 1
+    job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
+    state.put_job(job)
+    state.changes.facts.append(JobQueued(job.request))
+    return Acknowledgement(job_id, duplicate=False)
+
+
+def forget_old_jobs(state: State) -> None:
+    while state.finished:
+        job = state.jobs[next(iter(state.finished))]
+        recent = (job.finished_s or 0.0) > state.ledger.at_s - HISTORY_S
+        if recent and state.finished_bytes <= HISTORY_BYTES:
+            return
+        account = state.ledger.accounts[job.user]
+        account.forgotten_until_s = max(account.forgotten_until_s, key_date_s(job.key) or 0.0)
+        state.forget(job)
+
+
+def _check_key(state: State, account: Account, key: str) -> None:
+    date_s = key_date_s(key)
+    if date_s is None:
+        if key in account.plain_keys:
+            raise Refused("key_expired", f"the key {key} made a job that finished long ago")
+        all_held = sum(len(other.plain_keys) for other in state.ledger.accounts.values())
+        if not has_room(len(account.plain_keys), 1, all_held, PLAIN_KEYS):
+            raise Refused("conflict", "no more undated keys can be remembered; use dated ones")
+    elif date_s <= max(account.forgotten_until_s, state.ledger.restored_s):
+        raise Refused("key_expired", f"the key {key} is too old to tell whether it made a job")
+    elif date_s > state.ledger.at_s + KEY_AHEAD_S:
+        raise Refused("conflict", f"the key {key} is dated in the future; check the clocks")
+
+
+def _check_fit(state: State, spec: JobSpec) -> None:
+    cluster = state.ledger.cluster
+    width = cluster.accelerators_per_server
+    servers = cluster.servers_for(spec.accelerators)
+    most = state.accelerators
+    if spec.accelerators > most:
+        problem = f"the job needs {spec.accelerators} accelerators and the cluster has {most}"
+    elif servers > 1 and spec.accelerators % width:
+        problem = f"a job of more than {width} accelerators must take whole servers of {width}"
+    elif spec.pattern != "grid" and spec.stages != 1:
+        problem = "only a grid has stages"
+    elif servers % spec.stages:
+        problem = f"{spec.stages} stages do not divide {servers} servers into equal rows"
+    else:
+        return
+    raise Refused("impossible", problem)
+
+
+def _size_bytes(spec: JobSpec) -> int:
+    strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
+    return JOB_BYTES + sum(STRING_BYTES + len(text.encode()) for text in strings)

@@ -1,0 +1,98 @@
+"""The one place where a planner's decision takes effect, after a check against the slots."""
+
+from msgspec.structs import replace
+
+from hocket.model.messages import Peer
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import JobGone, JobQueued, Replan, Start
+from hocket.scheduler.core.commands import Decided
+from hocket.scheduler.core.records import Job, Rank
+from hocket.scheduler.core.state import State
+
+PLACEMENTS_KEPT = 5  # the logs of earlier attempts can no longer be found
+SERVERS_NAMED = 4
+
+
+def carry_out(state: State, command: Decided) -> None:
+    if command.generation != state.ledger.generation:
+        return
+    match command.decision, state.jobs.get(command.decision.job):
+        case Start() as start, Job(state="queued") as job:
+            _start(state, job, start)
+        case Replan() as replan, Job(is_placed=True) as job:
+            _replan(state, job, replan)
+
+
+def objection(state: State, accelerators: int, placement: Placement) -> str | None:
+    """Why a job of this size cannot be put there."""
+    cluster = state.ledger.cluster
+    servers, slots = set(placement.servers), set(placement.slots)
+    if not len(servers) == len(placement.servers) == cluster.servers_for(accelerators):
+        return "it has the wrong number of servers"
+    if not len(slots) == len(placement.slots) == accelerators // len(servers):
+        return "it has the wrong number of slots"
+    if not all(0 <= slot < cluster.accelerators_per_server for slot in slots):
+        return "it names a slot that does not exist"
+    for number in placement.servers:
+        if not (0 <= number < cluster.servers and state.servers[number].usable):
+            return f"server {number} is not usable"
+        for rank in state.servers[number].ranks:
+            if not slots.isdisjoint(rank.slots):
+                return f"job {rank.job} holds those slots on server {number}"
+    return None
+
+
+def _start(state: State, job: Job, start: Start) -> None:
+    ledger, placement = state.ledger, start.placement
+    if reason := objection(state, job.spec.accelerators, placement):
+        state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
+        state.changes.facts += [JobGone(job.id, ledger.at_s), JobQueued(job.request)]
+        return
+    attempt = job.attempt + 1
+    peers = []
+    for rank, number in enumerate(placement.servers):
+        server = state.servers[number]
+        peers.append(Peer(number, server.address, server.first_port + min(placement.slots)))
+        ranks = (*server.ranks, Rank(job.id, attempt, rank, placement.slots))
+        state.put_server(number, replace(server, ranks=ranks))
+    placed = replace(
+        job,
+        state="starting",
+        reason="",
+        attempt=attempt,
+        placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
+        peers=tuple(peers),
+        placed_s=ledger.at_s,
+        started_ranks=0,
+        gone_ranks=0,
+        exit_code=None,
+        restartable=False,
+        loss=0.0,
+        disbanded=False,
+        version=max(job.version + 1, ledger.first_version),
+        plan=start.plan,
+        profile=start.profile,
+    )
+    state.put_job(placed, f"was placed on {_names(state, placement)}, {_timing(start.plan)}")
+
+
+def _replan(state: State, job: Job, replan: Replan) -> None:
+    job = replace(job, profile=replan.profile)
+    if replan.plan == job.plan:
+        state.put_job(job)
+        return
+    job = replace(job, plan=replan.plan, version=job.version + 1)
+    state.put_job(job, f"got plan {job.version}, {_timing(job.plan)}")
+    state.changes.servers.update(job.placement.servers)
+
+
+def _names(state: State, placement: Placement) -> str:
+    names = ", ".join(map(state.server_name, placement.servers[:SERVERS_NAMED]))
+    more = len(placement.servers) - SERVERS_NAMED
+    return f"{names} and {more} more" if more > 0 else names
+
+
+def _timing(plan: Plan) -> str:
+    if plan.turns is None:
+        return "to run free"
+    return f"with a turn every {plan.turns.period_ms:.1f} ms at {plan.turns.shift_ms:.1f} ms"

@@ -1,0 +1,38 @@
+"""The facts that bring a new planner up to the state, without giving any job a new plan."""
+
+from collections.abc import Iterator
+
+from hocket.model import planning
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import State
+
+
+def briefing(state: State) -> Iterator[planning.Fact]:
+    """The facts as of this call, however much later they are read."""
+    ledger = state.ledger
+    site: list[planning.Fact] = [
+        *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
+        *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
+        *(
+            planning.ServerChanged(number, usable=False)
+            for number, server in enumerate(state.servers)
+            if not server.usable
+        ),
+    ]
+    queued = list(state.by_state["queued"].values())
+    return _facts(site, list(state.placed()), queued, ledger.timing)
+
+
+def _facts(
+    site: list[planning.Fact], placed: list[Job], queued: list[Job], timing: bool
+) -> Iterator[planning.Fact]:
+    yield from site
+    for job in placed:
+        if not job.disbanded:
+            yield planning.JobAdopted(job.request, job.placement, job.placed_s, job.plan, job.profile)
+    # The last leader may have died between a switch and the plans that it calls for.
+    yield from (planning.TimingSwitched(j.id, False) for j in placed if j.plan.turns and not j.timing)
+    if not timing:
+        yield planning.TimingSwitched(None, on=False)
+    for job in sorted(queued, key=lambda job: int(job.id)):
+        yield planning.JobQueued(job.request)

@@ -1,0 +1,153 @@
+"""What the log holds.
+
+A command is a request, not a result. Every replica judges it against the same state when its entry
+is applied, so one that arrives late or twice is refused or does nothing, the same way everywhere.
+"""
+
+from msgspec import Struct
+
+from hocket.model.api import Acknowledgement, Done, NewServer, Problem, ProblemCode
+from hocket.model.cluster import Cluster
+from hocket.model.messages import Status
+from hocket.model.planning import Decision
+from hocket.model.spec import JobSpec
+
+
+class _Command(Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Found(_Command, frozen=True):
+    """The first leader's cluster file. From then on the log's copy is the one that counts."""
+
+    cluster: Cluster
+
+
+class Submit(_Command, frozen=True):
+    user: str
+    key: str
+    spec: JobSpec
+
+
+class Cancel(_Command, frozen=True):
+    job: str
+    by: str
+
+
+class Release(_Command, frozen=True):
+    job: str
+    by: str
+
+
+class SwitchTiming(_Command, frozen=True):
+    job: str | None  # none: the whole cluster
+    on: bool
+
+
+class Decided(_Command, frozen=True):
+    generation: int  # of the planner that decided
+    decision: Decision
+
+
+class AbortGang(_Command, frozen=True):
+    """Some ranks started long ago, and the server of another is silent."""
+
+    job: str
+    attempt: int
+
+
+class Disband(_Command, frozen=True):
+    """Some ranks are gone and others linger, so the planner may have the freed servers back."""
+
+    job: str
+    attempt: int
+
+
+class Reported(_Command, frozen=True):
+    server: int
+    replica: int  # the one that its agent is connected to
+    status: Status
+    losses: dict[str, float] = {}  # by exited job, the share of its time lost to the network
+
+
+class Detached(_Command, frozen=True):
+    replica: int
+    servers: tuple[int, ...]
+
+
+class Fence(_Command, frozen=True):
+    server: int
+    incarnation: str  # the one the operator spoke of, so that a late fence cannot hit its successor
+    reason: str
+
+
+class Drain(_Command, frozen=True):
+    server: int
+    reason: str | None  # none: undrain
+
+
+class AddServer(_Command, frozen=True):
+    server: NewServer
+
+
+class RemoveServer(_Command, frozen=True):
+    server: int
+
+
+class SetLink(_Command, frozen=True):
+    link: int
+    gbps: float | None  # none: as built
+
+
+class SetQuota(_Command, frozen=True):
+    tenant: str
+    accelerators: int | None
+
+
+class HandOver(_Command, frozen=True):
+    to: int
+
+
+Command = (
+    Found
+    | Submit
+    | Cancel
+    | Release
+    | SwitchTiming
+    | Decided
+    | AbortGang
+    | Disband
+    | Reported
+    | Detached
+    | Fence
+    | Drain
+    | AddServer
+    | RemoveServer
+    | SetLink
+    | SetQuota
+    | HandOver
+)
+
+
+class Proposal(Struct, frozen=True, array_like=True):
+    ticket: int  # by which the replica that proposed it knows it again
+    command: Command
+
+
+class Entry(Struct, frozen=True, array_like=True):
+    epoch: int
+    position: int
+    leader: int
+    at_s: float
+    proposals: tuple[Proposal, ...] = ()
+
+
+Result = Acknowledgement | Done | Problem | None
+
+
+class Refused(Exception):
+    """Raised before anything has been changed."""
+
+    def __init__(self, code: ProblemCode, message: str) -> None:
+        super().__init__(message)
+        self.problem = Problem(code, message)

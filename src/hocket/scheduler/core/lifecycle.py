@@ -1,0 +1,158 @@
+"""A job's way from its placement to its end.
+
+    queued -> starting -> running -> succeeded
+                  '---------'-> stopping -> failed, cancelled, or queued for a restart
+
+An attempt is over only when every rank is proven gone, by its agent or by a fence. Nothing here
+frees a slot, or lets the next attempt begin, for any other reason.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model.api import Done, JobState
+from hocket.model.messages import Exit
+from hocket.model.plan import Plan
+from hocket.model.planning import JobGone, JobQueued
+from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release
+from hocket.scheduler.core.records import Job, Rank, Spent
+from hocket.scheduler.core.state import State
+
+HELD_REASON = "it may have run since the backup that was restored"
+
+
+def cancel(state: State, command: Cancel) -> None:
+    job = state.job(command.job)
+    if job.is_finished or job.cancelled:
+        return
+    reason = f"{command.by} cancelled it"
+    job = replace(job, cancelled=True, reason=reason)
+    if job.is_placed:
+        _stop(state, job, reason)
+    else:
+        state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
+        _finish(state, job, "cancelled")
+
+
+def release(state: State, command: Release) -> Done:
+    job = state.job(command.job)
+    if job.state != "held":
+        raise Refused("conflict", f"job {job.id} is {job.state}, not held")
+    beyond_any_that_ran = max(job.attempt, job.spec.restarts + 1)
+    job = replace(job, restored=False, attempt=beyond_any_that_ran)
+    _queue(state, job, f"was released by {command.by}")
+    return Done(f"Job {job.id} is queued.")
+
+
+def rank_started(state: State, number: int, rank: Rank) -> None:
+    _put_rank(state, number, rank, replace(rank, started=True))
+    job = state.jobs[rank.job]
+    job = replace(job, started_ranks=job.started_ranks + 1)
+    if job.state == "starting" and job.started_ranks == len(job.placement.servers):
+        state.put_job(replace(job, state="running"), "is running")
+    else:
+        state.put_job(job)
+
+
+def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.0) -> None:
+    _put_rank(state, number, rank, None)
+    job = state.jobs[rank.job]
+    job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
+    if job.state != "stopping" and (end.cause, end.code) != ("exited", 0):
+        job = replace(job, exit_code=end.code, restartable=end.cause != "time_limit")
+        job = _stop(state, job, _failure(f"rank {rank.rank} on {state.server_name(number)}", end))
+    if job.gone_ranks < len(job.placement.servers):
+        state.put_job(job)
+    else:
+        _end_attempt(state, job)
+
+
+def abort_gang(state: State, command: AbortGang) -> None:
+    job = state.jobs.get(command.job)
+    if job and job.attempt == command.attempt and (missing := missing_server(state, job)):
+        reason = f"{missing} went silent before its rank was seen to start"
+        _stop(state, replace(job, restartable=True), reason)
+
+
+def missing_server(state: State, job: Job) -> str | None:
+    """A silent server that keeps the started ranks of a gang waiting."""
+    if job.state != "starting" or not job.started_ranks:
+        return None
+    for number in job.placement.servers:
+        server = state.servers[number]
+        if server.replica is None and (rank := server.rank_of(job.id)) and not rank.started:
+            return state.server_name(number)
+    return None
+
+
+def disband(state: State, command: Disband) -> None:
+    if command.job not in state.partly_gone or state.jobs[command.job].attempt != command.attempt:
+        return
+    job = state.put_job(replace(state.jobs[command.job], disbanded=True))
+    for number in job.placement.servers:
+        if rank := state.servers[number].rank_of(job.id):
+            _put_rank(state, number, rank, replace(rank, lingering=True))
+    state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
+
+
+def _put_rank(state: State, number: int, old: Rank, new: Rank | None) -> None:
+    server = state.servers[number]
+    ranks = (new if rank.job == old.job else rank for rank in server.ranks)
+    state.put_server(number, replace(server, ranks=tuple(filter(None, ranks))))
+
+
+def _failure(rank: str, end: Exit) -> str:
+    what = {
+        "exited": f"{rank} exited with code {end.code}",
+        "time_limit": "it reached its time limit",
+        "spawn_failed": f"{rank} could not be started",
+        "unstarted": f"{rank} was not started",
+        "lost": f"{rank} was lost",
+    }[end.cause]
+    return f"{what} ({end.detail})" if end.detail else what
+
+
+def _stop(state: State, job: Job, reason: str) -> Job:
+    state.changes.servers.update(job.placement.servers)
+    stopping = replace(job, state="stopping", reason=reason)
+    return state.put_job(stopping, f"is stopping, because {reason}")
+
+
+def _end_attempt(state: State, job: Job) -> None:
+    _charge(state, job)
+    job = replace(job, peers=())
+    state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
+    state.changes.ended.append(job.id)
+    if job.cancelled:
+        _finish(state, job, "cancelled")
+    elif job.state != "stopping":
+        _finish(state, replace(job, exit_code=0), "succeeded")
+    elif not job.restartable or job.attempt > job.spec.restarts:
+        _finish(state, job, "failed")
+    elif job.restored:
+        hold(state, job)
+    else:
+        _queue(state, job, f"is queued for restart {job.attempt} of {job.spec.restarts}")
+
+
+def hold(state: State, job: Job) -> None:
+    held = replace(job, state="held", reason=HELD_REASON, plan=Plan())
+    state.put_job(held, f"is held, because {HELD_REASON}")
+
+
+def _queue(state: State, job: Job, event: str) -> None:
+    job = state.put_job(replace(job, state="queued", reason="", plan=Plan()), event)
+    state.changes.facts.append(JobQueued(job.request))
+
+
+def _finish(state: State, job: Job, outcome: JobState) -> None:
+    job = replace(job, state=outcome, finished_s=state.ledger.at_s, plan=Plan(job.plan.turns))
+    state.put_job(job, "was cancelled" if outcome == "cancelled" else outcome)
+
+
+def _charge(state: State, job: Job) -> None:
+    spent = state.ledger.accounts[job.user].spent
+    before = spent[job.spec.tenant]
+    accelerator_s = job.spec.accelerators * max(0.0, state.ledger.at_s - job.placed_s)
+    spent[job.spec.tenant] = Spent(
+        before.accelerator_s + accelerator_s, before.lost_accelerator_s + accelerator_s * job.loss
+    )

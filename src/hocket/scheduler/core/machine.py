@@ -1,0 +1,48 @@
+"""The state machine: an entry of the log goes in, and what it changed comes out."""
+
+from collections.abc import Callable
+from typing import Any
+
+from hocket.model.api import Done
+from hocket.scheduler.core import admission, applier, commands, lifecycle, operations, presence
+from hocket.scheduler.core.commands import Command, Entry, Refused, Result
+from hocket.scheduler.core.state import Changes, State
+
+_HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
+    commands.Submit: admission.submit,
+    commands.Decided: applier.carry_out,
+    commands.Cancel: lifecycle.cancel,
+    commands.Release: lifecycle.release,
+    commands.AbortGang: lifecycle.abort_gang,
+    commands.Disband: lifecycle.disband,
+    commands.Reported: presence.report,
+    commands.Detached: presence.detach,
+    commands.Fence: presence.fence,
+    commands.Found: operations.found,
+    commands.Drain: operations.drain,
+    commands.AddServer: operations.add_server,
+    commands.RemoveServer: operations.remove_server,
+    commands.SetLink: operations.set_link,
+    commands.SetQuota: operations.set_quota,
+    commands.SwitchTiming: operations.switch_timing,
+    commands.HandOver: operations.hand_over,
+}
+
+
+def apply(state: State, entry: Entry) -> Changes:
+    ledger = state.ledger
+    changes = state.changes = Changes()
+    if entry.epoch != ledger.epoch:
+        ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
+        ledger.generation += 1
+    ledger.position, ledger.at_s = entry.position, entry.at_s
+    for proposal in entry.proposals:
+        try:
+            result = _HANDLERS[type(proposal.command)](state, proposal.command)
+        except Refused as refusal:
+            result = refusal.problem
+        if isinstance(result, Done):
+            changes.notes.append(result.message)
+        changes.results[proposal.ticket] = result
+    admission.forget_old_jobs(state)
+    return changes

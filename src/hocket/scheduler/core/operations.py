@@ -1,0 +1,104 @@
+"""What operators change: servers, links, quotas, timing and the leader."""
+
+from msgspec.structs import replace
+
+from hocket.model.api import Done
+from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.presence import disowned
+from hocket.scheduler.core.records import Server
+from hocket.scheduler.core.state import State
+
+MOST_QUOTAS = 10_000
+
+
+def found(state: State, command: commands.Found) -> None:
+    if state.servers:
+        return
+    state.ledger.cluster = command.cluster
+    for number in range(command.cluster.servers):
+        state.put_server(number, Server())
+    state.ledger.generation += 1
+
+
+def drain(state: State, command: commands.Drain) -> Done:
+    server, name = state.servers[command.server], state.server_name(command.server)
+    state.put_server(command.server, replace(server, drained=command.reason))
+    if command.reason is None:
+        return Done(f"{name} is no longer drained.")
+    return Done(f"{name} takes no new jobs; {len(server.ranks)} still run there.")
+
+
+def add_server(state: State, command: commands.AddServer) -> Done:
+    cluster, new = state.ledger.cluster, command.server
+    names = tuple(map(cluster.server_name, range(cluster.servers)))
+    taken = (name for name, server in zip(names, state.servers, strict=True) if not server.removed)
+    if new.name in taken or new.name.isdigit():
+        raise Refused("conflict", f"{new.name} is a number, or already the name of a server")
+    if new.rack > cluster.racks:
+        raise Refused("impossible", f"the next new rack is number {cluster.racks}")
+    link_gbps = cluster.link_gbps
+    if new.rack == cluster.racks:
+        link_gbps += (new.link_gbps or max(link_gbps[-2 * cluster.spines :]),) * 2 * cluster.spines
+    elif new.link_gbps is not None:
+        raise Refused("conflict", f"rack {new.rack} already has its links")
+    state.ledger.cluster = replace(
+        cluster,
+        rack_of=(*cluster.rack_of, new.rack),
+        link_gbps=link_gbps,
+        server_names=(*names, new.name),
+    )
+    state.put_server(cluster.servers, Server())
+    state.ledger.generation += 1
+    return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}.")
+
+
+def remove_server(state: State, command: commands.RemoveServer) -> Done:
+    server, name = state.servers[command.server], state.server_name(command.server)
+    if server.ranks or server.strays:
+        raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
+    state.put_server(command.server, replace(disowned(state, server), removed=True))
+    return Done(f"{name} is removed, and its agent is no longer let in.")
+
+
+def set_link(state: State, command: commands.SetLink) -> Done:
+    ledger, link = state.ledger, command.link
+    if command.gbps is None:
+        ledger.link_gbps.pop(link, None)
+    else:
+        ledger.link_gbps[link] = command.gbps
+    gbps = ledger.link_gbps.get(link, ledger.cluster.link_gbps[link])
+    state.changes.facts.append(LinkChanged(link, gbps))
+    what = f"carries {gbps:g} Gbit/s" if gbps else "is down"
+    return Done(f"The link {ledger.cluster.link_name(link)} {what}.")
+
+
+def set_quota(state: State, command: commands.SetQuota) -> Done:
+    quotas, tenant = state.ledger.quotas, command.tenant
+    if command.accelerators is None:
+        quotas.pop(tenant, None)
+    elif tenant in quotas or len(quotas) < MOST_QUOTAS:
+        quotas[tenant] = command.accelerators
+    else:
+        raise Refused("conflict", f"there are already {MOST_QUOTAS} quotas")
+    state.changes.facts.append(QuotaSet(tenant, command.accelerators))
+    return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
+
+
+def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
+    word = "on" if command.on else "off"
+    if command.job is None:
+        state.ledger.timing = command.on
+    elif (job := state.job(command.job)).is_finished:
+        raise Refused("conflict", f"job {job.id} has finished")
+    else:
+        state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
+    state.changes.facts.append(TimingSwitched(command.job, command.on))
+    return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
+
+
+def hand_over(state: State, command: commands.HandOver) -> Done:
+    if command.to != state.ledger.leader:
+        state.ledger.successor = command.to
+    return Done(f"Replica {command.to} is asked to lead.")

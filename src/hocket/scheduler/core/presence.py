@@ -1,0 +1,125 @@
+"""What agents report, and what they are told. `model.messages` has the theory."""
+
+from msgspec.structs import replace
+
+from hocket.model.api import Done
+from hocket.model.messages import Desired, Exit, Launch, RankStatus, Status
+from hocket.scheduler.core import lifecycle
+from hocket.scheduler.core.commands import Detached, Fence, Refused, Reported
+from hocket.scheduler.core.records import Rank, Server
+from hocket.scheduler.core.state import State
+
+_NOT_FOUND = Exit("lost", detail="its agent came back without it")
+_FENCED = Exit("lost", detail="its server was fenced")
+
+
+def desired(state: State, number: int) -> Desired:
+    server, ledger = state.servers[number], state.ledger
+    launches = tuple(_launch(state, rank) for rank in server.ranks)
+    return Desired(
+        ledger.epoch, ledger.position, number, server.incarnation, launches, server.spare_strays
+    )
+
+
+def _launch(state: State, rank: Rank) -> Launch:
+    job = state.jobs[rank.job]
+    return Launch(
+        job=job.id,
+        attempt=job.attempt,
+        rank=rank.rank,
+        key=job.key,
+        user=job.user,
+        spec=job.spec,
+        slots=rank.slots,
+        peers=job.peers,
+        version=job.version,
+        plan=job.plan,
+        stop=job.state == "stopping",
+    )
+
+
+def has_news(server: Server, replica: int, status: Status) -> bool:
+    """Whether reporting this status would change the state."""
+    if status.incarnation != server.incarnation:
+        return status.replaces == server.incarnation and not server.removed
+    progress = any(seen and (seen.exit or not rank.started) for rank, seen in _pair(server, status))
+    strays_gone = bool(server.strays) and not _strays(server, status)
+    return server.replica != replica or progress or strays_gone
+
+
+def report(state: State, command: Reported) -> None:
+    number, status = command.server, command.status
+    server = state.servers[number]
+    if not has_news(server, command.replica, status):
+        return
+    booted = status.incarnation != server.incarnation
+    if booted:
+        server = _register(state, number, status)
+    if not _strays(server, status):
+        server = replace(server, strays=0, spare_strays=False)
+    state.put_server(number, replace(server, replica=command.replica))
+    for rank, seen in _pair(server, status):
+        if seen is None:
+            if booted:
+                lifecycle.rank_gone(state, number, rank, _NOT_FOUND)
+            continue
+        if not rank.started and (seen.exit is None or seen.exit.cause == "exited"):
+            lifecycle.rank_started(state, number, rank)
+        if seen.exit:
+            lifecycle.rank_gone(state, number, rank, seen.exit, command.losses.get(rank.job, 0.0))
+
+
+def _register(state: State, number: int, status: Status) -> Server:
+    server = state.servers[number]
+    strays = _strays(server, status)
+    state.changes.notes.append(
+        f"The agent of {state.server_name(number)} registered as {status.incarnation}, "
+        f"with {len(status.ranks)} ranks of which {strays} are strays."
+    )
+    return replace(
+        server,
+        incarnation=status.incarnation,
+        address=status.address,
+        first_port=status.first_port,
+        strays=strays,
+        fenced=None,
+    )
+
+
+def _pair(server: Server, status: Status) -> list[tuple[Rank, RankStatus | None]]:
+    seen = {(rank.job, rank.attempt): rank for rank in status.ranks}
+    return [(rank, seen.get((rank.job, rank.attempt))) for rank in server.ranks]
+
+
+def _strays(server: Server, status: Status) -> int:
+    alive = {(rank.job, rank.attempt) for rank in status.ranks if rank.exit is None}
+    return len(alive - {(rank.job, rank.attempt) for rank in server.ranks})
+
+
+def detach(state: State, command: Detached) -> None:
+    silent = [number for number in command.servers if number in state.attached[command.replica]]
+    for number in silent:
+        state.put_server(number, replace(state.servers[number], replica=None))
+    if silent:
+        more = f" and {len(silent) - 1} more" if silent[1:] else ""
+        state.changes.notes.append(
+            f"Nothing will be placed on {state.server_name(silent[0])}{more} for now, "
+            f"because replica {command.replica} no longer has word from there."
+        )
+
+
+def fence(state: State, command: Fence) -> Done:
+    number, name = command.server, state.server_name(command.server)
+    server = state.servers[number]
+    if server.incarnation != command.incarnation:
+        raise Refused("conflict", f"{name} has just registered or been fenced; look again")
+    state.put_server(number, replace(disowned(state, server), fenced=command.reason))
+    for rank in server.ranks:
+        lifecycle.rank_gone(state, number, rank, _FENCED)
+    return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")
+
+
+def disowned(state: State, server: Server) -> Server:
+    """The server under an incarnation that no agent has, so that all earlier reports are void."""
+    void = f"void {state.ledger.position}"
+    return replace(server, incarnation=void, replica=None, strays=0, spare_strays=False)

@@ -1,0 +1,154 @@
+"""What is known of jobs, servers and the site.
+
+Jobs and servers are frozen and replaced whole, so that a snapshot can be taken in an instant and
+written at leisure.
+"""
+
+from msgspec import Struct
+
+from hocket.model.api import FINISHED, JobEvent, JobState, ServerState
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile, Request
+from hocket.model.messages import Peer
+from hocket.model.plan import Placement, Plan
+from hocket.model.spec import JobSpec
+
+PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
+
+NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
+
+
+class Job(Struct, frozen=True, omit_defaults=True, gc=False):
+    id: str
+    user: str
+    key: str
+    spec: JobSpec
+    size_bytes: int  # roughly what it costs a replica to remember
+    submitted_s: float
+    timing: bool
+    state: JobState = "queued"
+    reason: str = ""
+    cancelled: bool = False
+    restored: bool = False  # it comes from a backup, and may have run since
+    finished_s: float | None = None
+    history: tuple[JobEvent, ...] = ()
+
+    attempt: int = 0
+    placements: tuple[tuple[int, Placement], ...] = ()  # of the last few attempts, numbered
+    peers: tuple[Peer, ...] = ()
+    placed_s: float = 0.0
+    started_ranks: int = 0
+    gone_ranks: int = 0
+    exit_code: int | None = None
+    restartable: bool = False  # its failure is of a kind that a restart may cure
+    loss: float = 0.0
+    disbanded: bool = False
+
+    version: int = 0
+    plan: Plan = Plan()
+    profile: Profile | None = None
+
+    @property
+    def placement(self) -> Placement:
+        return self.placements[-1][1]
+
+    @property
+    def is_placed(self) -> bool:
+        return self.state in PLACED
+
+    @property
+    def is_finished(self) -> bool:
+        return self.state in FINISHED
+
+    @property
+    def request(self) -> Request:
+        return Request(
+            name=self.id,
+            accelerators=self.spec.accelerators,
+            submit_s=self.submitted_s,
+            pattern=self.spec.pattern,
+            stages=self.spec.stages,
+            declared=self.profile,
+            time_limit_s=self.spec.time_limit_s,
+            priority=self.spec.priority,
+            tenant=self.spec.tenant,
+            timing=self.timing,
+        )
+
+
+class Rank(Struct, frozen=True, array_like=True, gc=False):
+    """A claim on a server's slots, which lasts until its processes are proven gone."""
+
+    job: str
+    attempt: int
+    rank: int
+    slots: tuple[int, ...]
+    started: bool = False
+    lingering: bool = False  # its job is disbanded, so the planner no longer knows of it
+
+
+class Server(Struct, frozen=True, omit_defaults=True, gc=False):
+    incarnation: str = ""
+    address: str = ""
+    first_port: int = 0
+    replica: int | None = None  # the one its agent is connected to
+    ranks: tuple[Rank, ...] = ()
+    strays: int = 0
+    spare_strays: bool = False
+    drained: str | None = None  # the reason
+    fenced: str | None = None  # the reason
+    removed: bool = False
+
+    @property
+    def state(self) -> ServerState:
+        if self.removed:
+            return "removed"
+        if self.fenced is not None:
+            return "fenced"
+        if self.replica is None:
+            return "silent" if self.address else "unregistered"
+        return "up" if self.drained is None else "drained"
+
+    @property
+    def usable(self) -> bool:
+        lingering = any(rank.lingering for rank in self.ranks)
+        return self.state == "up" and not self.strays and not lingering
+
+    @property
+    def busy_slots(self) -> int:
+        return sum(len(rank.slots) for rank in self.ranks)
+
+    def rank_of(self, job: str) -> Rank | None:
+        return next((rank for rank in self.ranks if rank.job == job), None)
+
+
+class Spent(Struct, frozen=True, array_like=True):
+    accelerator_s: float = 0.0
+    lost_accelerator_s: float = 0.0
+
+
+class Account(Struct):
+    """What outlives a user's jobs."""
+
+    forgotten_until_s: float = 0.0  # a key dated up to here may have made a forgotten job
+    plain_keys: set[str] = set()
+    spent: dict[str, Spent] = {}  # by tenant
+
+
+class Ledger(Struct):
+    """All of the state but its jobs and servers."""
+
+    epoch: int = 0
+    position: int = 0
+    leader: int | None = None
+    successor: int | None = None  # the replica that has been asked to take over
+    at_s: float = 0.0
+    generation: int = 0  # rises whenever the planner must be built anew
+    next_job: int = 1
+    first_version: int = 1
+    restored_s: float = 0.0
+    cluster: Cluster = NO_CLUSTER
+    link_gbps: dict[int, float] = {}  # where it is not as built
+    timing: bool = True
+    quotas: dict[str, int] = {}
+    accounts: dict[str, Account] = {}

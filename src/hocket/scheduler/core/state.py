@@ -1,0 +1,104 @@
+"""The state, its indexes, and the record of what an entry changed."""
+
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import get_args
+
+from msgspec.structs import replace
+
+from hocket.model.api import JobEvent, JobState
+from hocket.model.planning import Fact, ServerChanged
+from hocket.scheduler.core.commands import Refused, Result
+from hocket.scheduler.core.records import PLACED, Job, Ledger, Server
+
+HISTORY_EVENTS = 40
+
+
+@dataclass
+class Changes:
+    results: dict[int, Result] = field(default_factory=dict)  # by ticket
+    servers: set[int] = field(default_factory=set)  # whose desired state may differ
+    facts: list[Fact] = field(default_factory=list)
+    ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
+    notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
+
+
+class State:
+    def __init__(self, ledger: Ledger | None = None) -> None:
+        self.ledger = ledger or Ledger()
+        self.jobs: dict[str, Job] = {}
+        self.servers: list[Server] = []
+        self.changes = Changes()
+
+        self.by_state: dict[JobState, dict[str, Job]] = {name: {} for name in get_args(JobState)}
+        self.by_key: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by user, then key
+        self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
+        self.partly_gone: set[str] = set()  # jobs that could be disbanded
+        self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
+        self._removed_servers = 0
+        self.active_bytes = 0
+        self.active_bytes_of: Counter[str] = Counter()  # by user
+        self.finished_bytes = 0
+
+    @property
+    def accelerators(self) -> int:
+        width = self.ledger.cluster.accelerators_per_server
+        return (len(self.servers) - self._removed_servers) * width
+
+    def job(self, job_id: str) -> Job:
+        if job := self.jobs.get(job_id):
+            return job
+        raise Refused("not_found", f"there is no job {job_id}, or it finished long ago")
+
+    def placed(self) -> Iterator[Job]:
+        for name in PLACED:
+            yield from self.by_state[name].values()
+
+    def put_job(self, job: Job, event: str | None = None) -> Job:
+        """Store a job that is new or not yet finished, and add the event to its history."""
+        if event:
+            history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
+            job = replace(job, history=history)
+            self.changes.notes.append(f"Job {job.id} {event}.")
+        old = self.jobs.get(job.id)
+        self.jobs[job.id] = self.by_state[job.state][job.id] = job
+        if old is None:
+            self.by_key[job.user][job.key] = job.id
+            self._count_active(job, +1)
+        elif old.state != job.state:
+            del self.by_state[old.state][job.id]
+        if job.is_finished:
+            self._count_active(job, -1)
+            self.finished[job.id] = None
+            self.finished_bytes += job.size_bytes
+        if job.is_placed and job.gone_ranks and not job.disbanded:
+            self.partly_gone.add(job.id)
+        else:
+            self.partly_gone.discard(job.id)
+        return job
+
+    def forget(self, job: Job) -> None:
+        del self.jobs[job.id], self.by_state[job.state][job.id], self.finished[job.id]
+        del self.by_key[job.user][job.key]
+        self.finished_bytes -= job.size_bytes
+
+    def put_server(self, number: int, server: Server) -> None:
+        if number == len(self.servers):
+            self.servers.append(Server())
+        old, self.servers[number] = self.servers[number], server
+        if old.replica is not None:
+            self.attached[old.replica].discard(number)
+        if server.replica is not None:
+            self.attached[server.replica].add(number)
+        self._removed_servers += server.removed - old.removed
+        self.changes.servers.add(number)
+        if server.usable != old.usable:
+            self.changes.facts.append(ServerChanged(number, server.usable))
+
+    def server_name(self, number: int) -> str:
+        return self.ledger.cluster.server_name(number)
+
+    def _count_active(self, job: Job, sign: int) -> None:
+        self.active_bytes += sign * job.size_bytes
+        self.active_bytes_of[job.user] += sign * job.size_bytes

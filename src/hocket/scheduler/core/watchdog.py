@@ -1,0 +1,37 @@
+"""What the leader does about things that have lasted too long. None of it frees a slot."""
+
+from collections.abc import Collection, Iterator
+
+from hocket.scheduler.core.commands import AbortGang, Command, Detached, Disband
+from hocket.scheduler.core.lifecycle import missing_server
+from hocket.scheduler.core.state import State
+
+PATIENCE_S: dict[type[Command], float] = {Disband: 1.0, Detached: 1.0, AbortGang: 15.0}
+
+
+class Watchdog:
+    def __init__(self) -> None:
+        self._since_s: dict[Command, float] = {}
+
+    def overdue(self, state: State, lost_replicas: Collection[int], now_s: float) -> list[Command]:
+        self._since_s = {
+            remedy: self._since_s.get(remedy, now_s) for remedy in _remedies(state, lost_replicas)
+        }
+        due = [
+            remedy
+            for remedy, since_s in self._since_s.items()
+            if now_s - since_s >= PATIENCE_S[type(remedy)]
+        ]
+        self._since_s.update(dict.fromkeys(due, now_s))
+        return due
+
+
+def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]:
+    for replica in lost_replicas:
+        if servers := state.attached[replica]:
+            yield Detached(replica, tuple(sorted(servers)))
+    for job_id in sorted(state.partly_gone):
+        yield Disband(job_id, state.jobs[job_id].attempt)
+    for job in state.by_state["starting"].values():
+        if missing_server(state, job):
+            yield AbortGang(job.id, job.attempt)

@@ -1,0 +1,146 @@
+"""Following, standing for leader, and leading.
+
+A leader is only the replica that appends. It shows that it lives by appending, and a follower that
+sees the log stand still appends an entry with the next epoch. The store picks one of those who try.
+A leader that is deposed learns of it from the log, like everyone else.
+"""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable
+
+from msgspec import Raw, msgpack
+
+from hocket.model.cluster import Cluster
+from hocket.scheduler import timeouts
+from hocket.scheduler.core.commands import Found, Proposal
+from hocket.scheduler.log import Log, decode_entry, encode_entry
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.peers import Committed, Forward, Peers
+from hocket.scheduler.store.gateway import OutcomeUnknown, StoreFull
+from hocket.scheduler.timeouts import now_s
+
+logger = logging.getLogger(__name__)
+
+ENTRY_BYTES = 256 * 1024
+
+
+class Leadership:
+    def __init__(
+        self, cluster: Cluster, log: Log, mirror: Mirror, peers: Peers, clock: Callable[[], float]
+    ) -> None:
+        self._cluster = cluster
+        self._log = log
+        self._mirror = mirror
+        self._peers = peers
+        self._clock = clock
+        self._claimed_epoch = -1  # a replica that restarts must win a new epoch to lead again
+        self._inbox: deque[Raw] = deque()
+        self._wake = asyncio.Event()
+        self._full_at: int | None = None
+
+    @property
+    def leading(self) -> bool:
+        ledger = self._mirror.state.ledger
+        return (ledger.leader, ledger.epoch) == (self._peers.me, self._claimed_epoch)
+
+    @property
+    def store_full(self) -> bool:
+        return self._full_at == self._mirror.position
+
+    def receive(self, forward: Forward) -> None:
+        if forward.epoch == self._claimed_epoch >= self._mirror.state.ledger.epoch:
+            self._inbox.extend(forward.proposals)
+            self._wake.set()
+
+    def changed(self) -> None:
+        if self._mirror.state.ledger.successor == self._peers.me:
+            self._wake.set()
+
+    async def run(self) -> None:
+        await self._mirror.barrier()
+        while True:
+            await (self._lead() if self.leading else self._follow())
+
+    async def _follow(self) -> None:
+        if self._should_stand():
+            await self._stand()
+            return
+        await timeouts.wait(self._wake, timeouts.HEARTBEAT_S / 2)
+        if now_s() - self._mirror.advanced_s > timeouts.POLL_S:
+            await self._mirror.barrier()
+
+    def _should_stand(self) -> bool:
+        ledger, peers = self._mirror.state.ledger, self._peers
+        if ledger.leader is None or peers.me in (ledger.leader, ledger.successor):
+            return True
+        distance = (peers.me - ledger.leader - 1) % peers.replicas
+        patience_s = timeouts.ELECTION_S + distance * timeouts.ELECTION_STAGGER_S
+        return now_s() - self._mirror.advanced_s > patience_s
+
+    async def _stand(self) -> None:
+        state = self._mirror.state
+        epoch = state.ledger.epoch + 1
+        if epoch != self._claimed_epoch:
+            self._claimed_epoch = epoch
+            self._inbox.clear()
+            logger.info("Standing for epoch %d, because %s.", epoch, self._why_stand())
+        founding = [] if state.servers else [Raw(msgpack.encode(Proposal(0, Found(self._cluster))))]
+        await self._commit(epoch, founding)
+
+    def _why_stand(self) -> str:
+        ledger = self._mirror.state.ledger
+        if ledger.successor == self._peers.me:
+            return "an operator asked"
+        if ledger.leader in (None, self._peers.me):
+            return "nobody leads"
+        return f"replica {ledger.leader} has gone quiet"
+
+    async def _lead(self) -> None:
+        if self._mirror.state.ledger.successor is not None:
+            await self._step_aside()
+            if not self.leading:
+                return
+        if not self._inbox:
+            await timeouts.wait(self._wake, timeouts.HEARTBEAT_S)
+        if self.leading:
+            await self._commit(self._claimed_epoch, self._take_batch())
+
+    async def _step_aside(self) -> None:
+        """Append nothing, so that the successor's entry can go in. Stand again if it does not."""
+        deadline_s = now_s() + timeouts.ELECTION_S / 2
+        while self.leading and now_s() < deadline_s:
+            await asyncio.sleep(timeouts.RETRY_S)
+        if self.leading:
+            await self._stand()
+
+    def _take_batch(self) -> list[Raw]:
+        batch: list[Raw] = []
+        size_bytes = 0
+        while self._inbox and (not batch or size_bytes + len(self._inbox[0]) <= ENTRY_BYTES):
+            batch.append(self._inbox.popleft())
+            size_bytes += len(batch[-1])
+        return batch
+
+    async def _commit(self, epoch: int, batch: list[Raw]) -> None:
+        """Offer an entry for the next position, until the log holds it or another there."""
+        ledger = self._mirror.state.ledger
+        after = ledger.epoch, ledger.position
+        entry = encode_entry(epoch, after[1] + 1, self._peers.me, self._clock(), batch)
+        decode_entry(entry)  # what no replica could read must never get into the log
+        while self._mirror.position == after[1]:
+            try:
+                if await self._log.append(after, epoch, entry):
+                    self._peers.broadcast(Committed(entry))
+                    self._mirror.absorb(entry)
+                    return
+            except OutcomeUnknown as error:
+                self._note_failure(error, after[1])
+                await asyncio.sleep(timeouts.RETRY_S)
+            await self._mirror.barrier()
+
+    def _note_failure(self, error: OutcomeUnknown, position: int) -> None:
+        if isinstance(error, StoreFull) and not self.store_full:
+            self._full_at = position
+            logger.error("Refusing every change, because the store is full.")

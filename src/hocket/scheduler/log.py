@@ -1,0 +1,118 @@
+"""The numbered log and its snapshots, as keys in the store.
+
+One write carries all of Hocket's safety: put entry n + 1 and move the head to it, provided that
+the head still names entry n and its epoch. An election is that same write with a higher epoch. So
+a deposed leader can add nothing, and a new one has necessarily applied everything before it.
+
+Entries and snapshots never change, so they may be read from any member however stale. Only the
+head must be fresh, and it is read by a transaction, which goes through the store's own log.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+from msgspec import Raw, Struct, msgpack
+
+from hocket.scheduler.core.commands import Entry
+from hocket.scheduler.core.snapshot import Loader
+from hocket.scheduler.core.state import State
+from hocket.scheduler.store.client import Absent, Delete, Equals, Guard, Item, Operation, Outcome, Put, Range
+
+ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
+
+_HEAD = b"hocket/head"
+_MANIFEST = b"hocket/snapshot"
+_END = 10**19
+
+_ENTRY = msgpack.Decoder(Entry)
+
+
+class Manifest(Struct, frozen=True):
+    """Names the latest whole snapshot."""
+
+    position: int = 0
+    chunks: int = 0
+    size_bytes: int = 0
+
+
+class Keys(Protocol):
+    """What the log needs of the store."""
+
+    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome: ...
+
+    async def peek(self, *ranges: Range) -> Outcome: ...
+
+
+def encode_entry(epoch: int, position: int, leader: int, at_s: float, batch: list[Raw]) -> bytes:
+    """An `Entry`, from proposals that are already encoded."""
+    return msgpack.encode((epoch, position, leader, at_s, batch))
+
+
+def decode_entry(data: bytes) -> Entry:
+    return _ENTRY.decode(data)
+
+
+def _entry_key(position: int) -> bytes:
+    return b"hocket/log/%020d" % position
+
+
+def _chunk_key(position: int, chunk: int) -> bytes:
+    return b"hocket/snapshots/%020d/%08d" % (position, chunk)
+
+
+def _head(epoch: int, position: int) -> bytes:
+    return b"%d %d" % (epoch, position)
+
+
+class Log:
+    """Any call may raise `OutcomeUnknown`."""
+
+    def __init__(self, store: Keys) -> None:
+        self._store = store
+
+    async def append(self, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
+        """Add an entry, if the last one has the epoch and position `after`."""
+        position = after[1] + 1
+        guard = Equals(_HEAD, _head(*after)) if position > 1 else Absent(_HEAD)
+        writes = [Put(_entry_key(position), entry), Put(_HEAD, _head(epoch, position))]
+        return (await self._store.transact([guard], writes)).succeeded
+
+    async def head(self) -> int:
+        """The position of the last entry, as of some moment during this call."""
+        (found,) = (await self._store.transact([], [Range(_HEAD)])).ranges
+        return int(found[0].value.split()[1]) if found else 0
+
+    async def entries(self, after: int, limit: int) -> list[bytes]:
+        """The entries that follow a position; none if they have been compacted away."""
+        first = _entry_key(after + 1)
+        found = await self._peek(Range(first, _entry_key(_END), limit=limit))
+        return [item.value for item in found] if found and found[0].key == first else []
+
+    async def manifest(self) -> Manifest:
+        found = await self._peek(Range(_MANIFEST))
+        return msgpack.decode(found[0].value, type=Manifest) if found else Manifest()
+
+    async def load_snapshot(self, manifest: Manifest) -> State | None:
+        """None if a newer snapshot has replaced it meanwhile."""
+        loader = Loader()
+        for number in range(manifest.chunks):
+            if not (found := await self._peek(Range(_chunk_key(manifest.position, number)))):
+                return None
+            loader.feed(found[0].value)
+        return loader.finish()
+
+    async def put_chunk(self, position: int, number: int, chunk: bytes) -> None:
+        await self._store.transact([], [Put(_chunk_key(position, number), chunk)])
+
+    async def publish_snapshot(self, old: Manifest, new: Manifest) -> None:
+        """If `old` is still the latest, replace it, and drop all that the new one makes useless."""
+        guard = Equals(_MANIFEST, msgpack.encode(old)) if old.position else Absent(_MANIFEST)
+        writes: list[Operation] = [
+            Put(_MANIFEST, msgpack.encode(new)),
+            Delete(_chunk_key(0, 0), _chunk_key(new.position, 0)),
+            Delete(_entry_key(0), _entry_key(max(1, new.position - ENTRIES_SPARED))),
+        ]
+        await self._store.transact([guard], writes)
+
+    async def _peek(self, keys: Range) -> list[Item]:
+        return (await self._store.peek(keys)).ranges[0]

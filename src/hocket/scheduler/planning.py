@@ -1,0 +1,132 @@
+"""The leader's conversation with its planner: facts from the log in, decisions to the log out.
+
+The planner takes its decisions as done, so each is either applied or answered by a fact that undoes
+it. A new epoch or a changed cluster raises the state's generation: decisions still on their way are
+then ignored, and the planner is briefed anew. A round begins only when the last one's decisions are
+in the log, so a planner that dies leaves nothing on its way.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from itertools import islice
+
+from hocket.model.messages import Measurement
+from hocket.model.planning import Decision, Explanation, Fact, JobMeasured
+from hocket.scheduler import timeouts
+from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.commands import Decided
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import Changes
+from hocket.scheduler.leadership import Leadership
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.peers import Questions
+from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
+from hocket.scheduler.proposals import Proposals
+
+logger = logging.getLogger(__name__)
+
+TICK_S = 1.0
+EXPLAIN_S = 2.0
+FACTS_A_ROUND = 2_000
+
+
+class Planning:
+    def __init__(
+        self,
+        play: Callable[[Round], Awaitable[Outcome]],
+        mirror: Mirror,
+        leadership: Leadership,
+        proposals: Proposals,
+        clock: Callable[[], float],
+    ) -> None:
+        self._play = play
+        self._mirror = mirror
+        self._leadership = leadership
+        self._proposals = proposals
+        self._clock = clock
+        self._generation: int | None = None  # that the planner has been briefed for
+        self._facts: list[Fact] = []
+        self._measured: dict[str, Measurement] = {}
+        self._questions = Questions[Explanation | None]()
+        self._unasked: dict[int, str] = {}
+        self._wake = asyncio.Event()
+
+    def changed(self, changes: Changes | None) -> None:
+        if not self._is_current():
+            self._wake.set()
+        elif changes and changes.facts:
+            self._facts += changes.facts
+            self._wake.set()
+
+    def measured(self, job: Job, measurement: Measurement) -> None:
+        if len(job.placement.servers) > 1 and self._is_current():
+            self._measured[job.id] = measurement
+
+    async def explain(self, job: str) -> Explanation | None:
+        def ask(number: int) -> None:
+            self._unasked[number] = job
+            self._wake.set()
+
+        return await self._questions.ask(ask, EXPLAIN_S) if self._is_current() else None
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._serve()
+            except PlannerFailed as failure:
+                logger.error("Starting a new planner, because %s.", failure)
+                self._generation = None
+                await asyncio.sleep(TICK_S)
+
+    async def _serve(self) -> None:
+        await self._play(Round())  # a follower's planner is loaded and waiting
+        while True:
+            if self._is_current():
+                await self._plan()
+                continue
+            self._facts, self._measured, self._unasked = [], {}, {}
+            if self._leadership.leading:
+                await self._brief()
+            else:
+                await timeouts.wait(self._wake, TICK_S)
+
+    def _is_current(self) -> bool:
+        generation = self._mirror.state.ledger.generation
+        return self._generation == generation and self._leadership.leading
+
+    async def _brief(self) -> None:
+        state = self._mirror.state
+        self._generation = state.ledger.generation
+        facts = briefing(state)
+        await self._play(Round(cluster=state.ledger.cluster))
+        while self._is_current() and (some := list(islice(facts, FACTS_A_ROUND))):
+            await self._play(Round(facts=some))
+
+    async def _plan(self) -> None:
+        generation = self._mirror.state.ledger.generation
+        facts, self._facts = self._facts + self._take_measurements(), []
+        asked, self._unasked = self._unasked, {}
+        self._wake.clear()
+        outcome = await self._play(Round(None, facts, self._clock(), list(asked.values())))
+        for number, explanation in zip(asked, outcome.explanations, strict=True):
+            self._questions.answer(number, explanation)
+        await self._commit(generation, outcome.decisions)
+        if not outcome.busy:
+            await timeouts.wait(self._wake, TICK_S)
+
+    def _take_measurements(self) -> list[Fact]:
+        """Only loops run under a job's present plan can tell the planner how that plan is doing."""
+        measured, self._measured = self._measured, {}
+        jobs = self._mirror.state.jobs
+        return [
+            JobMeasured(name, measurement.report)
+            for name, measurement in measured.items()
+            if name in jobs and jobs[name].version == measurement.version
+        ]
+
+    async def _commit(self, generation: int, decisions: list[Decision]) -> None:
+        if decisions and self._is_current():
+            propose = self._proposals.propose
+            results = [propose(Decided(generation, decision), None) for decision in decisions]
+            await results[-1]

@@ -1,0 +1,63 @@
+"""Commands on their way from this replica into the log.
+
+A proposal is addressed to one epoch, and only that epoch's leader may append it. So when the next
+epoch appears in the log without it, it will never be committed, and can be sent to the new leader
+with no risk of acting twice. Its result comes from this replica's own reading of the log.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+
+from msgspec import Raw, msgpack
+
+from hocket.model.api import Problem
+from hocket.scheduler.core.commands import Command, Proposal, Result
+from hocket.scheduler.core.state import Changes
+
+UNKNOWN = Problem("unknown", "the request may or may not take effect; it is safe to look or retry")
+MOST_A_FORWARD = 128
+
+
+class Proposals:
+    def __init__(self, first_ticket: int, forward: Callable[[list[Raw]], None]) -> None:
+        self._tickets = itertools.count(first_ticket)
+        self._forward = forward
+        self._epoch = 0
+        self._pending: dict[int, tuple[Raw, asyncio.Future[Result]]] = {}
+        self._unsent: dict[int, None] = {}
+
+    def __len__(self) -> int:
+        return len(self._pending)
+
+    def propose(self, command: Command, limit_s: float | None) -> asyncio.Future[Result]:
+        """The command's result, or `UNKNOWN` when the time is up."""
+        loop = asyncio.get_running_loop()
+        ticket, result = next(self._tickets), loop.create_future()
+        self._pending[ticket] = Raw(msgpack.encode(Proposal(ticket, command))), result
+        if not self._unsent:
+            loop.call_soon(self._flush)
+        self._unsent[ticket] = None
+        if limit_s is not None:
+            timer = loop.call_later(limit_s, self._settle, ticket, UNKNOWN)
+            result.add_done_callback(lambda _: timer.cancel())
+        return result
+
+    def changed(self, epoch: int, changes: Changes | None) -> None:
+        results = changes.results if changes else dict.fromkeys(self._pending, UNKNOWN)
+        for ticket, result in results.items():
+            self._settle(ticket, result)
+        if epoch != self._epoch:
+            self._epoch = epoch
+            self._unsent = dict.fromkeys(self._pending)
+            self._flush()
+
+    def _flush(self) -> None:
+        unsent = [self._pending[ticket][0] for ticket in self._unsent if ticket in self._pending]
+        self._unsent.clear()
+        for first in range(0, len(unsent), MOST_A_FORWARD):
+            self._forward(unsent[first : first + MOST_A_FORWARD])
+
+    def _settle(self, ticket: int, result: Result) -> None:
+        if (pending := self._pending.pop(ticket, None)) and not pending[1].done():
+            pending[1].set_result(result)

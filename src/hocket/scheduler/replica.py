@@ -1,0 +1,188 @@
+"""One replica, wired together. Its store, network, planner and clock are handed to it."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Awaitable, Callable
+
+from msgspec import Raw
+from msgspec.structs import replace
+
+from hocket.model.api import Problem
+from hocket.model.cluster import Cluster
+from hocket.model.messages import LogChunk, ReadLog
+from hocket.model.planning import Explanation
+from hocket.scheduler import peers, timeouts
+from hocket.scheduler.compaction import Compaction
+from hocket.scheduler.core.commands import Command, Refused, Result
+from hocket.scheduler.core.state import Changes, State
+from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.leadership import Leadership
+from hocket.scheduler.log import Log
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.peers import PeerMessage, Peers, Questions
+from hocket.scheduler.planner_process import Outcome, Round
+from hocket.scheduler.planning import EXPLAIN_S, Planning
+from hocket.scheduler.proposals import Proposals
+from hocket.scheduler.sessions import LOG_CHUNK_S, Sessions
+from hocket.scheduler.telemetry import Telemetry
+from hocket.scheduler.timeouts import now_s
+
+logger = logging.getLogger(__name__)
+
+SWEEP_S = 1.0
+
+
+class Replica:
+    def __init__(
+        self,
+        cluster: Cluster,
+        log: Log,
+        others: Peers,
+        play: Callable[[Round], Awaitable[Outcome]],
+        clock: Callable[[], float],
+        nonce: int,
+    ) -> None:
+        """The nonce keeps this life's tickets and questions apart from any other's."""
+        self.peers = others
+        self.clock = clock
+        self.mirror = mirror = Mirror(log, self._changed)
+        self.leadership = Leadership(cluster, log, mirror, others, clock)
+        self.proposals = Proposals(nonce, self._forward)
+        self.planning = Planning(play, mirror, self.leadership, self.proposals, clock)
+        self.telemetry = Telemetry(mirror, self.planning.measured)
+        self.sessions = Sessions(others.me, mirror, self.proposals, self.telemetry, clock)
+        self._compaction = Compaction(log, mirror, self.leadership)
+        self._watchdog = Watchdog()
+        self._explanations = Questions[Explanation | None](nonce)
+        self._log_chunks = Questions[LogChunk](nonce)
+        self._tasks = asyncio.TaskGroup()
+        self._in_touch_s = -math.inf
+        self._epoch = 0
+
+    @property
+    def state(self) -> State:
+        return self.mirror.state
+
+    @property
+    def ready(self) -> bool:
+        """Whether it has lately been up with the log, and able to reach the leader."""
+        return now_s() - self._in_touch_s < timeouts.OUT_OF_TOUCH_S
+
+    async def run(self) -> None:
+        async with self._tasks as tasks:
+            tasks.create_task(self.mirror.serve_barriers())
+            tasks.create_task(self.leadership.run())
+            tasks.create_task(self.planning.run())
+            tasks.create_task(self._compaction.run())
+            tasks.create_task(_every(timeouts.HEARTBEAT_S, self._greet))
+            tasks.create_task(_every(SWEEP_S, self._sweep))
+
+    async def read(self) -> State:
+        """The state, with everything in it that was committed before this call."""
+        try:
+            async with asyncio.timeout(timeouts.REQUEST_S):
+                await self.mirror.barrier()
+        except TimeoutError:
+            raise Refused("unavailable", "this replica cannot reach the store's quorum") from None
+        if not self.state.servers:
+            raise Refused("unavailable", "the first leader has not been elected yet")
+        return self.state
+
+    async def write(self, command: Command) -> Result:
+        if self.leadership.store_full:
+            raise Refused("store_full", "the store is full, so nothing can be changed")
+        if not self.ready:
+            raise Refused("unavailable", "this replica is out of touch with the store or the leader")
+        result = await self.proposals.propose(command, timeouts.REQUEST_S)
+        if isinstance(result, Problem):
+            raise Refused(result.code, result.message)
+        return result
+
+    async def explain(self, job: str) -> Explanation | None:
+        leader = self.state.ledger.leader
+        if leader is None or leader == self.peers.me:
+            return await self.planning.explain(job)
+        return await self._explanations.ask(
+            lambda number: self.peers.send(leader, peers.Explain(number, job)), EXPLAIN_S
+        )
+
+    async def read_log(self, server: int, read: ReadLog) -> LogChunk | None:
+        holder = self.state.servers[server].replica
+        if holder is None or holder == self.peers.me:
+            return await self.sessions.read_log(server, read)
+        return await self._log_chunks.ask(
+            lambda n: self.peers.send(holder, peers.FetchLog(server, replace(read, request=n))),
+            LOG_CHUNK_S,
+        )
+
+    def receive(self, peer: int, message: PeerMessage) -> None:
+        match message:
+            case peers.Greeting():
+                self.peers.greeted(peer, message)
+            case peers.Forward():
+                self.leadership.receive(message)
+            case peers.Committed(entry):
+                self.mirror.absorb(entry)
+            case peers.Measured(measurements):
+                self.telemetry.from_peer(measurements)
+            case peers.Explain() | peers.FetchLog():
+                self._tasks.create_task(self._answer(peer, message))
+            case peers.Explained(question, explanation):
+                self._explanations.answer(question, explanation)
+            case LogChunk(request):
+                self._log_chunks.answer(request, message)
+
+    async def _answer(self, peer: int, question: peers.Explain | peers.FetchLog) -> None:
+        if isinstance(question, peers.Explain):
+            explanation = await self.planning.explain(question.job)
+            self.peers.send(peer, peers.Explained(question.question, explanation))
+        elif chunk := await self.sessions.read_log(question.server, question.read):
+            self.peers.send(peer, replace(chunk, request=question.read.request))
+
+    def _forward(self, proposals: list[Raw]) -> None:
+        ledger = self.state.ledger
+        if ledger.leader == self.peers.me:
+            self.leadership.receive(peers.Forward(ledger.epoch, proposals))
+        elif ledger.leader is not None:
+            self.peers.send(ledger.leader, peers.Forward(ledger.epoch, proposals))
+
+    def _changed(self, changes: Changes | None) -> None:
+        ledger = self.state.ledger
+        if ledger.epoch != self._epoch:
+            self._epoch = ledger.epoch
+            logger.info("Replica %s leads in epoch %d.", ledger.leader, ledger.epoch)
+        if changes and self.leadership.leading:
+            for note in changes.notes:
+                logger.info("%s", note)
+        self.leadership.changed()
+        self.proposals.changed(ledger.epoch, changes)
+        self.planning.changed(changes)
+        self.sessions.changed(changes)
+        self.telemetry.changed(changes)
+
+    def _greet(self) -> None:
+        self.peers.greet(self.mirror.position, self.sessions.clock_errors_ms)
+        if measurements := self.telemetry.take_unshared():
+            self.peers.broadcast(peers.Measured(measurements))
+        leader = self.state.ledger.leader
+        if leader is not None and self.peers.reaches(leader):
+            self._in_touch_s = max(self._in_touch_s, self.mirror.current_s)
+
+    def _sweep(self) -> None:
+        if not self.ready:
+            if len(self.sessions):
+                logger.warning("Sending all agents away, being cut off from the store or leader.")
+            self.sessions.close_all()
+            return
+        self.sessions.sweep()
+        if self.leadership.leading:
+            lost = [peer for peer in self.peers.others if not self.peers.reaches(peer)]
+            for remedy in self._watchdog.overdue(self.state, lost, now_s()):
+                self.proposals.propose(remedy, timeouts.REQUEST_S)
+
+
+async def _every(period_s: float, action: Callable[[], None]) -> None:
+    while True:
+        action()
+        await asyncio.sleep(period_s)

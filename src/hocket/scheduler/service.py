@@ -1,0 +1,123 @@
+"""A replica as a process: its sockets, its store and its planner."""
+
+import asyncio
+import logging
+import secrets
+import signal
+import time
+from collections.abc import Callable
+from contextlib import AsyncExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from aiohttp import web
+
+from hocket.model.planning import Policy
+from hocket.scheduler.api.calls import Services
+from hocket.scheduler.api.link_views import LinkLoads
+from hocket.scheduler.api.server import make_app
+from hocket.scheduler.connections import AgentConnection, Mesh
+from hocket.scheduler.core.commands import HandOver, Refused
+from hocket.scheduler.log import Log
+from hocket.scheduler.peers import Peers
+from hocket.scheduler.planner_process import PlannerProcess
+from hocket.scheduler.replica import Replica
+from hocket.scheduler.store.opening import open_store
+from hocket.scheduler.timeouts import ELECTION_S, RETRY_S
+from hocket.site.cluster_file import load_cluster
+from hocket.site.config import Site
+from hocket.site.identity import Identity
+from hocket.site.tls import client_context, server_context
+from hocket.site.tokens import Tokens
+
+logger = logging.getLogger(__name__)
+
+BACKLOG = 4096
+HANDSHAKE_S = 10.0
+
+
+@dataclass(frozen=True)
+class Settings:
+    site: Site
+    replica: int
+    data_folder: Path
+    policy: Policy
+    keep_member: bool
+    mount: Callable[[web.Application], None]  # adds the dashboard
+
+
+async def serve_until_signalled(settings: Settings) -> None:
+    stop = asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    try:
+        await serve(settings, stop)
+    except ExceptionGroup as group:
+        cause: Exception = group
+        while isinstance(cause, ExceptionGroup):
+            cause = cause.exceptions[0]
+        raise cause from None
+
+
+async def serve(settings: Settings, stop: asyncio.Event) -> None:
+    site, me = settings.site, settings.replica
+    cluster = load_cluster(site.cluster_file)
+    async with AsyncExitStack() as stack:
+        store = await stack.enter_async_context(
+            open_store(site, me, settings.data_folder, keep_member=settings.keep_member)
+        )
+        planner, mesh = PlannerProcess(settings.policy), Mesh()
+        stack.push_async_callback(planner.close)
+        peers = Peers(me, len(site.replicas), mesh.send)
+        replica = Replica(cluster, Log(store), peers, planner.play, time.time, secrets.randbits(61))
+        mesh.deliver = replica.receive
+
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
+        stack.callback(tasks.create_task(replica.run()).cancel)
+        context = client_context(site, Identity.replica(me))
+        for peer in site.replicas[:me]:
+            stack.callback(tasks.create_task(mesh.dial(peer.host, peer.peer_port, context)).cancel)
+        stack.callback(mesh.close)
+        stack.callback(replica.sessions.close_all)
+        await _listen(settings, replica, mesh, stack)
+        logger.info("Replica %d is listening at %s.", me, site.replicas[me].api_url)
+        await stop.wait()
+        await _hand_over(replica)
+
+
+async def _listen(settings: Settings, replica: Replica, mesh: Mesh, stack: AsyncExitStack) -> None:
+    site, me = settings.site, settings.replica
+    address = site.replicas[me]
+    app = make_app(Services(replica, settings.policy, Tokens(site), LinkLoads()))
+    settings.mount(app)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
+    await runner.setup()
+    stack.push_async_callback(runner.cleanup)
+    assert runner.server
+    listeners: list[tuple[int, Callable[[], asyncio.Protocol]]] = [
+        (address.api_port, runner.server),
+        (address.agent_port, lambda: AgentConnection(replica)),
+        (address.peer_port, mesh.connection),
+    ]
+    for port, protocol in listeners:
+        server = await asyncio.get_running_loop().create_server(
+            protocol,
+            address.host,
+            port,
+            ssl=server_context(site, me, browsers=port == address.api_port),
+            ssl_handshake_timeout=HANDSHAKE_S,
+            backlog=BACKLOG,
+        )
+        stack.callback(server.close)
+
+
+async def _hand_over(replica: Replica) -> None:
+    """A leader that is asked to stop spares the others the wait for an election."""
+    successor = next(filter(replica.peers.reaches, replica.peers.others), None)
+    if replica.leadership.leading and successor is not None:
+        logger.info("Handing over to replica %d, because this one is stopping.", successor)
+        with suppress(Refused, TimeoutError):
+            async with asyncio.timeout(ELECTION_S):
+                await replica.write(HandOver(successor))
+                while replica.leadership.leading:  # noqa: ASYNC110
+                    await asyncio.sleep(RETRY_S)

@@ -1,0 +1,165 @@
+"""The agents that are connected to this replica."""
+
+import asyncio
+import heapq
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from hocket.model import messages
+from hocket.model.messages import Desired, FromAgent, LogChunk, ReadLog, Status, ToAgent
+from hocket.scheduler.core.commands import Detached, Reported, Result
+from hocket.scheduler.core.presence import desired, has_news
+from hocket.scheduler.core.state import Changes
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.peers import Questions
+from hocket.scheduler.proposals import UNKNOWN, Proposals
+from hocket.scheduler.telemetry import Telemetry
+from hocket.scheduler.timeouts import now_s
+
+logger = logging.getLogger(__name__)
+
+REPORT_AGAIN_S = 3.0
+LOG_CHUNK_S = 3.0
+CLOCKS_NAMED = 5
+
+
+class Connection(Protocol):
+    def send(self, message: ToAgent) -> None: ...
+
+    def close(self) -> None: ...
+
+
+@dataclass(eq=False, slots=True)
+class Session:
+    server: int
+    connection: Connection
+    heard_s: float
+    sent: Desired | None = None
+    status: Status | None = None
+    reporting: bool = False  # one report at a time, so that a chatty agent cannot flood the log
+    clock_error_ms: float = 0.0
+    reads: Questions[LogChunk] = field(default_factory=Questions)
+
+
+class Sessions:
+    def __init__(
+        self,
+        me: int,
+        mirror: Mirror,
+        proposals: Proposals,
+        telemetry: Telemetry,
+        clock: Callable[[], float],
+    ) -> None:
+        self.clock_errors_ms: dict[int, float] = {}  # the worst few
+        self._me = me
+        self._mirror = mirror
+        self._proposals = proposals
+        self._telemetry = telemetry
+        self._clock = clock
+        self._sessions: dict[int, Session] = {}
+        self._left: set[int] = set()
+
+    def __len__(self) -> int:
+        return len(self._sessions)
+
+    def open(self, server: int, connection: Connection) -> Session | None:
+        servers = self._mirror.state.servers
+        if server >= len(servers) or servers[server].removed:
+            logger.warning("Turned away the agent of server %d, which is not in the cluster.", server)
+            return None
+        if old := self._sessions.get(server):
+            old.connection.close()
+        session = self._sessions[server] = Session(server, connection, now_s())
+        self._tell(session)
+        return session
+
+    def close(self, session: Session) -> None:
+        session.connection.close()
+        if self._sessions.get(session.server) is session:
+            del self._sessions[session.server]
+            if not self._left:
+                asyncio.get_running_loop().call_soon(self._detach_those_who_left)
+            self._left.add(session.server)
+
+    def close_all(self) -> None:
+        for session in list(self._sessions.values()):
+            self.close(session)
+
+    def receive(self, session: Session, message: FromAgent) -> None:
+        session.heard_s = now_s()
+        match message:
+            case messages.Ping(sent_s, clock_error_ms):
+                epoch = self._mirror.state.ledger.epoch
+                session.connection.send(messages.Pong(sent_s, self._clock(), epoch))
+                session.clock_error_ms = clock_error_ms or 0.0
+                self._report(session)
+            case Status():
+                session.status = message
+                self._report(session)
+            case messages.Telemetry(measurements):
+                self._telemetry.from_agent(session.server, measurements)
+            case LogChunk(request):
+                session.reads.answer(request, message)
+
+    def changed(self, changes: Changes | None) -> None:
+        for server in sorted(changes.servers if changes else self._sessions):
+            if session := self._sessions.get(server):
+                self._tell(session)
+
+    def sweep(self) -> None:
+        """Close silent sessions, and correct what the log says of who is connected here."""
+        oldest_s = now_s() - messages.AGENT_SILENT_S
+        for session in [s for s in self._sessions.values() if s.heard_s < oldest_s]:
+            self.close(session)
+        self._left |= self._mirror.state.attached[self._me]
+        self._detach_those_who_left()
+        worst = heapq.nlargest(
+            CLOCKS_NAMED, self._sessions.values(), key=lambda s: abs(s.clock_error_ms)
+        )
+        self.clock_errors_ms = {session.server: session.clock_error_ms for session in worst}
+
+    async def read_log(self, server: int, read: ReadLog) -> LogChunk | None:
+        if (session := self._sessions.get(server)) is None:
+            return None
+        send = session.connection.send
+        return await session.reads.ask(lambda n: send(replace(read, request=n)), LOG_CHUNK_S)
+
+    def _tell(self, session: Session) -> None:
+        state = self._mirror.state
+        if state.servers[session.server].removed:
+            self.close(session)
+            return
+        new, old = desired(state, session.server), session.sent
+        if old is None or replace(old, epoch=new.epoch, position=new.position) != new:
+            session.sent = new
+            session.connection.send(new)
+
+    def _report(self, session: Session) -> None:
+        status, server = session.status, self._mirror.state.servers[session.server]
+        if session.reporting or status is None or not has_news(server, self._me, status):
+            return
+
+        def reported(result: asyncio.Future[Result]) -> None:
+            session.reporting = False
+            newer = session.status is not status
+            if newer and result.result() is not UNKNOWN and self._is_open(session):
+                self._report(session)
+
+        exited = (rank.job for rank in status.ranks if rank.exit)
+        losses = {job: loss for job in exited if (loss := self._telemetry.loss(job))}
+        command = Reported(session.server, self._me, status, losses)
+        session.reporting = True
+        self._proposals.propose(command, REPORT_AGAIN_S).add_done_callback(reported)
+
+    def _is_open(self, session: Session) -> bool:
+        return self._sessions.get(session.server) is session
+
+    def _detach_those_who_left(self) -> None:
+        attached = self._mirror.state.attached[self._me]
+        if left := sorted((self._left & attached).difference(self._sessions)):
+            self._proposals.propose(Detached(self._me, tuple(left)), REPORT_AGAIN_S)
+        self._left.clear()

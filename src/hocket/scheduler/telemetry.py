@@ -1,0 +1,92 @@
+"""What running jobs measure. Every replica keeps a copy; none of it is logged, or missed if lost."""
+
+from array import array
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from msgspec.structs import astuple
+
+from hocket.model.api import LoopSample
+from hocket.model.messages import Measurement
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import Changes
+from hocket.scheduler.mirror import Mirror
+
+SAMPLES_KEPT = 90
+_SAMPLE_WIDTH = len(LoopSample.__struct_fields__)
+_PLAUSIBLE = 1e15
+
+
+@dataclass(slots=True)
+class Track:
+    """One attempt's measurements."""
+
+    latest: Measurement
+    collision_ms: float = 0.0  # in each of the latest loops
+    lost_ms: float = 0.0
+    seen_ms: float = 0.0
+    samples: "array[float]" = field(default_factory=lambda: array("d"))
+
+    def add(self, job: Job, measurement: Measurement) -> None:
+        report, self.latest = measurement.report, measurement
+        unhindered_ms = job.profile.burst_ms if job.profile else report.fastest_burst_ms
+        spans_servers = len(job.placement.servers) > 1
+        self.collision_ms = max(0.0, report.burst_ms - unhindered_ms) if spans_servers else 0.0
+        self.lost_ms += report.loops * (self.collision_ms + report.hold_ms)
+        self.seen_ms += report.loops * report.loop_ms
+        times_ms = report.compute_ms, report.hold_ms, report.burst_ms, report.drift_ms
+        self.samples.extend((measurement.last_burst_s, *times_ms, report.skips))
+        del self.samples[: -SAMPLES_KEPT * _SAMPLE_WIDTH]
+
+    def loops(self) -> list[LoopSample]:
+        starts = range(0, len(self.samples), _SAMPLE_WIDTH)
+        return [LoopSample(*self.samples[start : start + _SAMPLE_WIDTH]) for start in starts]
+
+
+class Telemetry:
+    def __init__(self, mirror: Mirror, measured: Callable[[Job, Measurement], None]) -> None:
+        self.tracks: dict[str, Track] = {}
+        self._mirror = mirror
+        self._measured = measured
+        self._unshared: dict[str, Measurement] = {}
+
+    def from_agent(self, server: int, measurements: Iterable[Measurement]) -> None:
+        for measurement in measurements:
+            job = self._job_of(measurement)
+            if job and job.placement.servers[0] == server and _plausible(measurement):
+                self._record(job, measurement)
+                self._unshared[job.id] = measurement
+
+    def from_peer(self, measurements: Iterable[Measurement]) -> None:
+        for measurement in measurements:
+            if job := self._job_of(measurement):
+                self._record(job, measurement)
+
+    def take_unshared(self) -> list[Measurement]:
+        unshared, self._unshared = self._unshared, {}
+        return list(unshared.values())
+
+    def loss(self, job: str) -> float | None:
+        """The share of a job's measured time that went to collisions and holds."""
+        track = self.tracks.get(job)
+        return track.lost_ms / track.seen_ms if track else None
+
+    def changed(self, changes: Changes | None) -> None:
+        for job in changes.ended if changes else list(self.tracks):
+            self.tracks.pop(job, None)
+
+    def _job_of(self, measurement: Measurement) -> Job | None:
+        job = self._mirror.state.jobs.get(measurement.job)
+        return job if job and job.is_placed and job.attempt == measurement.attempt else None
+
+    def _record(self, job: Job, measurement: Measurement) -> None:
+        if job.id not in self.tracks:
+            self.tracks[job.id] = Track(measurement)
+        self.tracks[job.id].add(job, measurement)
+        self._measured(job, measurement)
+
+
+def _plausible(measurement: Measurement) -> bool:
+    report = measurement.report
+    bounded = all(0 <= value < _PLAUSIBLE for value in astuple(report))
+    return bounded and report.loops > 0 and report.loop_ms > 1e-6

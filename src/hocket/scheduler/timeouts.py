@@ -1,0 +1,32 @@
+"""How long a replica waits for things. These decide how quickly it recovers, never what is true."""
+
+import asyncio
+from contextlib import suppress
+
+from hocket.model.routes import ANSWER_WITHIN_S
+
+HEARTBEAT_S = 0.25  # an idle leader appends an empty entry, and replicas greet each other
+POLL_S = 0.4  # a follower that has been sent no entry reads the store
+ELECTION_S = 1.5  # a follower that has seen no entry stands for leader
+ELECTION_STAGGER_S = 0.1  # more for each replica further from the leader
+PEER_SILENT_S = 2.0
+REQUEST_S = 4.5
+OUT_OF_TOUCH_S = 5.0  # a replica sends its agents away and refuses writes
+RETRY_S = 0.05
+
+assert HEARTBEAT_S < POLL_S < ELECTION_S / 3, "a live leader must be seen before it is deposed"
+assert 2 * ELECTION_S <= REQUEST_S < ANSWER_WITHIN_S, "a request must outlast a failover"
+assert 2 * ELECTION_S < OUT_OF_TOUCH_S, "a failover must not send agents away"
+
+
+def now_s() -> float:
+    """Monotonic time, which a simulated event loop can supply."""
+    return asyncio.get_running_loop().time()
+
+
+async def wait(event: asyncio.Event, limit_s: float) -> None:
+    """Wait until the event is set or the time is up, and clear the event."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(limit_s):
+            await event.wait()
+    event.clear()
