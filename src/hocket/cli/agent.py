@@ -1,6 +1,5 @@
 """`hocket agent`."""
 
-import logging
 import os
 import shlex
 import socket
@@ -10,6 +9,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from hocket.cli.node_logs import start_logging
 from hocket.cli.options import SiteFolder
 from hocket.model.errors import HocketError
 from hocket.model.spec import Name
@@ -56,7 +56,6 @@ def agent(
 
     from hocket.agent.service import Settings, serve_until_signalled
 
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     found = find_site(site)
     settings = Settings(
         site=found,
@@ -69,6 +68,7 @@ def agent(
         launcher=_words(launcher),
         route_hook=_words(route_hook),
     )
+    start_logging(Identity.server(settings.server))
     uvloop.run(serve_until_signalled(settings))
 
 

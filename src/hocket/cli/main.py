@@ -33,6 +33,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         ],
     },
     "Set up a site": {
+        "scheduler": ["scheduler"],
         "agent": ["agent"],
     },
     "Try it on one machine": {"lab": ["demo", "up", "down"]},

@@ -30,6 +30,7 @@ def scheduler(
     import uvloop
 
     from hocket.scheduler.service import Settings, serve_until_signalled
+    from hocket.web import mount
 
     found = find_site(site)
     if replica >= len(found.replicas):
@@ -37,4 +38,4 @@ def scheduler(
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     start_logging(Identity.replica(replica))
-    uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_member, lambda app: None)))
+    uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_member, mount)))

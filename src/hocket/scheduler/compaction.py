@@ -41,14 +41,14 @@ class Compaction:
     async def _write(self, old: Manifest) -> None:
         position, chunks, size_bytes = self._mirror.position, 0, 0
         for chunk in snapshot.encode(self._mirror.state):
-            while not await self._put(position, chunks, chunk):  # noqa: ASYNC110
-                await asyncio.sleep(CHECK_S)
+            await self._insist(position, chunks, chunk)
             chunks, size_bytes = chunks + 1, size_bytes + len(chunk)
         await self._log.publish_snapshot(old, Manifest(position, chunks, size_bytes))
         logger.info("Wrote a snapshot of %d bytes at %d, to shorten the log.", size_bytes, position)
 
-    async def _put(self, position: int, number: int, chunk: bytes) -> bool:
-        with suppress(OutcomeUnknown):
-            await self._log.put_chunk(position, number, chunk)
-            return True
-        return False
+    async def _insist(self, position: int, number: int, chunk: bytes) -> None:
+        """Beginning again would leave the chunks so far behind, in a store that may be filling."""
+        while True:
+            with suppress(OutcomeUnknown):
+                return await self._log.put_chunk(position, number, chunk)
+            await asyncio.sleep(CHECK_S)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import ssl
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,7 +13,7 @@ from hocket.model.messages import FROM_AGENT, MAX_FROM_AGENT_BYTES, FromAgent
 from hocket.scheduler.peers import FROM_PEER, MAX_PEER_BYTES, PeerMessage
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.sessions import Session
-from hocket.scheduler.timeouts import PEER_SILENT_S, now_s
+from hocket.scheduler.timeouts import PEER_SILENT_S, now_s, until
 from hocket.site.identity import Identity, identity_of
 
 logger = logging.getLogger(__name__)
@@ -95,7 +96,7 @@ class _PeerConnection(_Framed[PeerMessage]):
         super().__init__(FrameReader(FROM_PEER, MAX_PEER_BYTES), MAX_PEER_BYTES)
         self._mesh = mesh
         self._peer = -1
-        self.heard_s = now_s()
+        self._heard_s = now_s()
 
     def opened(self, identity: Identity) -> bool:
         if identity.role != "replica":
@@ -104,12 +105,15 @@ class _PeerConnection(_Framed[PeerMessage]):
         if old := self._mesh.links.get(self._peer):
             old.close()
         self._mesh.links[self._peer] = self
-        self.heard_s = now_s()
+        self._heard_s = now_s()
         return True
 
     def received(self, message: PeerMessage) -> None:
-        self.heard_s = now_s()
+        self._heard_s = now_s()
         self._mesh.deliver(self._peer, message)
+
+    def is_dead(self) -> bool:
+        return self.closed or now_s() - self._heard_s > 2 * PEER_SILENT_S
 
 
 class Mesh:
@@ -136,9 +140,6 @@ class Mesh:
             with suppress(OSError):
                 async with asyncio.timeout(PEER_SILENT_S):
                     _, link = await loop.create_connection(self.connection, host, port, ssl=context)
-                try:
-                    while not link.closed and now_s() - link.heard_s < 2 * PEER_SILENT_S:  # noqa: ASYNC110
-                        await asyncio.sleep(REDIAL_S)
-                finally:
-                    link.close()
+                await until(link.is_dead, math.inf)
+                link.close()
             await asyncio.sleep(REDIAL_S)

@@ -109,10 +109,7 @@ class Leadership:
 
     async def _step_aside(self) -> None:
         """Append nothing, so that the successor's entry can go in. Stand again if it does not."""
-        deadline_s = now_s() + timeouts.ELECTION_S / 2
-        while self.leading and now_s() < deadline_s:
-            await asyncio.sleep(timeouts.RETRY_S)
-        if self.leading:
+        if not await timeouts.until(lambda: not self.leading, timeouts.ELECTION_S / 2):
             await self._stand()
 
     def _take_batch(self) -> list[Raw]:

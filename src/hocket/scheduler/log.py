@@ -16,7 +16,17 @@ from msgspec import Raw, Struct, msgpack
 from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.snapshot import Loader
 from hocket.scheduler.core.state import State
-from hocket.scheduler.store.client import Absent, Delete, Equals, Guard, Item, Operation, Outcome, Put, Range
+from hocket.scheduler.store.client import (
+    Absent,
+    Delete,
+    Equals,
+    Guard,
+    Item,
+    Operation,
+    Outcome,
+    Put,
+    Range,
+)
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
 
@@ -38,7 +48,9 @@ class Manifest(Struct, frozen=True):
 class Keys(Protocol):
     """What the log needs of the store."""
 
-    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome: ...
+    async def transact(
+        self, guards: Sequence[Guard], operations: Sequence[Operation]
+    ) -> Outcome: ...
 
     async def peek(self, *ranges: Range) -> Outcome: ...
 

@@ -51,9 +51,7 @@ class FetchLog(Struct, frozen=True, tag=True):
     read: ReadLog
 
 
-PeerMessage = (
-    Greeting | Forward | Committed | Measured | Explain | Explained | FetchLog | LogChunk
-)
+PeerMessage = Greeting | Forward | Committed | Measured | Explain | Explained | FetchLog | LogChunk
 FROM_PEER: "msgpack.Decoder[PeerMessage]" = msgpack.Decoder(PeerMessage)
 
 

@@ -93,7 +93,9 @@ class Replica:
         if self.leadership.store_full:
             raise Refused("store_full", "the store is full, so nothing can be changed")
         if not self.ready:
-            raise Refused("unavailable", "this replica is out of touch with the store or the leader")
+            raise Refused(
+                "unavailable", "this replica is out of touch with the store or the leader"
+            )
         result = await self.proposals.propose(command, timeouts.REQUEST_S)
         if isinstance(result, Problem):
             raise Refused(result.code, result.message)

@@ -23,7 +23,7 @@ from hocket.scheduler.peers import Peers
 from hocket.scheduler.planner_process import PlannerProcess
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.store.opening import open_store
-from hocket.scheduler.timeouts import ELECTION_S, RETRY_S
+from hocket.scheduler.timeouts import ELECTION_S, until
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.identity import Identity
@@ -119,5 +119,4 @@ async def _hand_over(replica: Replica) -> None:
         with suppress(Refused, TimeoutError):
             async with asyncio.timeout(ELECTION_S):
                 await replica.write(HandOver(successor))
-                while replica.leadership.leading:  # noqa: ASYNC110
-                    await asyncio.sleep(RETRY_S)
+                await until(lambda: not replica.leadership.leading, ELECTION_S)

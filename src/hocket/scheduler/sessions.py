@@ -69,7 +69,9 @@ class Sessions:
     def open(self, server: int, connection: Connection) -> Session | None:
         servers = self._mirror.state.servers
         if server >= len(servers) or servers[server].removed:
-            logger.warning("Turned away the agent of server %d, which is not in the cluster.", server)
+            logger.warning(
+                "Turned away the agent of server %d, which is not in the cluster.", server
+            )
             return None
         if old := self._sessions.get(server):
             old.connection.close()

@@ -1,4 +1,4 @@
-"""What running jobs measure. Every replica keeps a copy; none of it is logged, or missed if lost."""
+"""What running jobs measure. Every replica keeps a copy, none of which enters the log."""
 
 from array import array
 from collections.abc import Callable, Iterable

@@ -1,6 +1,7 @@
 """How long a replica waits for things. These decide how quickly it recovers, never what is true."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 from hocket.model.routes import ANSWER_WITHIN_S
@@ -22,6 +23,16 @@ assert 2 * ELECTION_S < OUT_OF_TOUCH_S, "a failover must not send agents away"
 def now_s() -> float:
     """Monotonic time, which a simulated event loop can supply."""
     return asyncio.get_running_loop().time()
+
+
+async def until(holds: Callable[[], object], limit_s: float) -> bool:
+    """Whether something that no event announces comes to hold in time."""
+    deadline_s = now_s() + limit_s
+    while not holds():
+        if now_s() >= deadline_s:
+            return False
+        await asyncio.sleep(RETRY_S)
+    return True
 
 
 async def wait(event: asyncio.Event, limit_s: float) -> None:

@@ -66,7 +66,11 @@ def _matching(state: State, user: str | None, query: api.JobQuery) -> Iterator[J
     for job in map(state.jobs.__getitem__, ids):
         stage = "finished" if job.is_finished else "active"
         older = query.before is None or (len(job.id), job.id) < (len(query.before), query.before)
-        if older and query.state in (None, stage, job.state) and query.tenant in (None, job.spec.tenant):
+        if (
+            older
+            and query.state in (None, stage, job.state)
+            and query.tenant in (None, job.spec.tenant)
+        ):
             yield job
 
 

@@ -12,7 +12,7 @@ from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from hocket.model.api import MAX_BODY_BYTES, Problem
-from hocket.model.routes import HTTP_STATUS, Route
+from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name
 from hocket.scheduler.api import jobs, openapi, site
 from hocket.scheduler.api.calls import Call, Services
@@ -62,7 +62,9 @@ class _Server:
 
     async def readiness(self, request: web.Request) -> web.Response:
         if not self._services.replica.ready:
-            raise Refused("unavailable", "this replica is out of touch with the store or the leader")
+            raise Refused(
+                "unavailable", "this replica is out of touch with the store or the leader"
+            )
         return web.Response(text="ok\n")
 
     async def metrics(self, request: web.Request) -> web.Response:
@@ -106,7 +108,7 @@ class _Server:
         return caller
 
 
-async def _decode(route: Route[Any, Any], request: web.Request) -> object:
+async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
     try:
         if tenant := request.match_info.get("tenant"):
             msgspec.convert(tenant, Name)

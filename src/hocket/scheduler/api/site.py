@@ -1,13 +1,11 @@
 """The routes about servers, links and the cluster as a whole."""
 
-import asyncio
-
 from hocket.model import api, routes
-from hocket.scheduler import timeouts
 from hocket.scheduler.api import cluster_views, link_views
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.timeouts import ELECTION_S, until
 from hocket.site.identity import Identity
 
 handlers = Handlers()
@@ -116,9 +114,6 @@ async def hand_over(call: Call[api.Handover]) -> api.Done:
     if not candidates:
         raise Refused("conflict", f"{wanted or 'another replica'} cannot be reached")
     await call.change(commands.HandOver(candidates[0]))
-    deadline_s = timeouts.now_s() + timeouts.ELECTION_S
-    while (ledger := replica.state.ledger).leader != candidates[0]:
-        if timeouts.now_s() > deadline_s:
-            raise Refused("unknown", f"replica {candidates[0]} was asked, but does not lead yet")
-        await asyncio.sleep(timeouts.RETRY_S)
-    return api.Done(f"Replica {ledger.leader} leads, in epoch {ledger.epoch}.")
+    if not await until(lambda: replica.state.ledger.leader == candidates[0], ELECTION_S):
+        raise Refused("unknown", f"replica {candidates[0]} was asked, but does not lead yet")
+    return api.Done(f"Replica {candidates[0]} leads, in epoch {replica.state.ledger.epoch}.")

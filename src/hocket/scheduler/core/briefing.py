@@ -29,9 +29,13 @@ def _facts(
     yield from site
     for job in placed:
         if not job.disbanded:
-            yield planning.JobAdopted(job.request, job.placement, job.placed_s, job.plan, job.profile)
+            yield planning.JobAdopted(
+                job.request, job.placement, job.placed_s, job.plan, job.profile
+            )
     # The last leader may have died between a switch and the plans that it calls for.
-    yield from (planning.TimingSwitched(j.id, False) for j in placed if j.plan.turns and not j.timing)
+    yield from (
+        planning.TimingSwitched(j.id, False) for j in placed if j.plan.turns and not j.timing
+    )
     if not timing:
         yield planning.TimingSwitched(None, on=False)
     for job in sorted(queued, key=lambda job: int(job.id)):
