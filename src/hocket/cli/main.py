@@ -37,7 +37,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "agent": ["agent"],
     },
     "Try it on one machine": {"lab": ["demo", "up", "down"]},
-    "Simulate": {"simulate": ["simulate"]},
+    "Simulate": {"simulate": ["workload", "simulate", "score"]},
 }
 ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours
 

@@ -3,15 +3,20 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
+from msgspec import Struct, structs
 
 from hocket.cli.output import AsJson, note, print_fields, print_json, print_table
+from hocket.model.cluster import Routing
 from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
+from hocket.sim.presets import PRESETS
 
 if TYPE_CHECKING:
     from hocket.sim.score import Score
+
+Settings = TypeVar("Settings", bound=Struct)
 
 WorkloadFolder = Annotated[
     Path, typer.Argument(metavar="WORKLOAD", help="A folder with cluster.toml and jobs.jsonl.")
@@ -55,6 +60,73 @@ def simulate(
         replanned=f"p99 {replanned.p99:.0f} other jobs, most {replanned.max:.0f}",
         took=f"{summary.wall_s:.1f} s, {summary.planner_s:.1f} of them in the planner",
     )
+
+
+def score(
+    folder: WorkloadFolder,
+    log: Annotated[Path, typer.Argument(metavar="EVENTS", help="A run's events.jsonl.")],
+    from_s: Annotated[float | None, typer.Option(min=0, help="Measure from then.")] = None,
+    to_s: Annotated[float | None, typer.Option(min=0, help="Measure until then.")] = None,
+    seed: Seed = 0,
+    as_json: AsJson = False,
+) -> None:
+    """Score a decision log again, loop by loop, with no planner and no short cut."""
+    from hocket.sim.replay import read_events, replay
+    from hocket.sim.workload import load_workload
+
+    loaded = _with(load_workload(folder), from_s=from_s, to_s=to_s)
+    if loaded.to_s <= loaded.from_s:
+        raise typer.BadParameter("the window must end after it begins")
+    with _progress("replay") as show:
+        result = replay(loaded, read_events(log), seed=seed, on_progress=show)
+    if as_json:
+        print_json(structs.asdict(result.score) | {"finish_error": result.finish_error})
+        return
+    error = result.finish_error
+    off = f"off by {error.p50:.2%} at the median, p99 {error.p99:.2%}, most {error.max:.2%}"
+    _print_score(result.score, finishes=off)
+
+
+def workload(
+    preset: Annotated[str, typer.Argument(help=f"One of {', '.join(PRESETS)}.")],
+    out: Annotated[Path, typer.Option(help="A folder for cluster.toml and jobs.jsonl.")],
+    seed: Seed = 0,
+    racks: Annotated[int | None, typer.Option(min=1, max=10_000)] = None,
+    servers_per_rack: Annotated[int | None, typer.Option(min=1, max=1000)] = None,
+    spines: Annotated[int | None, typer.Option(min=1, max=256)] = None,
+    oversubscription: Annotated[float | None, typer.Option(min=0.01)] = None,
+    routing: Routing | None = None,
+    load: Annotated[
+        float | None, typer.Option(min=0.01, max=100, help="Work offered, over capacity.")
+    ] = None,
+    hours: Annotated[
+        float | None, typer.Option(min=0.01, max=10_000, help="The measured window's length.")
+    ] = None,
+) -> None:
+    """Make a workload from a preset. The options override it."""
+    from hocket.sim.generator import generate
+    from hocket.sim.workload import save_workload
+
+    if preset not in PRESETS:
+        raise typer.BadParameter(f"{preset} is not a preset; there are {', '.join(PRESETS)}")
+    chosen = _with(
+        PRESETS[preset],
+        racks=racks,
+        servers_per_rack=servers_per_rack,
+        spines=spines,
+        oversubscription=oversubscription,
+        routing=routing,
+        load=load,
+        measured_h=hours,
+    )
+    made = generate(chosen, seed)
+    save_workload(made, out)
+    note(f"Wrote {len(made.jobs):,} jobs for {made.cluster.servers:,} servers to {out}.")
+
+
+def _with(settings: Settings, **overrides: object) -> Settings:
+    given = {name: value for name, value in overrides.items() if value is not None}
+    return structs.replace(settings, **given)
 
 
 @contextmanager

@@ -1,7 +1,8 @@
 """The numbers that a run is judged by. docs/workloads.md defines them."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from typing import Self
 
 import numpy as np
 from msgspec import Struct, structs
@@ -27,6 +28,17 @@ class Losses(Struct, frozen=True):
 
     def by_cause(self) -> dict[str, float]:
         return {name.replace("_", " "): share for name, share in structs.asdict(self).items()}
+
+
+class Spread(Struct, frozen=True):
+    count: int
+    p50: float
+    p99: float
+    max: float
+
+    @classmethod
+    def of(cls, samples: Sequence[float]) -> Self:
+        return cls(len(samples), *np.percentile(samples or [0], [50, 99, 100]).tolist())
 
 
 class Wait(Struct, frozen=True):

@@ -3,12 +3,10 @@
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
-from typing import Self
 
 import msgspec
-import numpy as np
 from msgspec import Struct, structs
 
 from hocket.model.plan import Placement
@@ -18,21 +16,10 @@ from hocket.planner.policies import make_planner
 from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
 from hocket.sim.json_lines import write_lines
 from hocket.sim.playback import BadDecision, Playback
-from hocket.sim.score import Score, score
+from hocket.sim.score import Score, Spread, score
 from hocket.sim.workload import Workload
 
 MOST_DECIDES_AT_ONCE = 1_000_000
-
-
-class Spread(Struct, frozen=True):
-    count: int
-    p50: float
-    p99: float
-    max: float
-
-    @classmethod
-    def of(cls, samples: Sequence[float]) -> Self:
-        return cls(len(samples), *np.percentile(samples or [0], [50, 99, 100]).tolist())
 
 
 class Summary(Score, frozen=True):

@@ -148,8 +148,7 @@ def _empty_state(jobs: int, links: int) -> State:
         tallies=tallies,
         due_ms=np.full(nodes, math.inf),
         due_job=np.zeros(nodes, np.int64),
-        group_jobs=np.zeros(jobs, np.int64),
-        group_links=np.zeros(links, np.int64),
+        stale=np.full(1, arrays.NO_LINK, arrays.STALE),
         normals=_NORMALS,
     )
 

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 Records = NDArray[Any]
 
 ABSENT, COMPUTING, HOLDING, BURSTING, ENDING = range(5)
+NO_LINK = -1
 
 EARLY_REPORT_LOOPS = 32
 STEADY_REPORT_LOOPS = 256
@@ -28,11 +29,14 @@ LOOP = _record(
 # A job's burst. Its edges are by_job[first:stop], and top_speed is the most it can reach alone.
 BURST = _record(
     "top_speed speed left_ms as_of_ms",
-    "phase first stop rising neighbours",
+    "phase first stop bottleneck neighbours",
 )
 
-# Its users are by_link[first:stop]. Demand and spare are shares of its capacity.
-LINK = _record("demand spare rising_load", "first stop gathered dominated")
+# Its users are by_link[first:stop]. Demand is theirs at top speed, as a share of capacity.
+LINK = _record("demand level", "first stop dominated stale next_stale")
+
+# The ends of the queue of links whose levels must be worked out again.
+STALE = _record("", "first last")
 
 # The share of a link's capacity that a job's unhindered burst takes.
 EDGE = _record("load", "job link")
@@ -57,6 +61,5 @@ class State(NamedTuple):
     tallies: Records
     due_ms: NDArray[np.float64]  # the agenda
     due_job: NDArray[np.int64]
-    group_jobs: NDArray[np.int64]  # scratch for sharing
-    group_links: NDArray[np.int64]
+    stale: Records
     normals: NDArray[np.float64]

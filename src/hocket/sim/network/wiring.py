@@ -4,11 +4,13 @@ Most links can be left out without changing any speed: those that their users ca
 those that always fill after some other link. That is most of what makes sharing cheap.
 """
 
+import math
+
 import numpy as np
 
 from hocket.sim.network.compiled import compiled, entry_point
 from hocket.sim.network.loops import listen
-from hocket.sim.network.sharing import FULL, add_demand, enlist, reshare
+from hocket.sim.network.sharing import FULL, join, settle
 from hocket.sim.network.state import BURSTING, Records, State
 
 
@@ -31,16 +33,15 @@ def _rewire(state: State, edges: Records, now_ms: float) -> None:
     _index(state, edges)
 
     for link in state.links:
-        link.demand = 0.0
-    jobs, last = 0, -1
+        link.demand, link.level = 0.0, math.inf
+    last = -1
     for edge in edges:
         if edge.job != last:
             last = edge.job
             _notice_neighbours(state, last)
             if state.bursts[last].phase == BURSTING:
-                add_demand(state, last, state.bursts[last].top_speed)
-                jobs = enlist(state, last, jobs)
-    reshare(state, jobs, now_ms)
+                join(state, last, now_ms)
+    settle(state, now_ms)
 
 
 @compiled

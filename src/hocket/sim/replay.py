@@ -1,0 +1,72 @@
+"""A decision log scored again, loop by loop, with no planner and no short cut."""
+
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from hocket.sim.events import Event, Planned, Started
+from hocket.sim.json_lines import read_lines
+from hocket.sim.playback import BadDecision, Playback
+from hocket.sim.score import Score, Spread, score
+from hocket.sim.workload import JobSpec, Workload
+
+
+class Replay(Struct, frozen=True):
+    score: Score
+    finish_error: Spread  # how far each logged run time is from the replayed one, as a share of it
+
+
+def read_events(path: Path) -> Iterator[Event]:
+    decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+    return (event for _, event in read_lines(path, decoder))
+
+
+def replay(
+    workload: Workload,
+    events: Iterable[Event],
+    *,
+    seed: int = 0,
+    on_progress: Callable[[float], object] = lambda share: None,
+) -> Replay:
+    """A job holds its slots for as long as the log says, but does no more loops than it has."""
+    playback = Playback(workload, seed, stride=1)
+    errors: list[float] = []
+    for event in events:
+        if event.t > workload.to_s:
+            break
+        if event.t < playback.now_s:
+            raise BadDecision(f"the log goes back in time at {event.t} s")
+        _run(playback, event.t)
+        job = playback.index(event.job)
+        if isinstance(event, Started):
+            playback.start(job, event.servers)
+        elif isinstance(event, Planned):
+            playback.replan(job, event.plan)
+        else:
+            playback.finish(job)
+            errors.append(_finish_error(playback, job))
+        on_progress(event.t / workload.to_s)
+    _run(playback, workload.to_s)
+    return Replay(score(playback), Spread.of(errors))
+
+
+def _run(playback: Playback, until_s: float) -> None:
+    while playback.run(until_s) is not None:
+        pass
+
+
+def _finish_error(playback: Playback, job: int) -> float:
+    """A job that was cut short would have done the rest at the speed it had so far."""
+    total = playback.network.totals[job]
+    if not total["worth_ms"]:
+        return 1.0
+    needed_ms = _worth_ms(playback.workload.jobs[job]) * total["elapsed_ms"] / total["worth_ms"]
+    logged_ms = (playback.finished_s[job] - playback.started_s[job]) * 1000
+    return float(abs(logged_ms / needed_ms - 1))
+
+
+def _worth_ms(job: JobSpec) -> float:
+    later = max(0, job.iterations - job.change.after) if job.change else 0
+    return (job.iterations - later) * job.iteration_ms + later * job.last_profile.iteration_ms

@@ -1,0 +1,67 @@
+"""The network model written the slow and obvious way, to hold the compiled one against.
+
+It has no jitter, so that both give the same answer to rounding.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from hocket.model.plan import Turns
+
+
+@dataclass(eq=False)
+class Job:
+    compute_ms: float
+    burst_ms: float
+    loops: int
+    loads: dict[int, float]  # by link, as shares of its capacity
+    turns: Turns | None
+    wake_ms: float = 0.0
+    left_ms: float = 0.0
+    unused_turn: int = -(10**9)
+
+
+def finish_times_ms(jobs: Sequence[Job]) -> list[float]:
+    now_ms, finished_ms = 0.0, {}
+    for job in jobs:
+        _compute_and_wait(job, now_ms)
+    while running := [job for job in jobs if job not in finished_ms]:
+        speeds = _fair_speeds([job for job in running if job.wake_ms <= now_ms])
+        next_ms = min(
+            now_ms + job.left_ms / speeds[job] if job in speeds else job.wake_ms for job in running
+        )
+        for job, speed in speeds.items():
+            job.left_ms -= speed * (next_ms - now_ms)
+            if job.left_ms < 1e-9:
+                job.loops -= 1
+                _compute_and_wait(job, next_ms)
+                if job.loops == 0:
+                    finished_ms[job] = next_ms
+        now_ms = next_ms
+    return [finished_ms[job] for job in jobs]
+
+
+def _compute_and_wait(job: Job, now_ms: float) -> None:
+    job.wake_ms, job.left_ms = now_ms + job.compute_ms, job.burst_ms
+    if turns := job.turns:
+        turn = max(job.unused_turn, -10)
+        while job.wake_ms - (turns.shift_ms + turn * turns.period_ms) > turns.slip_ms:
+            turn += 1
+        job.wake_ms = max(job.wake_ms, turns.shift_ms + turn * turns.period_ms)
+        job.unused_turn = turn + 1
+
+
+def _fair_speeds(bursting: list[Job]) -> dict[Job, float]:
+    speeds: dict[Job, float] = {}
+    while rising := [job for job in bursting if job not in speeds]:
+        levels = {
+            link: (1 - sum(job.loads.get(link, 0) * speed for job, speed in speeds.items()))
+            / sum(job.loads.get(link, 0) for job in rising)
+            for link in {link for job in rising for link in job.loads}
+        }
+        level = min([1.0, *levels.values()])
+        for job in rising:
+            if level == 1 or any(math.isclose(levels[link], level) for link in job.loads):
+                speeds[job] = level
+    return speeds
