@@ -21,6 +21,7 @@ COMM_FRACTION = (0.3, 0.6)
 RECIPES = 12
 SPREAD_IN_RECIPE = 0.02
 LONGEST_OVER_MEDIAN = 12
+LARGEST_IN_SWEEP = 64
 TENANTS = [f"team{number:02}" for number in range(30)]
 
 
@@ -69,12 +70,18 @@ class _Users:
         self._recipes = [self._fresh_recipe() for _ in range(RECIPES)]
 
     def submission(self, before_s: float) -> list[JobSpec]:
-        """One job, or a sweep: one tenant's copies of a job, with slightly different loops."""
+        """One job, or a sweep: one tenant's copies of a job, some of them stopped early."""
         job = self.job(self._moment(before_s))
-        if not self._chance(self._preset.sweep_share):
+        if job.accelerators > LARGEST_IN_SWEEP or not self._chance(self._preset.sweep_share):
             return [job]
-        copies = range(self._random.randint(8, 32))
-        return [replace(job, iteration_ms=self._near(job.iteration_ms)) for _ in copies]
+        return [
+            replace(
+                job,
+                iteration_ms=self._near(job.iteration_ms),
+                iterations=math.ceil(job.iterations * self._random.uniform(0.2, 1)),
+            )
+            for _ in range(self._random.randint(8, 32))
+        ]
 
     def job(self, submit_s: float) -> JobSpec:
         preset, random = self._preset, self._random

@@ -30,7 +30,7 @@ class Preset(Struct, frozen=True):
     load: float = 1.1  # work offered over capacity, at the start and from then on
     backlog: int = 0  # more jobs that are queued at the start
     rhythm: float = 0.0  # how far arrivals swing above and below their mean in a day
-    sweep_share: float = 0.0  # of submissions, each of which brings 8 to 32 copies
+    sweep_share: float = 0.0  # of modest submissions, each of which brings 8 to 32 copies
 
     median_h: float = 4.0
     dying_share: float = 0.0  # end within minutes, whatever their time limit said
@@ -63,7 +63,7 @@ _NARROW = Preset(
     grid_share=0,
     all_to_all_share=0,
 )
-_MEDIUM = replace(_TALLOW, racks=40, warm_up_h=6, measured_h=18, median_h=2)
+_MEDIUM = replace(_TALLOW, racks=40, warm_up_h=6, measured_h=18, load=1.15, median_h=2)
 
 REFERENCE = {
     "tallow-full": _TALLOW,
@@ -86,7 +86,7 @@ VARIED = {
     "all-to-all": replace(_MEDIUM, all_to_all_share=0.6),
     "part-server": replace(_MEDIUM, sizes=USUAL_SIZES | {1: 200, 2: 150, 3: 20, 4: 100, 6: 20}),
     "fast-senders": replace(_MEDIUM, gbps=(300, 400)),
-    "sweeps": replace(_MEDIUM, sweep_share=0.05, sizes=USUAL_SIZES),
+    "sweeps": replace(_MEDIUM, sweep_share=0.08),
     "short-lived": replace(_MEDIUM, dying_share=0.5),
     "loose-limits": replace(_MEDIUM, limit_factor=(2, 30), no_limit_share=0.4),
     "wrong-profiles": replace(_MEDIUM, wrong_profile_share=0.4, no_profile_share=0.4),
