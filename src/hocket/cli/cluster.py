@@ -7,11 +7,10 @@ from typing import Annotated, Any
 import typer
 from typer import Option
 
-from hocket.cli import words
 from hocket.cli.options import SiteFolder, duration_s
-from hocket.cli.output import AsJson, note, print_fields, print_json, print_table
+from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
 from hocket.client import Client
-from hocket.model import routes
+from hocket.model import routes, words
 from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest
 from hocket.site.config import find_site
 
@@ -134,16 +133,16 @@ def _summary(view: ClusterView) -> dict[str, object]:
 
 
 def _counts(by_state: Mapping[Any, int]) -> str:
-    counts = [f"{number:,} {words.coloured(state)}" for state, number in by_state.items() if number]
+    counts = [f"{number:,} {coloured(state)}" for state, number in by_state.items() if number]
     return ", ".join(counts) or "none"
 
 
 def _role(replica: ReplicaView) -> str:
     role = "leader" if replica.leader else "follower"
-    return words.coloured(role if replica.reachable else "unreachable")
+    return coloured(role if replica.reachable else "unreachable")
 
 
 def _server_row(server: ServerView) -> list[object]:
     strays = f"{words.count(server.strays, 'stray rank')} still to be stopped" * bool(server.strays)
-    state, jobs = words.coloured(server.state), ",".join(server.jobs)
+    state, jobs = coloured(server.state), ",".join(server.jobs)
     return [server.name, server.rack, state, server.busy_slots, jobs, server.reason or strays]

@@ -4,6 +4,7 @@ import codecs
 import math
 import shlex
 import sys
+import textwrap
 import time
 from collections.abc import Iterable
 from typing import Annotated, Literal
@@ -12,10 +13,10 @@ import msgspec
 import typer
 from typer import Option
 
-from hocket.cli import words
 from hocket.cli.options import JobId, JobIds, SiteFolder, duration_s
-from hocket.cli.output import AsJson, note, print_fields, print_json, print_table
+from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
 from hocket.client import Client
+from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, JobQuery, JobState, JobSummary, LogPage
 from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_LOG_CHUNK_BYTES
@@ -74,7 +75,19 @@ def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None
     print_fields(_job_fields(detail) | _loop_fields(detail))
     typer.secho("\nHistory", bold=True)
     for event in detail.history:
-        typer.echo(f"{words.clock(event.at_s)}  {event.what}")
+        moment = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(event.at_s))
+        typer.echo(f"{moment}  {_printable(event.what)}")
+
+
+def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Say why a job waits, or why it is where it is and what taking turns does for it."""
+    with Client.for_site(site) as client:
+        answer = client.why(job)
+    if as_json:
+        print_json(answer)
+    else:
+        wrap = textwrap.TextWrapper(width=88, break_on_hyphens=False)
+        typer.echo("\n\n".join(map(wrap.fill, answer.words)))
 
 
 def logs(
@@ -158,6 +171,11 @@ def _tail_offset(client: Client, job: str, rank: int, attempt: int | None, lines
     return page.next_offset - sum(map(len, page.data.splitlines(keepends=True)[-lines:]))
 
 
+def _printable(text: str) -> str:
+    """Another user's text, made unable to steer a terminal."""
+    return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
+
+
 def _outcome(job: JobSummary) -> str:
     verb = "was cancelled" if job.state == "cancelled" else job.state
     return f"{verb}: {job.reason}" if job.reason else verb
@@ -171,7 +189,7 @@ def _time(job: JobSummary) -> str:
 
 def _row(job: JobSummary) -> list[object]:
     remark = job.reason or ("takes turns" if job.timed and job.state == "running" else "")
-    state = words.coloured(job.state)
+    state = coloured(job.state)
     return [job.job, job.name, job.user, state, job.accelerators, job.priority, _time(job), remark]
 
 
@@ -181,13 +199,13 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
     silent = [rank.server_name for rank in job.ranks if rank.silent]
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
-        "State": f"{words.coloured(job.state)} {when} {_time(job)}",
+        "State": f"{coloured(job.state)} {when} {_time(job)}",
         "Reason": job.reason,
         "Exit code": None if job.exit_code is None else str(job.exit_code),
         "Attempt": spec.restarts and f"{job.attempt} of at most {spec.restarts + 1}",
         "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",
-        "Command": words.printable(shlex.join(spec.command)),
-        "Folder": words.printable(spec.workdir or ""),
+        "Command": _printable(shlex.join(spec.command)),
+        "Folder": _printable(spec.workdir or ""),
         "Accelerators": f"{job.accelerators}, with one process for each {spec.process_per}",
         "Time limit": spec.time_limit_s and words.duration(spec.time_limit_s),
         "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),

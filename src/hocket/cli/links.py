@@ -5,10 +5,10 @@ from typing import Annotated
 
 import typer
 
-from hocket.cli import words
 from hocket.cli.options import SiteFolder, link_name
-from hocket.cli.output import AsJson, note, print_json, print_table
+from hocket.cli.output import AsJson, coloured, note, print_json, print_table
 from hocket.client import Client
+from hocket.model import words
 from hocket.model.api import Arc, Circle, LinkView
 
 STRIP_CELLS = 40
@@ -27,7 +27,9 @@ def links(
     """List the links between racks and spines, or show who takes turns on one."""
     with Client.for_site(site) as client:
         if link is None:
-            _show_links([each for each in client.links() if each.jobs > 1 or not shared], as_json)
+            _show_links(
+                [each for each in client.links() if len(each.jobs) > 1 or not shared], as_json
+            )
         else:
             _show_circle(client.circle(link_name(link)), as_json)
 
@@ -66,9 +68,9 @@ def _row(link: LinkView) -> list[object]:
     ]
     return [
         link.name,
-        words.coloured(state),
+        coloured(state),
         words.rate(link.gbps),
-        link.jobs,
+        ",".join(link.jobs),
         link.timed_jobs,
         *load,
     ]

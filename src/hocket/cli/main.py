@@ -12,8 +12,7 @@ from hocket.model.errors import HocketError
 COMMANDS: dict[str, dict[str, list[str]]] = {
     "Run jobs": {
         "submit": ["submit"],
-        "jobs": ["jobs", "status", "logs", "wait", "cancel"],
-        "why": ["why"],
+        "jobs": ["jobs", "status", "why", "logs", "wait", "cancel"],
     },
     "Look at the cluster": {
         "cluster": ["cluster", "servers", "usage", "dashboard", "token"],

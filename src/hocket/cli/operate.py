@@ -8,11 +8,10 @@ from typing import Annotated, Literal
 import typer
 from typer import Argument, Option
 
-from hocket.cli import words
 from hocket.cli.options import JobIds, SiteFolder, link_name
 from hocket.cli.output import AsJson, print_json
 from hocket.client import Client
-from hocket.model import api, routes
+from hocket.model import api, routes, words
 from hocket.model.routes import Route, Takes
 
 Servers = Annotated[list[str], Argument(metavar="SERVER", help="By name or by number.")]

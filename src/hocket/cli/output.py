@@ -16,6 +16,12 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")
 NOTHING = "-"
 
 _STYLE = re.compile(r"\x1b\[[0-9;]*m")
+_COLOURS = {
+    "green": ("running", "succeeded", "up", "leader"),
+    "yellow": ("held", "starting", "stopping", "drained", "degraded", "unregistered"),
+    "red": ("failed", "silent", "fenced", "down", "unreachable"),
+}
+_COLOUR_OF = {state: colour for colour, states in _COLOURS.items() for state in states}
 
 
 def print_json(value: object) -> None:
@@ -33,6 +39,10 @@ def print_fields(fields: Mapping[str, object]) -> None:
     _print_columns(
         [[typer.style(name, bold=True), str(value)] for name, value in fields.items() if value]
     )
+
+
+def coloured(state: str) -> str:
+    return typer.style(state, fg=_COLOUR_OF.get(state))
 
 
 def note(message: str) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Self
 
 from hocket.client.caller import Caller
-from hocket.client.errors import OutcomeUnknown, StillRunning
+from hocket.client.errors import OutcomeUnknown, Refused, StillRunning, Unavailable
 from hocket.client.replica import Replica
 from hocket.model import api, routes
 from hocket.model.routes import Gives, Route, Takes
@@ -93,8 +93,7 @@ class Client:
             if left_s <= 0:
                 raise StillRunning(f"job {job} is still {status.state}")
             time.sleep(min(next(pauses_s), left_s))
-            within_s = max(self._within_s, min(left_s, OUTAGE_S))
-            status = self._caller.call(routes.STATUS, NO_INPUT, within_s, job=job)
+            status = self._status_through_outage(job, left_s)
         return status
 
     def read_log(
@@ -116,18 +115,12 @@ class Client:
         attempt = attempt or max(status.attempt, 1)
         pauses_s = _pauses_s()
         while attempt <= status.attempt or status.state not in api.FINISHED:
-            if attempt > status.attempt:
+            if attempt <= status.attempt:
+                yield from self._follow_attempt(job, rank, attempt, offset)
+                attempt, offset, pauses_s = attempt + 1, 0, _pauses_s()
+            else:
                 time.sleep(next(pauses_s))
-                status = self._caller.call(routes.STATUS, NO_INPUT, OUTAGE_S, job=job)
-                continue
-            query = api.LogQuery(rank, attempt, offset)
-            page = self._caller.call(routes.LOG, query, OUTAGE_S, job=job)
-            attempt, offset = (attempt + 1, 0) if page.complete else (attempt, page.next_offset)
-            if page.data:
-                yield page
-                pauses_s = _pauses_s()
-            elif not page.complete:
-                time.sleep(next(pauses_s))
+                status = self._status_through_outage(job)
 
     def cluster(self) -> api.ClusterView:
         return self.call(routes.CLUSTER, NO_INPUT)
@@ -149,6 +142,32 @@ class Client:
         if job is None:
             return self.call(routes.TIMING, api.Switch(on))
         return self.call(routes.JOB_TIMING, api.Switch(on), job=job)
+
+    def _status_through_outage(self, job: str, left_s: float = OUTAGE_S) -> api.JobDetail:
+        within_s = max(self._within_s, min(left_s, OUTAGE_S))
+        return self._caller.call(routes.STATUS, NO_INPUT, within_s, job=job)
+
+    def _follow_attempt(
+        self, job: str, rank: int, attempt: int, offset: int
+    ) -> Iterator[api.LogPage]:
+        """A log that was lost with its server is given up once the job has moved on."""
+        pauses_s = _pauses_s()
+        while True:
+            try:
+                for page in self.read_log(job, rank, attempt, offset):
+                    offset = page.next_offset
+                    if page.data:
+                        yield page
+                        pauses_s = _pauses_s()
+                    if page.complete:
+                        return
+            except Refused as refusal:
+                status = self._status_through_outage(job)
+                if status.attempt > attempt or status.state in ("queued", "held"):
+                    return
+                if status.state in api.FINISHED or not isinstance(refusal, Unavailable):
+                    raise
+            time.sleep(next(pauses_s))
 
 
 def _pauses_s() -> Iterator[float]:

@@ -162,6 +162,7 @@ class JobDetail(JobSummary, frozen=True):
     spec: JobSpec
     ranks: list[RankView]  # of its latest attempt
     slots: tuple[int, ...]
+    timing: bool  # it may be timed: as submitted, or as switched since
     version: int
     plan: Plan
     profile: Profile | None  # the one its plan was made from
@@ -181,6 +182,7 @@ class Why(Struct, frozen=True):
     racks: list[int]
     shared_links: list[SharedLink]
     measured_loss: float | None  # the share of its time lost to the network so far
+    words: tuple[str, ...] = ()  # all this as plain paragraphs
 
 
 class LogPage(Struct, frozen=True):
@@ -229,7 +231,7 @@ class LinkView(Struct, frozen=True):
     spine: int
     gbps: float
     built_gbps: float
-    jobs: int
+    jobs: list[str]
     timed_jobs: int
     peak_gbps: float  # if all its jobs burst at once
     mean_gbps: float

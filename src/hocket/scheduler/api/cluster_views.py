@@ -74,6 +74,11 @@ def usage(replica: Replica, only_user: str | None) -> api.Usage:
     return api.Usage(rows, ledger.quotas)
 
 
+def free_accelerators(state: State) -> int:
+    width = state.ledger.cluster.accelerators_per_server
+    return sum(width - server.busy_slots for server in state.servers if server.usable)
+
+
 def _name(replica: int) -> str:
     return str(Identity.replica(replica))
 
@@ -101,9 +106,8 @@ def _racks(state: State) -> list[api.RackView]:
 
 def _goodput(replica: Replica) -> api.Goodput:
     state = replica.state
-    width = state.ledger.cluster.accelerators_per_server
     busy = sum(server.busy_slots for server in state.servers)
-    idle = sum(width - server.busy_slots for server in state.servers if server.usable)
+    idle = free_accelerators(state)
     collisions = holds = 0.0
     for name, track in replica.telemetry.tracks.items():
         job, report = state.jobs[name], track.latest.report

@@ -4,12 +4,14 @@ from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Literal
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
 from hocket.model.messages import ReadLog
 from hocket.model.planning import Running
+from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.records import Job
@@ -88,7 +90,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         explanation = None
     neighbours = explanation.neighbours if isinstance(explanation, Running) else {}
     servers = job.placement.servers if job.is_placed else ()
-    return api.Why(
+    answer = api.Why(
         job=detail(replica, job),
         explanation=explanation,
         racks=sorted({cluster.rack_of[server] for server in servers}),
@@ -98,6 +100,9 @@ async def why(call: Call[api.Input]) -> api.Why:
         ],
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
     )
+    free = cluster_views.free_accelerators(replica.state)
+    now = Circumstances(replica.clock(), free, call.services.policy, replica.state.ledger.timing)
+    return replace(answer, words=tuple(explain(answer, now)))
 
 
 @handlers.of(routes.LOOPS)
@@ -156,6 +161,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         spec=job.spec,
         ranks=[_rank_view(replica.state, job, number) for number in servers],
         slots=job.placement.slots if job.placements else (),
+        timing=job.timing,
         version=job.version,
         plan=job.plan,
         profile=job.profile,

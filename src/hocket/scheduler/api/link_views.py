@@ -53,7 +53,7 @@ def link(state: State, number: int, loads: list[Load]) -> api.LinkView:
         spine=spine,
         gbps=state.ledger.link_gbps.get(number, cluster.link_gbps[number]),
         built_gbps=cluster.link_gbps[number],
-        jobs=len(loads),
+        jobs=[job.id for job, _ in loads],
         timed_jobs=sum(job.plan.turns is not None for job, _ in loads),
         peak_gbps=sum(gbps for _, gbps in loads),
         mean_gbps=sum(gbps * job.profile.comm_fraction for job, gbps in loads if job.profile),

@@ -1,25 +1,6 @@
-"""Numbers, times and states as people read them."""
+"""Numbers, durations and lists as people read them."""
 
-import time
 from collections.abc import Sequence
-
-import typer
-
-_COLOURS = {
-    "green": ("running", "succeeded", "up", "leader"),
-    "yellow": ("held", "starting", "stopping", "drained", "degraded", "unregistered"),
-    "red": ("failed", "silent", "fenced", "down", "unreachable"),
-}
-_COLOUR_OF = {state: colour for colour, states in _COLOURS.items() for state in states}
-
-
-def coloured(state: str) -> str:
-    return typer.style(state, fg=_COLOUR_OF.get(state))
-
-
-def printable(text: str) -> str:
-    """Another user's text, made unable to steer a terminal."""
-    return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
 
 
 def count(number: int, noun: str) -> str:
@@ -56,11 +37,3 @@ def duration(seconds: float) -> str:
     if hours:
         return f"{hours}h{minutes:02}m"
     return f"{minutes}m{seconds:02}s" if minutes else f"{seconds}s"
-
-
-def since(moment_s: float) -> str:
-    return duration(time.time() - moment_s)
-
-
-def clock(moment_s: float) -> str:
-    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(moment_s))

@@ -1,33 +1,23 @@
-"""`hocket why`: the planner's reasons, which are data, put into plain words."""
+"""The planner's reasons, which are data, put into plain words."""
 
-import textwrap
 from collections.abc import Iterator
+from typing import NamedTuple
 
-import typer
-
-from hocket.cli import words
-from hocket.cli.options import JobId, SiteFolder
-from hocket.cli.output import AsJson, print_json
-from hocket.client import Client
-from hocket.model.api import FINISHED, ClusterView, JobDetail, Why
-from hocket.model.planning import Running, Waiting
+from hocket.model import words
+from hocket.model.api import FINISHED, JobDetail, Why
+from hocket.model.planning import Policy, Running, Waiting
 
 TOO_SMALL_TO_TELL = 0.0005
 
 
-def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Say why a job waits, or why it is where it is and what taking turns does for it."""
-    with Client.for_site(site) as client:
-        answer = client.why(job)
-        paragraphs = list(explain(answer, client.cluster()))
-    if as_json:
-        print_json({"words": paragraphs, "why": answer})
-    else:
-        wrap = textwrap.TextWrapper(width=88, break_on_hyphens=False)
-        typer.echo("\n\n".join(map(wrap.fill, paragraphs)))
+class Circumstances(NamedTuple):
+    now_s: float
+    free_accelerators: int
+    policy: Policy
+    timing: bool
 
 
-def explain(why: Why, cluster: ClusterView) -> Iterator[str]:
+def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.state == "queued":
         yield _waiting(job, why.explanation, cluster)
@@ -51,24 +41,28 @@ def explain(why: Why, cluster: ClusterView) -> Iterator[str]:
         yield f"As measured, it has lost {lost} of its time to the network."
 
 
-def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: ClusterView) -> str:
-    opening = f"Job {job.job} was submitted {words.since(job.submitted_s)} ago, and waits"
+def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Circumstances) -> str:
+    age = words.duration(cluster.now_s - job.submitted_s)
+    opening = f"Job {job.job} was submitted {age} ago, and waits"
     needs = words.count(job.accelerators, "accelerator")
     match explanation:
         case Waiting("slots"):
-            free = round(cluster.goodput.idle * cluster.accelerators)
+            free = cluster.free_accelerators
             spread = ", but in pieces that it cannot use" if free >= job.accelerators else ""
-            return f"{opening} for room. It needs {needs}, and {free:,} can be had{spread}."
+            return (
+                f"{opening} for room. It needs {needs}, and the cluster has {free:,} free{spread}."
+            )
         case Waiting("behind", behind):
             return (
                 f"{opening} behind job {behind}, which goes first. The free accelerators are kept "
                 "for that job. One with a short --time-limit may use them meanwhile."
             )
         case Waiting("fit", _, loss, until_s):
-            latest = f" It stops being choosy at {words.clock(until_s)}." if until_s else ""
+            when = f"in {words.duration(until_s - cluster.now_s)}" if until_s else "as it waits"
             return (
                 f"{opening} for a better place. It would fit now, but on links where "
-                f"{words.percent(loss or 0)} of its time would be lost to the network.{latest}"
+                f"{words.percent(loss or 0)} of its time would be lost to the network. "
+                f"It stops being choosy {when}."
             )
         case Waiting("quota"):
             return (
@@ -107,7 +101,7 @@ def _company(why: Why) -> str:
     return f"It shares {'; '.join(shares)}."
 
 
-def _timing(why: Why, cluster: ClusterView) -> str:
+def _timing(why: Why, cluster: Circumstances) -> str:
     job = why.job
     expected = why.explanation if isinstance(why.explanation, Running) else None
     sentences = [_taking_turns(job, expected) if job.plan.turns else _running_free(why, cluster)]
@@ -139,12 +133,12 @@ def _taking_turns(job: JobDetail, expected: Running | None) -> str:
     )
 
 
-def _running_free(why: Why, cluster: ClusterView) -> str:
+def _running_free(why: Why, cluster: Circumstances) -> str:
     if not why.shared_links:
         cause = "it has nobody to take turns with"
     elif not cluster.timing:
         cause = "timing is switched off for the whole cluster"
-    elif not why.job.spec.timing:
+    elif not why.job.timing:
         cause = "timing is switched off for this job"
     elif cluster.policy not in ("hocket", "cassini"):
         cause = f"the scheduler's policy, {cluster.policy}, times nobody"
