@@ -21,9 +21,9 @@ def scheduler(
         "/var/lib/hocket/scheduler"
     ),
     policy: Annotated[Policy, typer.Option(help="How it plans when it leads.")] = "hocket",
-    keep_member: Annotated[
+    keep_store: Annotated[
         bool,
-        typer.Option("--keep-member", help="Leave its member of the store running when it stops."),
+        typer.Option("--keep-store", help="Leave its member of the store running when it stops."),
     ] = False,
 ) -> None:
     """Run a replica of the scheduler, and beside it a member of the store."""
@@ -38,4 +38,4 @@ def scheduler(
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     start_logging(Identity.replica(replica))
-    uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_member, mount)))
+    uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_store, mount)))

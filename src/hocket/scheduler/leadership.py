@@ -14,7 +14,7 @@ from msgspec import Raw, msgpack
 
 from hocket.model.cluster import Cluster
 from hocket.scheduler import timeouts
-from hocket.scheduler.core.commands import Found, Proposal
+from hocket.scheduler.core.commands import Command, Found, Proposal, Restored
 from hocket.scheduler.log import Log, decode_entry, encode_entry
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.peers import Committed, Forward, Peers
@@ -81,13 +81,16 @@ class Leadership:
 
     async def _stand(self) -> None:
         state = self._mirror.state
-        epoch = state.ledger.epoch + 1
+        restored_s = self._log.restored_s or 0
+        epoch = max(state.ledger.epoch + 1, restored_s)
         if epoch != self._claimed_epoch:
             self._claimed_epoch = epoch
             self._inbox.clear()
             logger.info("Standing for epoch %d, because %s.", epoch, self._why_stand())
-        founding = [] if state.servers else [Raw(msgpack.encode(Proposal(0, Found(self._cluster))))]
-        await self._commit(epoch, founding)
+        first: list[Command] = [] if state.servers else [Found(self._cluster)]
+        if restored_s != state.ledger.restored_s:
+            first.append(Restored(restored_s))
+        await self._commit(epoch, [Raw(msgpack.encode(Proposal(0, one))) for one in first])
 
     def _why_stand(self) -> str:
         ledger = self._mirror.state.ledger
@@ -129,7 +132,7 @@ class Leadership:
         while self._mirror.position == after[1]:
             try:
                 if await self._log.append(after, epoch, entry):
-                    self._peers.broadcast(Committed(entry))
+                    self._peers.broadcast(Committed(entry, self._log.restored_s))
                     self._mirror.absorb(entry)
                     return
             except OutcomeUnknown as error:

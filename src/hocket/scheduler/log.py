@@ -48,6 +48,8 @@ class Manifest(Struct, frozen=True):
 class Keys(Protocol):
     """What the log needs of the store."""
 
+    restored_s: int | None
+
     async def transact(
         self, guards: Sequence[Guard], operations: Sequence[Operation]
     ) -> Outcome: ...
@@ -81,6 +83,11 @@ class Log:
 
     def __init__(self, store: Keys) -> None:
         self._store = store
+
+    @property
+    def restored_s(self) -> int | None:
+        """When the store was last restored, which tells one past from another; none until read."""
+        return self._store.restored_s
 
     async def append(self, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
         """Add an entry, if the last one has the epoch and position `after`."""

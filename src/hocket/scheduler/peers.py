@@ -30,6 +30,7 @@ class Forward(Struct, frozen=True, tag=True):
 
 class Committed(Struct, frozen=True, tag=True):
     entry: bytes
+    restored_s: int | None
 
 
 class Measured(Struct, frozen=True, tag=True):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 from msgspec import Raw
 from msgspec.structs import replace
@@ -52,6 +53,7 @@ class Replica:
         self.planning = Planning(play, mirror, self.leadership, self.proposals, clock)
         self.telemetry = Telemetry(mirror, self.planning.measured)
         self.sessions = Sessions(others.me, mirror, self.proposals, self.telemetry, clock)
+        self._log = log
         self._compaction = Compaction(log, mirror, self.leadership)
         self._watchdog = Watchdog()
         self._explanations = Questions[Explanation | None](nonce)
@@ -118,13 +120,19 @@ class Replica:
             LOG_CHUNK_S,
         )
 
+    async def agent_answers(self, server: int) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeouts.PROBE_S):
+                return await self.read_log(server, ReadLog(0, "0", 0, 0, 1)) is not None
+        return False
+
     def receive(self, peer: int, message: PeerMessage) -> None:
         match message:
             case peers.Greeting():
                 self.peers.greeted(peer, message)
             case peers.Forward():
                 self.leadership.receive(message)
-            case peers.Committed(entry):
+            case peers.Committed(entry, restored_s) if restored_s == self._log.restored_s:
                 self.mirror.absorb(entry)
             case peers.Measured(measurements):
                 self.telemetry.from_peer(measurements)

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.scheduler.api.calls import Services
 from hocket.scheduler.api.link_views import LinkLoads
@@ -22,6 +23,7 @@ from hocket.scheduler.log import Log
 from hocket.scheduler.peers import Peers
 from hocket.scheduler.planner_process import PlannerProcess
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.store.client import Store, StoreReplaced
 from hocket.scheduler.store.opening import open_store
 from hocket.scheduler.timeouts import ELECTION_S, until
 from hocket.site.cluster_file import load_cluster
@@ -42,7 +44,7 @@ class Settings:
     replica: int
     data_folder: Path
     policy: Policy
-    keep_member: bool
+    keep_store: bool
     mount: Callable[[web.Application], None]  # adds the dashboard
 
 
@@ -50,31 +52,34 @@ async def serve_until_signalled(settings: Settings) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    try:
-        await serve(settings, stop)
-    except ExceptionGroup as group:
-        cause: Exception = group
-        while isinstance(cause, ExceptionGroup):
-            cause = cause.exceptions[0]
-        raise cause from None
-
-
-async def serve(settings: Settings, stop: asyncio.Event) -> None:
-    site, me = settings.site, settings.replica
+    site, folder = settings.site, settings.data_folder
     cluster = load_cluster(site.cluster_file)
-    async with AsyncExitStack() as stack:
-        store = await stack.enter_async_context(
-            open_store(site, me, settings.data_folder, keep_member=settings.keep_member)
-        )
-        planner, mesh = PlannerProcess(settings.policy), Mesh()
-        stack.push_async_callback(planner.close)
-        peers = Peers(me, len(site.replicas), mesh.send)
-        replica = Replica(cluster, Log(store), peers, planner.play, time.time, secrets.randbits(61))
-        mesh.deliver = replica.receive
+    async with open_store(site, settings.replica, folder, keep_member=settings.keep_store) as store:
+        while not stop.is_set():
+            try:
+                await _serve(settings, cluster, store, stop)
+            except ExceptionGroup as group:
+                if not isinstance(cause := _first_cause(group), StoreReplaced):
+                    raise cause from None
+                logger.warning("Forgetting everything, because the store was restored.")
+                store.restored_s = None
 
+
+def _first_cause(error: Exception) -> Exception:
+    return _first_cause(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
+
+
+async def _serve(settings: Settings, cluster: Cluster, store: Store, stop: asyncio.Event) -> None:
+    site, me = settings.site, settings.replica
+    planner, mesh = PlannerProcess(settings.policy), Mesh()
+    peers = Peers(me, len(site.replicas), mesh.send)
+    replica = Replica(cluster, Log(store), peers, planner.play, time.time, secrets.randbits(61))
+    mesh.deliver = replica.receive
+    context = client_context(site, Identity.replica(me))
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(planner.close)
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         stack.callback(tasks.create_task(replica.run()).cancel)
-        context = client_context(site, Identity.replica(me))
         for peer in site.replicas[:me]:
             stack.callback(tasks.create_task(mesh.dial(peer.host, peer.peer_port, context)).cancel)
         stack.callback(mesh.close)

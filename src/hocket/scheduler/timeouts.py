@@ -11,6 +11,7 @@ POLL_S = 0.4  # a follower that has been sent no entry reads the store
 ELECTION_S = 1.5  # a follower that has seen no entry stands for leader
 ELECTION_STAGGER_S = 0.1  # more for each replica further from the leader
 PEER_SILENT_S = 2.0
+PROBE_S = 0.5  # for an agent that is about to be fenced to show that it lives
 REQUEST_S = 4.5
 OUT_OF_TOUCH_S = 5.0  # a replica sends its agents away and refuses writes
 RETRY_S = 0.05

@@ -79,7 +79,11 @@ async def undrain(call: Call[api.Input]) -> api.Done:
 @handlers.of(routes.FENCE)
 async def fence(call: Call[api.Reason]) -> api.Done:
     number = await call.server()
-    incarnation = call.replica.state.servers[number].incarnation
+    state = call.replica.state
+    incarnation = state.servers[number].incarnation
+    if await call.replica.agent_answers(number):
+        name = state.server_name(number)
+        raise Refused("conflict", f"{name} is not off, since its agent answers; drain it instead")
     return await call.change(commands.Fence(number, incarnation, _signed(call)))
 
 

@@ -75,7 +75,7 @@ def _check_key(state: State, account: Account, key: str) -> None:
         all_held = sum(len(other.plain_keys) for other in state.ledger.accounts.values())
         if not has_room(len(account.plain_keys), 1, all_held, PLAIN_KEYS):
             raise Refused("conflict", "no more undated keys can be remembered; use dated ones")
-    elif date_s <= max(account.forgotten_until_s, state.ledger.restored_s):
+    elif date_s <= max(account.forgotten_until_s, state.ledger.restored_s + 1):
         raise Refused("key_expired", f"the key {key} is too old to tell whether it made a job")
     elif date_s > state.ledger.at_s + KEY_AHEAD_S:
         raise Refused("conflict", f"the key {key} is dated in the future; check the clocks")

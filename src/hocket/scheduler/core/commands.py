@@ -23,6 +23,12 @@ class Found(_Command, frozen=True):
     cluster: Cluster
 
 
+class Restored(_Command, frozen=True):
+    """The store was restored from a backup, so everything after the last entry is forgotten."""
+
+    at_s: int
+
+
 class Submit(_Command, frozen=True):
     user: str
     key: str
@@ -110,6 +116,7 @@ class HandOver(_Command, frozen=True):
 
 Command = (
     Found
+    | Restored
     | Submit
     | Cancel
     | Release

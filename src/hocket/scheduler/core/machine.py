@@ -4,7 +4,15 @@ from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
-from hocket.scheduler.core import admission, applier, commands, lifecycle, operations, presence
+from hocket.scheduler.core import (
+    admission,
+    applier,
+    commands,
+    lifecycle,
+    operations,
+    presence,
+    restore,
+)
 from hocket.scheduler.core.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state import Changes, State
 
@@ -18,6 +26,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Reported: presence.report,
     commands.Detached: presence.detach,
     commands.Fence: presence.fence,
+    commands.Restored: restore.begin_again,
     commands.Found: operations.found,
     commands.Drain: operations.drain,
     commands.AddServer: operations.add_server,

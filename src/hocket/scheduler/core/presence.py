@@ -121,5 +121,5 @@ def fence(state: State, command: Fence) -> Done:
 
 def disowned(state: State, server: Server) -> Server:
     """The server under an incarnation that no agent has, so that all earlier reports are void."""
-    void = f"void {state.ledger.position}"
+    void = f"void {state.ledger.epoch} {state.ledger.position}"
     return replace(server, incarnation=void, replica=None, strays=0, spare_strays=False)

@@ -146,7 +146,7 @@ class Ledger(Struct):
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1
-    restored_s: float = 0.0
+    restored_s: int = 0  # when the store was last restored
     cluster: Cluster = NO_CLUSTER
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True

@@ -1,23 +1,24 @@
 """Making a backup safe to run from, given that the cluster went on after it was taken.
 
-Every counter jumps to the time in milliseconds, which is beyond anything that it reached since.
-Agents must register again, which shows what became of the placed jobs. No job starts again
-without an operator's word, and no dated key from before the restore makes a new job.
+The epoch, job numbers and plan versions jump to the time of the restore, which is beyond anything
+that they reached since. Agents must register again, which shows what became of the placed jobs. No
+job starts again without an operator's word, and no dated key from before makes a new job.
 """
 
 from msgspec.structs import replace
 
+from hocket.scheduler.core.commands import Restored
 from hocket.scheduler.core.lifecycle import hold
 from hocket.scheduler.core.presence import disowned
 from hocket.scheduler.core.state import State
 
 
-def make_restorable(state: State, now_s: float) -> None:
+def begin_again(state: State, command: Restored) -> None:
     ledger = state.ledger
-    beyond = max(int(now_s * 1000), ledger.position + 1)
-    ledger.epoch = ledger.position = ledger.next_job = ledger.first_version = beyond
-    ledger.leader = ledger.successor = None
-    ledger.at_s = ledger.restored_s = now_s
+    beyond = max(1000 * command.at_s, ledger.next_job)
+    ledger.next_job = ledger.first_version = beyond
+    ledger.restored_s = command.at_s
+    state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
         state.put_server(number, replace(disowned(state, server), spare_strays=True))
     for job in list(state.by_state["queued"].values()):
