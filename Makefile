@@ -21,7 +21,13 @@ setup: .venv/ready .venv/compiled
 demo: setup
 	$(BIN)/hocket demo
 
-test: lint
+# Only the small build for processors will do: the usual one is several gigabytes.
+.venv/torch: .venv/ready
+	$(BIN)/pip show --quiet torch 2>/dev/null || $(BIN)/pip install --quiet 'torch==2.13.0+cpu' || \
+		echo "pip has no CPU build of PyTorch, so its tests are skipped: see docs/pytorch.md"
+	touch $@
+
+test: lint .venv/torch
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
 
 lint: setup

@@ -6,10 +6,8 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
 
 from hocket.agent.keepers import server_marks
 from hocket.agent.marks import kill_marked, remove_channels
@@ -36,19 +34,9 @@ from hocket.model.messages import (
 from hocket.site.config import Site
 from hocket.site.create import create_site, local_replicas
 from hocket.site.tls import server_context
+from tests.waiting import eventually
 
-T = TypeVar("T")
-
-DEADLINE_S = 60
 POLL_S = 0.002
-
-
-def until(condition: Callable[[], T | None]) -> T:
-    deadline_s = time.monotonic() + DEADLINE_S
-    while not (result := condition()):
-        assert time.monotonic() < deadline_s, "the condition never came true"
-        time.sleep(POLL_S)
-    return result
 
 
 def make_site(folder: Path) -> Site:
@@ -97,12 +85,12 @@ class Scheduler:
         return next((rank for rank in ranks if rank.job == job), None)
 
     def exit_of(self, job: str) -> Exit:
-        return until(lambda: rank.exit if (rank := self.rank(job)) else None)
+        return eventually(lambda: rank.exit if (rank := self.rank(job)) else None)
 
     def log(self, job: str) -> str:
         request = next(self._requests)
         self.send(ReadLog(request, job, 1, 0, MAX_LOG_CHUNK_BYTES))
-        return until(lambda: self._chunks.get(request)).data.decode()
+        return eventually(lambda: self._chunks.get(request)).data.decode()
 
     def _commit(self, incarnation: str, launches: tuple[Launch, ...]) -> None:
         last = self.desired
@@ -165,7 +153,7 @@ class AgentProcess:
         """Returns once it is registered, and knows it."""
         before = scheduler.desired.incarnation
         self.process = subprocess.Popen([*self.command, *options, *["--single-user"] * single_user])
-        until(lambda: scheduler.status and before != scheduler.status.replaces)
+        eventually(lambda: scheduler.status and before != scheduler.status.replaces)
 
     def kill(self) -> None:
         if self.process:
@@ -174,5 +162,5 @@ class AgentProcess:
 
     def close(self) -> None:
         self.kill()
-        until(lambda: kill_marked(self.marks))
+        eventually(lambda: kill_marked(self.marks))
         remove_channels(self.marks)

@@ -16,7 +16,8 @@ from hocket.agent.marks import channel_glob
 from hocket.model.messages import Exit, Peer
 from hocket.site.config import Site
 from tests.agent.launches import launch
-from tests.agent.rig import AgentProcess, Scheduler, until
+from tests.agent.rig import AgentProcess, Scheduler
+from tests.waiting import eventually
 
 # Leaves a child that has a new session, no parent, no environment and no ear for SIGTERM.
 ESCAPE = """(setsid env -i sh -c 'trap "" TERM; echo $$; exec sleep 600' >escaped 2>&1 &)
@@ -25,7 +26,7 @@ ESCAPE = """(setsid env -i sh -c 'trap "" TERM; echo $$; exec sleep 600' >escape
 
 def processes_of(scheduler: Scheduler, job: str) -> list[psutil.Process]:
     """The keeper, the job's shell and the child that ESCAPE left."""
-    return [psutil.Process(int(pid)) for pid in until(lambda: scheduler.log(job)).split()]
+    return [psutil.Process(int(pid)) for pid in eventually(lambda: scheduler.log(job)).split()]
 
 
 def is_alive(process: psutil.Process) -> bool:
@@ -55,7 +56,7 @@ def test_processes_get_the_environment_of_torchrun(
     scheduler.desire()
     assert agent.process
     parent = psutil.Process(agent.process.pid)
-    until(lambda: not parent.children() and not list(agent.data.glob("[hw]*/*")))
+    eventually(lambda: not parent.children() and not list(agent.data.glob("[hw]*/*")))
     assert not list(Path("/dev/shm").glob(channel_glob(agent.marks).name))
 
 
@@ -103,7 +104,7 @@ def test_no_exit_is_reported_while_a_descendant_lives(scheduler: Scheduler, endi
             scheduler.desire()
         case _:
             (shell if ending == "rank killed" else keeper).kill()
-    until(lambda: (rank := scheduler.rank("1")) is None or rank.exit)
+    eventually(lambda: (rank := scheduler.rank("1")) is None or rank.exit)
     assert not is_alive(shell) and not is_alive(escaped)
 
 
@@ -125,7 +126,7 @@ def test_jobs_are_adopted_with_their_exit_codes(
         shutil.copytree(tmp_path / "old", agent.data)
     keeper = first.parent()
     (tmp_path / "a").touch()
-    until(lambda: keeper and not keeper.children() and keeper.num_threads() == 1)
+    eventually(lambda: keeper and not keeper.children() and keeper.num_threads() == 1)
 
     agent.start(scheduler)
     assert scheduler.exit_of("1").code == 4
@@ -140,8 +141,8 @@ def test_after_a_reboot_the_disk_tells_what_ended_and_what_was_lost(
     agent: AgentProcess, scheduler: Scheduler
 ) -> None:
     scheduler.desire(launch("1", "exit 6"), launch("2", "sleep 600", slots=(1,)))
-    until(lambda: scheduler.rank("2"))
-    until(lambda: any(b"exited" in path.read_bytes() for path in agent.data.glob("held/*")))
+    eventually(lambda: scheduler.rank("2"))
+    eventually(lambda: any(b"exited" in path.read_bytes() for path in agent.data.glob("held/*")))
     agent.close()
     agent.start(scheduler)
     assert scheduler.exit_of("1").code == 6

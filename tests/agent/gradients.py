@@ -1,0 +1,37 @@
+"""Run as every rank of a job: trains two copies of a model, one taking turns, and compares them."""
+
+import copy
+import sys
+
+import torch
+from torch import distributed, nn
+from torch.nn.parallel import DistributedDataParallel
+
+from hocket.gate.pytorch import take_turns
+
+
+def compare(steps: int, **options: bool) -> None:
+    layers = nn.Sequential(*(nn.Linear(64, 64) for _ in range(4)))
+    plain, timed = (
+        DistributedDataParallel(copy.deepcopy(layers), bucket_cap_mb=0.01, **options)
+        for _ in range(2)
+    )
+    take_turns(timed)
+    for _ in range(steps):
+        first, second = torch.randn(2, 8, 64)
+        for model in plain, timed:
+            model.zero_grad()
+            with model.no_sync():
+                model(first).square().sum().backward()
+            model(second).square().sum().backward()
+        for expected, got in zip(plain.parameters(), timed.parameters(), strict=True):
+            assert got.grad.any() and torch.equal(expected.grad, got.grad)
+    assert timed._get_ddp_logging_data()["num_buckets_reduced"] > 1
+
+
+if __name__ == "__main__":
+    distributed.init_process_group("gloo")
+    torch.manual_seed(distributed.get_rank())
+    compare(3, find_unused_parameters=True)
+    compare(int(sys.argv[1]))
+    distributed.destroy_process_group()

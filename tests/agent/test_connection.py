@@ -1,0 +1,65 @@
+"""A real agent's dealings with its replicas."""
+
+import json
+import shlex
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.clock import ClockError
+from hocket.model.messages import Peer
+from hocket.model.plan import Pin, Plan
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler
+from tests.waiting import eventually
+
+
+def audits(agent: AgentProcess) -> list[tuple[str, int]]:
+    lines = (agent.data / "audit.jsonl").read_text().split("\n")[:-1]
+    return [(audit["verdict"], audit["epoch"]) for audit in map(json.loads, lines)]
+
+
+def test_it_leaves_a_paused_replica_and_rejects_that_one_s_epoch(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    deposed = replace(scheduler.desired, position=99, launches=(launch("1", f">{tmp_path}/ran"),))
+    scheduler.paused.add(scheduler.replica)
+    scheduler.desired = replace(scheduler.desired, epoch=2)
+    eventually(lambda: scheduler.replica not in scheduler.paused and ("accept", 2) in audits(agent))
+
+    scheduler.send(deposed)
+    eventually(lambda: ("reject", 1) in audits(agent)[2:])
+    scheduler.desire(launch("2"))
+    scheduler.exit_of("2")
+    assert not (tmp_path / "ran").exists()
+
+
+def test_it_reports_its_clock_s_error(unstarted: AgentProcess, scheduler: Scheduler) -> None:
+    scheduler.clock_ahead_s = 3600
+    unstarted.start(scheduler)
+    error_ms = eventually(lambda: scheduler.ping.clock_error_ms if scheduler.ping else None)
+    assert error_ms == pytest.approx(-3_600_000, rel=0.01)
+
+
+def test_the_quickest_round_trip_sets_the_estimate() -> None:
+    error = ClockError()
+    for round_trip_s, own_now_s in (0.5, 10.9), (0.002, 10.031), (0.1, 10.0):
+        error.observe(round_trip_s, own_now_s, replica_now_s=10)
+    assert error.estimate_ms == pytest.approx(30)
+
+
+def test_the_route_hook_hears_each_change_until_it_takes_it(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    heard = tmp_path / "routes"
+    hook = f"[ -e {heard} ] && cat >>{heard} && exit; touch {heard}; exit 1"
+    unstarted.start(scheduler, "--route-hook", shlex.join(["sh", "-c", hook]))
+    peers = Peer(0, "a", 1), Peer(5, "b", 1), Peer(6, "c", 1)
+    job = launch("1", "sleep 600", peers=peers, plan=Plan(pins=(Pin(0, 5, 2), Pin(5, 6, 1))))
+    scheduler.desire(job)
+    eventually(lambda: heard.exists() and heard.read_text() == "5 b 2\n6 c none\n")
+    scheduler.desire(job := replace(job, version=2, plan=Plan(pins=(Pin(0, 6, 0),))))
+    eventually(lambda: heard.read_text().splitlines()[2:] == ["5 b none", "6 c 0"])
+    scheduler.desire(replace(job, stop=True))
+    eventually(lambda: heard.read_text().splitlines()[4:] == ["6 c none"])

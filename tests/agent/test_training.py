@@ -1,0 +1,96 @@
+"""Training loops under a real agent: plans reach their gates, and their loops are reported."""
+
+import importlib.util
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit, Peer
+from hocket.model.plan import Plan, Turns
+from hocket.site.create import local_replicas
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler
+from tests.waiting import eventually
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+TRAIN = (str(EXAMPLES / "train.py"), "--steps=20", "--batch=64", "--accumulate=2", "--width=64")
+TORCHRUN = (sys.executable, "-m", "torch.distributed.run")
+
+needs_torch = pytest.mark.skipif(
+    not importlib.util.find_spec("torch"), reason="PyTorch is not installed; see docs/pytorch.md"
+)
+
+
+@pytest.fixture
+def peers() -> tuple[Peer, ...]:
+    return (Peer(0, "127.0.0.1", local_replicas(1)[0].api_port),)
+
+
+def losses(log: str) -> list[float]:
+    return [float(loss) for loss in re.findall(r"loss (\S+)", log)]
+
+
+def test_a_job_follows_its_plans_with_or_without_an_agent(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    program = f"""import time, hocket.gate
+gate = hocket.gate.Gate()
+with open({str(tmp_path / "loops")!r}, "w", buffering=1) as loops:
+    for _ in range(10_000):
+        with gate.burst(1000): time.sleep(0.01)
+        print(gate.timing.version, gate.timing.period_ms, file=loops)"""
+    job = launch(command=(sys.executable, "-c", program), plan=Plan(Turns(30, 5, 3)))
+    scheduler.desire(job)
+    eventually(lambda: any(each.report.hold_ms for each in scheduler.measurements))
+    measurement = scheduler.measurements[-1]
+    assert (measurement.version, measurement.report.sent_bytes) == (1, 1000)
+    assert measurement.report.burst_ms >= 10
+
+    agent.kill()
+    loops = (tmp_path / "loops").read_text
+    before = len(loops())
+    eventually(lambda: "1 30.0\n" * 3 in loops()[before:])
+
+    scheduler.desire(replace(job, version=4, plan=Plan(Turns(40, 5, 3))))
+    agent.start(scheduler)
+    eventually(lambda: scheduler.measurements[-1].version == 4)
+    assert list(dict.fromkeys(loops().splitlines())) == ["1 30.0", "4 40.0"]
+
+
+@pytest.mark.usefixtures("agent")
+def test_the_example_without_a_framework_runs(scheduler: Scheduler) -> None:
+    scheduler.desire(launch(command=(sys.executable, str(EXAMPLES / "any_loop.py")), version=3))
+    assert scheduler.exit_of("1") == Exit("exited", 0)
+    assert scheduler.log("1").endswith("step 19 under plan 3\n")
+
+
+@needs_torch
+@pytest.mark.usefixtures("agent")
+def test_the_hook_takes_turns_and_changes_no_gradient(
+    scheduler: Scheduler, peers: tuple[Peer, ...]
+) -> None:
+    command = (sys.executable, str(Path(__file__).with_name("gradients.py")), "25")
+    plan = Plan(Turns(100, 0, 5))
+    scheduler.desire(launch(command=command, slots=(0, 1, 2), peers=peers, plan=plan))
+    assert scheduler.exit_of("1") == Exit("exited", 0), scheduler.log("1")
+    report = scheduler.measurements[-1].report
+    assert report.sent_bytes == pytest.approx(2 * 2 / 3 * 4 * (64 * 64 + 64) * 4)
+    assert any(each.report.hold_ms for each in scheduler.measurements)
+
+
+@needs_torch
+@pytest.mark.usefixtures("agent")
+def test_the_example_learns_the_same_under_hocket_and_outside(
+    scheduler: Scheduler, peers: tuple[Peer, ...]
+) -> None:
+    command = (*TORCHRUN, *TRAIN)
+    scheduler.desire(launch(command=command, slots=(0, 1), process_per="server", peers=peers))
+    assert scheduler.exit_of("1") == Exit("exited", 0), scheduler.log("1")
+    options = ["--nproc-per-node=2", f"--master-port={peers[0].port}"]
+    outside = losses(subprocess.check_output([*TORCHRUN, *options, *TRAIN], text=True))
+    assert losses(scheduler.log("1")) == outside
+    assert len(outside) == 20 and outside[-1] < 0.8 * outside[0]
