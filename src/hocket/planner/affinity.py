@@ -6,7 +6,8 @@ whatever is connected by edges whose two jobs have periods in step, so a planner
 plans of another has its groups too. A change is solved again only as far as the groups it touches.
 """
 
-from collections.abc import Iterable, Sequence
+import math
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import combinations
 from typing import NamedTuple
@@ -19,8 +20,10 @@ from hocket.planner.compiled import Floats
 from hocket.planner.drift import Part, lost_servers, outlook
 from hocket.planner.timetable import best_timetable, join
 
-MOST_IN_GROUP = 6
-MOST_AFFECTED = 14
+MOST_IN_GROUP = 10
+MOST_AFFECTED = 16
+MOST_MERGERS = 60  # tried in one part
+ALIKE = 0.4  # loops whose logarithms differ by more are not tried in one run
 WORTH_TIMING = 0.003  # the share of a group's time that timing must save
 WORTH_MOVING = 0.002  # the share that a new timetable must save over the one in force
 
@@ -41,6 +44,11 @@ class Node:
     @property
     def period_ms(self) -> float:
         return self.turns.period_ms if self.turns else 0.0
+
+    @property
+    def timeable(self) -> bool:
+        """Whether it has timing to decide: it may be timed, or still is."""
+        return self.may_time or self.turns is not None
 
     def link(self, rivals: dict["Node", float]) -> None:
         self.rivals = rivals
@@ -97,7 +105,7 @@ def affected(changed: Iterable[Node]) -> list[Node]:
     rivals = [rival for _, rival in sorted(edges, key=lambda edge: -edge[0])]
     nodes: list[Node] = []
     for node in changed + rivals:
-        if node not in nodes and (node.may_time or node.turns):
+        if node not in nodes and node.timeable:
             group = node.group()
             if not nodes or len(nodes) + len(group) <= MOST_AFFECTED:
                 nodes += group
@@ -105,24 +113,45 @@ def affected(changed: Iterable[Node]) -> list[Node]:
 
 
 def solve(nodes: Sequence[Node]) -> list[Timetable]:
-    """Begin with every job free, and merge the two groups that gain most while any do."""
+    """Begin with every job free, and make the merger that gains most while any does."""
     groups = [_free(node) for node in nodes]
-    merged: dict[tuple[Node, ...], Timetable] = {}
+    solved: dict[frozenset[Node], Timetable] = {}
     while True:
         best_gain, best = 0.0, None
-        for one, other in combinations(groups, 2):
-            if not _may_merge(one.nodes, other.nodes):
-                continue
-            members = (*one.nodes, *other.nodes)
-            if members not in merged:
-                merged[members] = Timetable(members, *best_timetable(_part(members)))
-            both = merged[members]
-            gain = one.lost + other.lost - both.lost - WORTH_TIMING * _servers(members)
+        for merger in _mergers(groups):
+            members = [node for group in merger for node in group.nodes]
+            if (key := frozenset(members)) not in solved:
+                if len(solved) == MOST_MERGERS:
+                    continue
+                solved[key] = Timetable(members, *best_timetable(_part(members)))
+            gain = sum(group.lost for group in merger) - solved[key].lost
+            gain -= WORTH_TIMING * _servers(members)
             if gain > best_gain:
-                best_gain, best = gain, both
+                best_gain, best = gain, solved[key]
         if best is None:
             return groups
         groups = [best, *(group for group in groups if group.nodes[0] not in best.nodes)]
+
+
+def _mergers(groups: list[Timetable]) -> Iterator[list[Timetable]]:
+    """Every two neighbouring groups, then runs grown from each by the nearest loops.
+
+    Pairs are not enough: in a chain of three, no two gain while the third disturbs them.
+    """
+    timeable = [group for group in groups if group.nodes[0].may_time]
+    yield from (
+        [one, other] for one, other in combinations(timeable, 2) if _may_merge([one], other)
+    )
+    for seed in timeable:
+        run, loop_ms = [seed], seed.nodes[0].loop_ms
+        while near := [
+            (apart, index)
+            for index, group in enumerate(timeable)
+            if _may_merge(run, group)
+            and (apart := abs(math.log(group.nodes[0].loop_ms / loop_ms))) < ALIKE
+        ]:
+            run = [*run, timeable[min(near)[1]]]
+            yield run
 
 
 def gently(best: Timetable) -> Timetable:
@@ -164,12 +193,12 @@ def _free(node: Node) -> Timetable:
     return Timetable([node], lost, np.zeros(1), np.zeros(1))
 
 
-def _may_merge(one: Sequence[Node], other: Sequence[Node]) -> bool:
+def _may_merge(groups: list[Timetable], other: Timetable) -> bool:
+    nodes = [node for group in groups for node in group.nodes]
     return (
-        one[0].may_time
-        and other[0].may_time
-        and len(one) + len(other) <= MOST_IN_GROUP
-        and any(rival in node.rivals for node in one for rival in other)
+        other.nodes[0] not in nodes
+        and len(nodes) + len(other.nodes) <= MOST_IN_GROUP
+        and any(rival in node.rivals for node in nodes for rival in other.nodes)
     )
 
 

@@ -28,7 +28,7 @@ class Sender:
 
 
 class Network:
-    def __init__(self, cluster: Cluster, random: np.random.Generator) -> None:
+    def __init__(self, cluster: Cluster, seed: int) -> None:
         self.fabric = fabric_of(cluster)
         self._cluster = cluster
         self._link_gbps = list(cluster.link_gbps)
@@ -38,8 +38,10 @@ class Network:
         self.senders: dict[str, Sender] = {}
         self._by_row: dict[int, Sender] = {}
         self._spare_rows = list(range(rows))
+        self._first_server = np.zeros(rows, np.int64)
+        self.changes = 0
         evenly = (np.arange(MOMENTS) + 0.5) / MOMENTS
-        self._moments = random.permuted(np.tile(evenly, (rows, 1)), axis=1)
+        self._moments = np.random.default_rng(seed).permuted(np.tile(evenly, (rows, 1)), axis=1)
 
     def route(
         self, job: Applicant, flows: Flows, servers: Ints, spines: Ints | None = None
@@ -75,7 +77,7 @@ class Network:
         self.traffic.servers[sender.row] = node.servers
         self.traffic.burst_ms[sender.row] = node.burst_ms
         self.traffic.may_time[sender.row] = node.may_time
-        self.traffic.ends_s[sender.row] = job.now_s + job.lifetime_s
+        self._first_server[sender.row] = servers[0]
         self.redraw(node.group())
         return sender
 
@@ -100,8 +102,13 @@ class Network:
             self.traffic.group_servers[sender.row] = sum(member.servers for member in group)
         self._sum(np.concatenate([sender.route.lanes for sender in senders]))
 
+    def expect(self, left_s: Floats) -> None:
+        """Note how much longer the job on each server is expected to run."""
+        self.traffic.left_s[:] = left_s[self._first_server]
+
     def set_link(self, link: int, gbps: float) -> list[Sender]:
         """Change a link's capacity, and return the jobs whose loads are now out of date."""
+        self.changes += 1
         self._link_gbps[link] = gbps
         before = self.fabric.lane_gbps.copy()
         fabric = self.fabric
@@ -168,6 +175,7 @@ class Network:
         return [self._by_row[row] for row in sorted(found)]
 
     def _sum(self, lanes: Ints) -> None:
+        self.changes += 1
         traffic.sum_loads(self.traffic, lanes)
         for sender in self._on(lanes.tolist()):
             traffic.find_slowness(self.traffic, sender.row, sender.route.lanes)

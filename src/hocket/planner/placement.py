@@ -4,16 +4,24 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hocket.planner.compiled import Ints
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile, Request
+from hocket.planner import racks
+from hocket.planner.compiled import Floats, Ints
+from hocket.planner.lifetimes import Lifetimes
 from hocket.planner.network import Network
 from hocket.planner.prices import Prices
-from hocket.planner.racks import Holes, cheapest_pieces, fragments_cost, piece_costs
-from hocket.planner.ranks import Flows, Route, arrange
-from hocket.planner.traffic import ALL_TO_ALL, Applicant
+from hocket.planner.profiles import LEAST_JITTER, usual_profile
+from hocket.planner.racks import Holes
+from hocket.planner.ranks import Route, arrange, flows_of
+from hocket.planner.slots import Slots
+from hocket.planner.traffic import ALL_TO_ALL, GRID, RING, Applicant
 
 CANDIDATES = 8
 TIMED_CANDIDATES = 3  # how many of the best are given to the affinity graph to solve
+SURVEY_S = 600.0  # prices are worked out again this often, even if nothing has changed
 _NEGLIGIBLE = 1e-3  # of the job's time
+_PATTERNS = {"ring": RING, "grid": GRID, "all_to_all": ALL_TO_ALL}
 
 
 class Candidate(NamedTuple):
@@ -25,55 +33,118 @@ class Candidate(NamedTuple):
 
 
 class Placer:
-    def __init__(self, network: Network, prices: Prices, random: np.random.Generator) -> None:
-        self._network, self._prices, self._random = network, prices, random
+    def __init__(
+        self, cluster: Cluster, slots: Slots, network: Network, prices: Prices, seed: int
+    ) -> None:
+        self.slots = slots
+        self.lifetimes = Lifetimes(cluster.servers)
+        self.may_time = True
+        self.holes: Holes
+        self.next_departure_s = 0.0
+        self.typical_servers = 8.0
+        self._cluster, self._network, self._prices = cluster, network, prices
+        self._random = np.random.default_rng(seed)
+        self._surveyed = (-1, -1, -1)
 
-    def best(self, job: Applicant, flows: Flows, holes: Holes, idle: list[list[int]]) -> Candidate:
-        costs = piece_costs(self._network.fabric, self._network.traffic, self._prices, holes, job)
-        candidates: list[Candidate] = []
-        tried: set[bytes] = set()
-        most = int(holes.idle.max())
+    def applicant(self, request: Request, profile: Profile | None) -> Applicant:
+        may_time = self.may_time and request.timing and profile is not None
+        profile = profile or usual_profile(self._cluster)
+        return Applicant(
+            servers=self._cluster.servers_for(request.accelerators),
+            pattern=_PATTERNS[request.pattern],
+            stages=request.stages,
+            loop_ms=float(profile.iteration_ms),
+            burst_ms=max(1e-3, float(profile.burst_ms)),
+            gbps=max(1e-9, float(profile.gbps)),
+            jitter=max(LEAST_JITTER, profile.jitter),
+            may_time=may_time,
+            lifetime_s=self.lifetimes.expected_s(request),
+            confidence=self.lifetimes.confidence(request),
+        )
+
+    def survey(self, now_s: float) -> bool:
+        """Look at the holes and their neighbours again if they have changed, and say whether."""
+        state = (self.slots.changes, self._network.changes, int(now_s // SURVEY_S))
+        if state == self._surveyed:
+            return False
+        self._surveyed = state
+        fabric, slots = self._network.fabric, self.slots
+        self._left_s = left_s = self.lifetimes.left_s(now_s)
+        self._network.expect(left_s)
+        held = np.maximum(1, np.bincount(fabric.rack_of, slots.held))
+        rack_left_s = np.exp(np.bincount(fabric.rack_of, np.log(left_s) * slots.held) / held)
+        with_room = np.flatnonzero(slots.idle_counts)
+        self.holes = Holes(
+            with_room, slots.idle_counts[with_room], rack_left_s[with_room], self.typical_servers
+        )
+        self.next_departure_s = float(left_s[slots.held].min(initial=np.inf))
+        return True
+
+    def sure_to_fit_s(self, servers: int) -> float:
+        """When time limits will have freed this many servers; never mind, if they are free now."""
+        missing = servers - self.slots.idle_servers
+        ends_s = self.lifetimes.limits_end_s()[self.slots.held]
+        if not 0 < missing <= len(ends_s):
+            return -np.inf
+        sure_s = float(np.partition(ends_s, missing - 1)[missing - 1])
+        return sure_s if np.isfinite(sure_s) else -np.inf
+
+    def shared(self, request: Request) -> Candidate | None:
+        """Room on a server that other jobs already share."""
+        server = self.slots.fullest_shared(request.accelerators)
+        return None if server is None else Candidate(0.0, np.array([server]))
+
+    def estimate(self, job: Applicant) -> float:
+        network = self._network
+        return racks.estimate(network.fabric, network.traffic, self._prices, self.holes, job)
+
+    def best(self, request: Request, job: Applicant) -> Candidate:
+        network, idle = self._network, self.holes.idle
+        costs = racks.piece_costs(network.fabric, network.traffic, self._prices, self.holes, job)
+        candidates: dict[bytes, Candidate] = {}
+        most = int(idle.max())
         for attempt in range(CANDIDATES):
-            pieces = cheapest_pieces(costs, holes.idle, job.servers, most)
-            if pieces.sum() == job.servers and pieces.tobytes() not in tried:
-                tried.add(pieces.tobytes())
-                candidates.append(self._realize(job, flows, holes, idle, pieces))
-                fragments = self._fragments(job, holes, pieces)
-                if attempt == 0 and candidates[0].cost - fragments < _NEGLIGIBLE * job.servers:
-                    break
-            if job.pattern == ALL_TO_ALL and attempt % 2 == 0 and pieces.any():
+            pieces = racks.cheapest_pieces(costs, idle, job.servers, most)
+            if pieces.any() and pieces.tobytes() not in candidates:
+                candidate = candidates[pieces.tobytes()] = self._realize(request, job, pieces)
+                lost = candidate.cost - self._fragments(job, pieces)
+                if attempt == 0 and lost < _NEGLIGIBLE * job.servers:
+                    return candidate
+            if job.pattern == ALL_TO_ALL and attempt % 2 == 0:
                 most = max(1, int(pieces.max() * 0.75))  # thinner pieces load their racks less
             else:
-                most = int(holes.idle.max()) if job.pattern != ALL_TO_ALL else most
-                costs += self._random.random(costs.shape) * 0.02 * job.servers
-                costs[np.arange(len(pieces)), pieces] += 0.01 * job.servers
-        candidates.sort(key=lambda c: c.cost - c.collisions * (1 - c.timed_share))
-        timed = (self._timed(job, candidate) for candidate in candidates[:TIMED_CANDIDATES])
+                self._shake(costs, pieces, job)
+        ranked = sorted(
+            candidates.values(), key=lambda c: c.cost - c.collisions * (1 - c.timed_share)
+        )
+        timed = (self._timed(job, candidate) for candidate in ranked[:TIMED_CANDIDATES])
         return min(timed, key=lambda candidate: candidate.cost)
 
-    def _realize(
-        self, job: Applicant, flows: Flows, holes: Holes, idle: list[list[int]], pieces: Ints
-    ) -> Candidate:
-        network, fragments = self._network, self._fragments(job, holes, pieces)
+    def _shake(self, costs: Floats, pieces: Ints, job: Applicant) -> None:
+        """Make the pieces just tried dearer and blur the rest, so that others get their turn."""
+        costs += self._random.random(costs.shape) * 0.02 * job.servers
+        costs[np.arange(len(pieces)), pieces] += 0.01 * job.servers
+
+    def _realize(self, request: Request, job: Applicant, pieces: Ints) -> Candidate:
+        network, holes, fragments = self._network, self.holes, self._fragments(job, pieces)
         chosen = np.flatnonzero(pieces)
+        idle = np.full((len(chosen), holes.idle[chosen].max()), -1)
+        for row, hole in zip(idle, chosen, strict=True):
+            row[: holes.idle[hole]] = self.slots.idle[holes.rack[hole]]
         if len(chosen) == 1:
-            return Candidate(fragments, np.array(idle[holes.rack[chosen[0]]][: job.servers]))
-        choices = np.full((len(chosen), holes.idle[chosen].max()), -1)
-        for row, hole in zip(choices, chosen, strict=True):
-            row[: holes.idle[hole]] = idle[holes.rack[hole]]
+            return Candidate(fragments, idle[0, : job.servers])
+        flows = flows_of(request.pattern, job.servers, request.stages)
         seed = int(self._random.integers(2**31))
-        servers = arrange(
-            network.fabric, network.traffic, job, flows, choices, pieces[chosen], seed
-        )
+        servers = arrange(network.fabric, network.traffic, job, flows, idle, pieces[chosen], seed)
         route = network.route(job, flows, servers)
         cost = network.cost(job, route)
         collisions = cost.suffered + cost.inflicted
         lost = self._prices.own_weight * cost.own + collisions
         return Candidate(fragments + lost, servers, route, collisions, cost.timed_share)
 
-    def _fragments(self, job: Applicant, holes: Holes, pieces: Ints) -> float:
-        network = self._network
-        return fragments_cost(network.fabric, network.traffic, self._prices, holes, job, pieces)
+    def _fragments(self, job: Applicant, pieces: Ints) -> float:
+        fabric, traffic = self._network.fabric, self._network.traffic
+        return racks.fragments_cost(fabric, traffic, self._prices, self.holes, job, pieces)
 
     def _timed(self, job: Applicant, candidate: Candidate) -> Candidate:
         if candidate.route is None or candidate.timed_share >= 1:

@@ -4,19 +4,26 @@ from typing import NamedTuple
 
 
 class Prices(NamedTuple):
-    hole: float = 0.15
-    hole_scale: float = 0.4
-    stranded: float = 0.15
-    stranded_power: float = 2.0
-    link: float = 0.03
-    piece: float = 0.05
-    align: float = 0.0
-    bar: float = 0.0
-    bar_idle: float = 1.0
-    bar_age: float = 0.03
-    size_power: float = 0.5
+    hole: float = 0.377
+    hole_scale: float = 0.128
+    hole_power: float = 0.0
+    stranded: float = 0.0
+    link: float = 0.015
+    piece: float = 0.87
+    piece_power: float = 0.0
+    align: float = 0.25
+    align_power: float = 1.0
+    align_zero: float = 0.8
+    bar: float = 0.22
+    bar_idle: float = 0.55
+    bar_age: float = 0.06
+    size_power: float = 3.0
     size_bonus: float = 0.0
-    patience: float = 2.0
-    passing: float = 0.4
+    patience: float = 6.0
+    patience_size: float = 1.0
+    base_s: float = 120.0
     own_weight: float = 1.0
     short_bonus: float = 0.0
+    age_order: float = 0.0
+    part: float = 0.0
+    cross: float = 0.0

@@ -9,6 +9,7 @@ import math
 from collections import deque
 from statistics import median
 
+from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Report
 
 LOOPS_PER_STRETCH = 12
@@ -19,6 +20,11 @@ _BURST_TOLERANCE = 0.03
 _RATE_TOLERANCE = 0.05
 _JITTER_TOLERANCE = 1.4  # a ratio
 _UNHINDERED = 1.06  # a mean burst this close to the fastest met no collisions
+
+
+def usual_profile(cluster: Cluster) -> Profile:
+    """What is assumed of a job that has declared nothing, until its hosts report."""
+    return Profile(iteration_ms=600.0, comm_fraction=0.45, gbps=0.7 * cluster.server_gbps)
 
 
 class Learner:

@@ -21,7 +21,8 @@ class Holes(NamedTuple):
 
     rack: Ints
     idle: Ints
-    ends_s: Floats
+    left_s: Floats  # how much longer the jobs of the rack are expected to run
+    typical_servers: float
 
 
 @compiled
@@ -115,21 +116,31 @@ def _fragment_cost(
         used_gbps += traffic.lane_gbps[lane] * traffic.peak[lane]
     before = min(1.0, used_gbps / capacity_gbps)
     after = min(1.0, (used_gbps + _crossing_gbps(job, taken)) / capacity_gbps)
-    cost = _waste(prices, size, idle - taken, after) - _waste(prices, size, idle, before)
+    roomy = size / holes.typical_servers
+    scale = prices.hole_scale * size / roomy**prices.hole_power
+    cost = _waste(prices, scale, idle - taken, after) - _waste(prices, scale, idle, before)
     if taken < job.servers:
-        cost += prices.piece + prices.link * (after - before) * (size - taken)
+        cost += prices.piece * roomy**prices.piece_power + prices.link * (after - before) * (
+            size - taken
+        )
+        cost += prices.cross * (after - before) * size
     if idle < size:
-        apart = abs(math.log((holes.ends_s[hole] - job.now_s) / job.lifetime_s))
-        cost += prices.align * taken * (min(apart, 2.0) - 0.8)
+        apart = abs(math.log(holes.left_s[hole] / job.lifetime_s))
+        cost += (
+            job.confidence
+            * prices.align
+            / roomy**prices.align_power
+            * taken
+            * (min(apart, 2.0) - prices.align_zero)
+        )
     return float(cost)
 
 
 @compiled
-def _waste(prices: Prices, rack_size: int, idle: int, link_use: float) -> float:
+def _waste(prices: Prices, scale: float, idle: int, link_use: float) -> float:
     """The part of a rack's idle servers that is hard to use: too few, or behind full links."""
-    scale = prices.hole_scale * rack_size
     small = prices.hole * idle * math.exp(-idle / scale)
-    return float(small + prices.stranded * idle * link_use**prices.stranded_power)
+    return float(small + prices.stranded * idle * link_use**2)
 
 
 @compiled

@@ -15,6 +15,7 @@ import numpy as np
 from hocket.planner.circle import overlap_ms, small_circle_ms
 from hocket.planner.compiled import Flags, Floats, Ints, compiled
 
+MOST_ROOTS = 3
 MOST_SWEEPS = 6
 _NOTHING = 1e-9
 
@@ -23,7 +24,7 @@ _NOTHING = 1e-9
 def solve_shifts(period_ms: Floats, burst_ms: Floats, price: Floats) -> Floats:
     """Walk from each job in turn and mend the cycles, until nothing overlaps; keep the best."""
     best_ms, least = np.zeros(len(period_ms)), np.inf
-    for root in range(len(period_ms)):
+    for root in range(min(len(period_ms), MOST_ROOTS)):
         shift_ms, parent = walk(period_ms, burst_ms, price, root)
         _mend_cycles(period_ms, burst_ms, price, shift_ms, parent)
         cost = overlap_cost(period_ms, burst_ms, price, shift_ms)

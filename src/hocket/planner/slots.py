@@ -18,6 +18,8 @@ class Slots:
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
         self.idle_counts = np.array([len(servers) for servers in self.idle])
         self.idle_servers = cluster.servers
+        self.held = np.zeros(cluster.servers, np.bool_)  # by server: usable, and has a job
+        self.changes = 0
         self.free_accelerators = cluster.accelerators
 
     @property
@@ -60,6 +62,8 @@ class Slots:
         return Placement(tuple(servers), tuple(sorted(self._free[servers[0]])[:accelerators]))
 
     def _list(self, server: int) -> None:
+        self.changes += 1
+        self.held[server] = len(self._free[server]) < self._width and server not in self._unusable
         if (index := self._index(server)) is not None:
             insort(index, server)
             self._count(server, +1)

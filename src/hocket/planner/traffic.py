@@ -30,8 +30,8 @@ class Applicant(NamedTuple):
     gbps: float
     jitter: float
     may_time: bool
-    now_s: float
     lifetime_s: float
+    confidence: float  # in that lifetime, from 0 to 1
 
 
 class Traffic(NamedTuple):
@@ -51,7 +51,7 @@ class Traffic(NamedTuple):
     period_ms: Floats  # its loop, if it runs free
     burst_ms: Floats
     may_time: Flags
-    ends_s: Floats
+    left_s: Floats  # how much longer it is expected to run
 
 
 class Cost(NamedTuple):
@@ -61,6 +61,14 @@ class Cost(NamedTuple):
     suffered: float  # the applicant's collisions
     inflicted: float  # what those do to others
     timed_share: float  # how much of the two would be left after timing, at a guess
+
+    @property
+    def free(self) -> float:
+        return self.own + self.suffered + self.inflicted
+
+    @property
+    def timed(self) -> float:
+        return self.own + (self.suffered + self.inflicted) * self.timed_share
 
 
 def empty_traffic(lane_gbps: Floats, most_senders: int, rows: int) -> Traffic:
@@ -80,7 +88,7 @@ def empty_traffic(lane_gbps: Floats, most_senders: int, rows: int) -> Traffic:
         period_ms=np.zeros(rows),
         burst_ms=np.zeros(rows),
         may_time=np.zeros(rows, np.bool_),
-        ends_s=np.zeros(rows),
+        left_s=np.ones(rows),
     )
 
 
@@ -203,7 +211,7 @@ def cost_of(traffic: Traffic, job: Applicant, lanes: Ints, gbps: Floats) -> Cost
             worse = rival_slowness[rival, moment] - traffic.slowness[row, moment]
             added += traffic.bursting[row, moment] * worse
         slower = duty * float(added) / MOMENTS
-        together = _together(job, traffic.ends_s[row])
+        together = traffic.left_s[row] / math.hypot(traffic.left_s[row], job.lifetime_s)
         timed = traffic.group_servers[row] > traffic.servers[row]
         frailty = TIMED_FRAILTY if timed else 1.0
         harm += slower
@@ -219,13 +227,6 @@ def cost_of(traffic: Traffic, job: Applicant, lanes: Ints, gbps: Floats) -> Cost
 def _raise_to(slowness: Singles, load: Singles, sent: np.float32) -> None:
     for moment in range(MOMENTS):
         slowness[moment] = max(slowness[moment], load[moment] + sent)
-
-
-@compiled
-def _together(job: Applicant, ends_s: float) -> float:
-    """The share of the applicant's life that a running job is expected to see."""
-    left_s = ends_s - job.now_s
-    return left_s / math.hypot(left_s, job.lifetime_s)
 
 
 @compiled

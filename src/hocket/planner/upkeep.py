@@ -1,0 +1,109 @@
+"""Keeping the plans of running jobs good as their neighbours come, go and change.
+
+A change marks the jobs that it touches. Only those, with the groups that they and their rivals
+keep step in, have their spines and timing worked out again; nobody else gets a new plan.
+"""
+
+from collections.abc import Iterable
+from itertools import islice
+
+from hocket.model.plan import Turns
+from hocket.planner import affinity
+from hocket.planner.affinity import Node
+from hocket.planner.fabric import PINNED
+from hocket.planner.network import Network, Sender
+from hocket.planner.traffic import Applicant
+
+MOST_PARTS = 8  # solved in one round
+MOST_REROUTED = 8  # for one arrival or departure
+CHANGES_PER_PART = 4
+WORTH_REROUTING = 0.002  # of the job's time
+
+
+class Upkeep:
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._to_time: dict[str, None] = {}
+        self._to_route: dict[str, None] = {}
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._to_time or self._to_route)
+
+    def arrived(self, sender: Sender) -> None:
+        self._retime([sender.node])
+        self._reroute(islice(sender.node.rivals, MOST_REROUTED))
+
+    def left(self, sender: Sender) -> None:
+        self._retime(sender.node.rivals)
+        near = (other.node for other in self._network.in_racks_of(sender.route.lanes))
+        self._reroute(islice((node for node in near if node.rivals), MOST_REROUTED))
+
+    def changed(self, old: Sender, job: Applicant) -> None:
+        """Draw a job's arcs again, from a new profile or on links of a new size."""
+        network = self._network
+        network.remove(old.node.name)
+        route = network.route(job, old.flows, old.servers, old.route.spines)
+        new = network.add(old.node.name, job, old.flows, old.servers, route, old.node.turns)
+        self._retime([new.node, *old.node.rivals])
+        self._reroute([new.node])
+
+    def settle(self) -> list[str]:
+        """Do a round of what is waiting, and return the jobs whose plans it changed."""
+        moved = [
+            sender.node.name
+            for sender in self._take(self._to_route, MOST_REROUTED)
+            if self._move_flows(sender)
+        ]
+        for _ in range(MOST_PARTS):
+            changed = [sender.node for sender in self._take(self._to_time, CHANGES_PER_PART)]
+            nodes = affinity.affected(changed)
+            self._retime(node for node in changed if node.timeable)
+            for node in nodes:
+                self._to_time.pop(node.name, None)
+            moved += self._solve(nodes)
+        return moved
+
+    def _retime(self, nodes: Iterable[Node]) -> None:
+        self._to_time.update((node.name, None) for node in nodes)
+
+    def _reroute(self, nodes: Iterable[Node]) -> None:
+        if self._network.fabric.steering == PINNED:
+            self._to_route.update((node.name, None) for node in nodes)
+
+    def _take(self, marked: dict[str, None], count: int) -> list[Sender]:
+        names = list(islice(marked, count))
+        for name in names:
+            del marked[name]
+        return [self._network.senders[name] for name in names if name in self._network.senders]
+
+    def _solve(self, nodes: list[Node]) -> list[str]:
+        timetables = [affinity.gently(best) for best in affinity.solve(nodes)]
+        moved: dict[Node, Turns | None] = {
+            node: turns
+            for timetable in timetables
+            for node, turns in timetable.turns()
+            if turns != node.turns
+        }
+        for node, turns in moved.items():
+            node.turns = turns
+        for timetable in timetables:
+            if any(node in moved for node in timetable.nodes):
+                self._network.redraw(list(timetable.nodes))
+        return [node.name for node in moved]
+
+    def _move_flows(self, old: Sender) -> bool:
+        """Choose a job's spines afresh, and keep them if they are clearly better."""
+        network, name = self._network, old.node.name
+        network.remove(name)
+        job = old.job._replace(
+            lifetime_s=0.0
+        )  # spines can change again, so only the present counts
+        route = network.route(job, old.flows, old.servers)
+        before, after = network.cost(job, old.route), network.cost(job, route)
+        better = after.free < 0.8 * before.timed - WORTH_REROUTING * job.servers
+        route = route if better else old.route
+        new = network.add(name, old.job, old.flows, old.servers, route, old.node.turns)
+        if better:
+            self._retime([new.node, *old.node.rivals])
+        return better
