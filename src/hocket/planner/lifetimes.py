@@ -64,7 +64,8 @@ class Lifetimes:
 
     def _from_limit(self, limit_s: Floats) -> Floats:
         x, y = self._centre
-        return np.minimum(limit_s, np.exp(y + self._slope * (np.log(limit_s) - x)))
+        guess_s: Floats = np.minimum(limit_s, np.exp(y + self._slope * (np.log(limit_s) - x)))
+        return guess_s
 
     def _fit(self, x: float, y: float) -> None:
         """The first guesses count as one job each."""
