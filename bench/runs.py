@@ -37,14 +37,18 @@ def workload_for(name: str, seed: int) -> Workload:
     return generate(PRESETS[name], seed) if name in PRESETS else load_workload(Path(name))
 
 
+def runs_of(options: argparse.Namespace, policies: Iterable[SimulatedPolicy]) -> list[Run]:
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
+    return [
+        Run(w, policy, seed) for policy in policies for w in options.workloads for seed in seeds
+    ]
+
+
 def run_all(
     options: argparse.Namespace, policies: Iterable[SimulatedPolicy]
 ) -> dict[str, dict[SimulatedPolicy, list[Summary]]]:
     """By workload and by policy, a summary for each seed."""
-    seeds = range(options.first_seed, options.first_seed + options.seeds)
-    runs = [
-        Run(w, policy, seed) for policy in policies for w in options.workloads for seed in seeds
-    ]
+    runs = runs_of(options, policies)
     table: dict[str, dict[SimulatedPolicy, list[Summary]]] = {}
     with ProcessPoolExecutor(options.processes) as pool:
         summaries = pool.map(_summarise, runs, [options.stride] * len(runs))

@@ -69,6 +69,7 @@ REFERENCE = {
     "tallow-full": _TALLOW,
     "tallow-pinned": replace(_TALLOW, routing="pinned"),
     "tallow-day": replace(_TALLOW, load=0.9),
+    "tallow-12000": replace(_TALLOW, racks=480, warm_up_h=6, measured_h=6),
     "narrow": _NARROW,
     "tiny": replace(_NARROW, racks=12, warm_up_h=0.5, measured_h=1.5, load=1.2, median_h=0.2),
 }
