@@ -15,6 +15,7 @@ from hocket.planner.compiled import Floats
 MEMORY = 500  # jobs
 _FIRST_GUESS_S = 3600.0
 _FIRST_LOOSENESS = 3.0
+_CUT_SHORT = 0.3  # a run below this share of the typical one probably crashed, and counts less
 _VAGUE = 1.0  # the deviation of the logarithm of a run time about which nothing is known
 
 
@@ -36,7 +37,8 @@ class Lifetimes:
         self._ended = min(self._ended + 1, MEMORY)
         self._typical_s += (ran_s - self._typical_s) / self._ended
         if request.time_limit_s:
-            self._fit(math.log(request.time_limit_s), math.log(ran_s))
+            weight = min(1.0, ran_s / (_CUT_SHORT * self._typical_s))
+            self._fit(math.log(request.time_limit_s), math.log(ran_s), weight)
 
     def expected_s(self, request: Request) -> float:
         if not request.time_limit_s:
@@ -60,16 +62,18 @@ class Lifetimes:
 
     def limits_end_s(self) -> Floats:
         """By server, when its job's time limit ends."""
-        return self._started_s + self._limit_s
+        ends_s: Floats = self._started_s + self._limit_s
+        return ends_s
 
     def _from_limit(self, limit_s: Floats) -> Floats:
         x, y = self._centre
         guess_s: Floats = np.minimum(limit_s, np.exp(y + self._slope * (np.log(limit_s) - x)))
         return guess_s
 
-    def _fit(self, x: float, y: float) -> None:
+    def _fit(self, x: float, y: float, weight: float) -> None:
         """The first guesses count as one job each."""
-        self._sums = self._sums * (1 - 1 / MEMORY) + (1, x, y, x * x, x * y, y * y)
+        self._sums *= 1 - weight / MEMORY
+        self._sums += weight**2 * np.array((1, x, y, x * x, x * y, y * y))
         count = float(self._sums[0])
         _, x, y, xx, xy, yy = (self._sums / count).tolist()
         xx, xy, yy = xx - x * x, xy - x * y, yy - y * y
