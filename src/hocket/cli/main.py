@@ -33,7 +33,10 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
     },
     "Set up a site": {
         "scheduler": ["scheduler"],
+        "site": ["init", "issue", "import-topology"],
         "agent": ["agent"],
+        "store": ["store"],
+        "doctor": ["doctor"],
     },
     "Try it on one machine": {"lab": ["demo", "up", "down"]},
     "Simulate": {"simulate": ["workload", "simulate", "score"]},

@@ -52,6 +52,13 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
             write_secret(site.store_credentials_file(identity.number), credentials)
 
 
+def expires_s(file: Path) -> float:
+    try:
+        return x509.load_pem_x509_certificate(file.read_bytes()).not_valid_after_utc.timestamp()
+    except ValueError:
+        raise BadFile(f"{file}: it holds no certificate") from None
+
+
 class _Authority:
     def __init__(self, certificate_file: Path) -> None:
         key_file = _key_file(certificate_file)

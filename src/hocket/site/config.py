@@ -56,6 +56,10 @@ class Site(Struct, frozen=True):
     ] = ()  # the site's own etcd; without, each replica runs a member
 
     @property
+    def store_urls(self) -> tuple[str, ...]:
+        return self.store_endpoints or tuple(replica.store_url for replica in self.replicas)
+
+    @property
     def site_file(self) -> Path:
         return self.folder / "site.toml"
 

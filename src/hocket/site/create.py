@@ -3,6 +3,7 @@
 import json
 import random
 import secrets
+import shutil
 import socket
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -50,6 +51,19 @@ def create_site(
     issue(site, identities)
     site.new_store_file.touch()
     return site
+
+
+def export_site(site: Site, identity: Identity, folder: Path) -> Site:
+    """A site folder with all that one machine or person needs, and no other secret."""
+    public, secret = [site.site_file, site.ca_file], [site.credentials_file(identity)]
+    if identity.role == "replica":
+        public += [site.cluster_file, site.store_ca_file]
+        secret += [site.token_key_file, site.store_credentials_file(identity.number)]
+    for file in secret:
+        write_secret(folder / file.relative_to(site.folder), file.read_bytes())
+    for file in public:
+        shutil.copyfile(file, folder / file.name)
+    return load_site(folder)
 
 
 def _format_site(site: Site) -> str:

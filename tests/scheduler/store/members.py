@@ -11,9 +11,9 @@ from pathlib import Path
 from hocket.model.cluster import Cluster
 from hocket.scheduler.store.client import Operation, Outcome, Put, Range, Store
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
-from hocket.scheduler.store.member.peers import Peers, Report
+from hocket.scheduler.store.member.peers import Peers
 from hocket.scheduler.store.member.process import Etcd
-from hocket.scheduler.store.member.rules import Running, leading
+from hocket.scheduler.store.member.rules import Running, View, leading
 from hocket.scheduler.store.member.upkeep import QUOTA_BYTES
 from hocket.scheduler.store.opening import open_store, stop_member
 from hocket.site.create import create_site, local_replicas
@@ -34,7 +34,7 @@ class Members:
         self._replicas = [contextlib.AsyncExitStack() for _ in self.all]
 
     def new_client(self) -> Store:
-        return Store(self.gateway, [replica.store_url for replica in self.site.replicas])
+        return Store(self.gateway, self.site.store_urls)
 
     def disk(self, member: int) -> Path:
         return self._folder / f"disk{member}"
@@ -77,14 +77,13 @@ class Members:
         if copy:
             copy.rename(self.disk(member))
 
-    async def until(self, holds: Callable[[list[Report | None]], object]) -> None:
+    async def until(self, holds: Callable[[View], object]) -> None:
         async with asyncio.timeout(DEADLINE_S):
-            while not holds(await self.peers.reports()):  # noqa: ASYNC110
+            while not holds(await self.peers.view()):  # noqa: ASYNC110
                 await asyncio.sleep(0.05)
 
     async def until_voting(self, *members: int) -> None:
-        def are_voting(reports: list[Report | None]) -> bool:
-            view = [report.status if report else None for report in reports]
+        def are_voting(view: View) -> bool:
             newest = {status.generation for status in leading(view).values()}
             return all(
                 isinstance(status, Running)
@@ -96,7 +95,9 @@ class Members:
         await self.until(are_voting)
 
     async def until_saying(self, member: int, words: str) -> None:
-        await self.until(lambda reports: (report := reports[member]) and words in report.note)
+        async with asyncio.timeout(DEADLINE_S):
+            while not ((report := await self.peers.report(member)) and words in report.note):  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
 
     async def insist(self, *operations: Operation) -> Outcome:
         async with asyncio.timeout(DEADLINE_S):

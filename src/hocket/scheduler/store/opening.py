@@ -35,7 +35,7 @@ async def open_store(
             yield Store(gateway, site.store_endpoints)
             return
         find_programs()
-        endpoints = [member.store_url for member in site.replicas]
+        endpoints = site.store_urls
         supervisor = Supervisor(site, replica, data_folder / "store", gateway, quota_bytes)
         async with supervisor.serving():
             supervising = asyncio.create_task(supervisor.run())

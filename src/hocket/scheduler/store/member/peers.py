@@ -26,8 +26,9 @@ class Peers:
         self._session = session
         self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
 
-    async def reports(self) -> list[Report | None]:
-        return await asyncio.gather(*map(self.report, range(len(self._urls))))
+    async def view(self) -> list[Status | None]:
+        reports = await asyncio.gather(*map(self.report, range(len(self._urls))))
+        return [report.status if report else None for report in reports]
 
     async def report(self, member: int) -> Report | None:
         timeout = aiohttp.ClientTimeout(total=DEADLINE_S)

@@ -42,6 +42,7 @@ class Supervisor:
         self._replica = site.replicas[me]
         self._disk = Disk(folder)
         self._peers = Peers(gateway.session, site)
+        self._janitor = upkeep.Janitor(gateway, self._replica.store_url, quota_bytes)
         self._etcd: Etcd | None = None
         self._life: Life | None = None
         self._pledged: Roll | None = None
@@ -118,18 +119,19 @@ class Supervisor:
             if position and position.index >= self._life.joined_at:
                 self._become(structs.replace(self.status, standing="caught up"))
         elif self.status.standing == "voter":
-            endpoint, health = self._replica.store_url, upkeep.Health()
+            led = False
             with contextlib.suppress(OutcomeUnknown):
-                health = await upkeep.ask_health(self._gateway, endpoint)
-                await upkeep.free_space(self._gateway, endpoint, health, self._quota_bytes)
-            self._become(structs.replace(self.status, led=bool(health.leader)))
+                health = await upkeep.ask_health(self._gateway, self._replica.store_url)
+                if led := bool(health.leader):
+                    await self._janitor.tidy(health)
+            self._become(structs.replace(self.status, led=led))
         with contextlib.suppress(OSError):
             etcd_log = (self._disk.current() or self._disk.folder) / LOG
             if etcd_log.stat().st_size > MOST_LOG_BYTES:
                 etcd_log.write_bytes(b"")
 
     async def _look(self) -> View:
-        view = [report.status if report else None for report in await self._peers.reports()]
+        view = await self._peers.view()
         view[self._me] = self.status
         if rules.leading(view):
             self._led_s = time.monotonic()

@@ -1,22 +1,32 @@
 """A running member's settings, its health, and keeping it within its quota."""
 
+import contextlib
 import logging
 import socket
+import time
+from typing import TypeVar
 
 from msgspec import Struct, field
 
-from hocket.scheduler.store.gateway import Gateway, Nothing
+from hocket.scheduler.store.gateway import Gateway, Nothing, OutcomeUnknown
 from hocket.site.config import Site
 
 QUOTA_BYTES = 2**31
 NEARLY_FULL = 0.9
 DEADLINE_S = 1.0
-DEFRAGMENT_DEADLINE_S = 60.0
+TIDY_DEADLINE_S = 20.0
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
 
+class _Header(Struct):
+    revision: int = 0
+
+
 class Health(Struct, rename="camel"):
+    header: _Header
     leader: int = 0
     raft_index: int = 0  # the last that it knows to be committed
     db_size: int = 0
@@ -65,17 +75,36 @@ async def ask_health(gateway: Gateway, endpoint: str) -> Health:
     return await gateway.call(endpoint, "maintenance/status", {}, Health, DEADLINE_S)
 
 
-async def free_space(gateway: Gateway, endpoint: str, health: Health, quota_bytes: int) -> None:
+class Janitor:
     """etcd's file never shrinks by itself, and its alarm never goes off again by itself."""
-    if health.db_size > NEARLY_FULL * quota_bytes:
-        if health.db_size_in_use < 0.8 * health.db_size:
-            log.info("Defragmenting the store member, because its file is nearly at its quota")
-            path = "maintenance/defragment"
-            await gateway.call(endpoint, path, {}, Nothing, DEFRAGMENT_DEADLINE_S)
-    elif any("NOSPACE" in error for error in health.errors):
-        log.info("Letting the store take writes again, because there is space")
-        path = "maintenance/alarm"
-        for alarm in (await gateway.call(endpoint, path, {}, _Alarms, DEADLINE_S)).alarms:
-            if alarm.alarm == "NOSPACE":
-                request = {"action": "DEACTIVATE", "memberID": alarm.member, "alarm": alarm.alarm}
-                await gateway.call(endpoint, path, request, Nothing, DEADLINE_S)
+
+    def __init__(self, gateway: Gateway, endpoint: str, quota_bytes: int) -> None:
+        self._gateway, self._endpoint, self._quota_bytes = gateway, endpoint, quota_bytes
+        self._rest_until_s = 0.0
+
+    async def tidy(self, health: Health) -> None:
+        alarmed = any("NOSPACE" in error for error in health.errors)
+        if health.db_size > NEARLY_FULL * self._quota_bytes:
+            # A store that takes no writes does not bring its count of free pages up to date.
+            worth_it = alarmed or health.db_size_in_use < health.db_size / 2
+            if worth_it and time.monotonic() > self._rest_until_s:
+                await self._shrink(health.header.revision)
+        elif alarmed:
+            log.info("Letting the store take writes again, because there is space")
+            for alarm in (await self._call("maintenance/alarm", {}, _Alarms)).alarms:
+                if alarm.alarm == "NOSPACE":
+                    off = {"action": "DEACTIVATE", "memberID": alarm.member, "alarm": alarm.alarm}
+                    await self._call("maintenance/alarm", off, Nothing)
+
+    async def _shrink(self, revision: int) -> None:
+        """The member answers nobody meanwhile, so this takes a tenth of its time at most."""
+        log.warning("Defragmenting the store member, because its file is nearly at its quota")
+        began_s = time.monotonic()
+        with contextlib.suppress(OutcomeUnknown):  # such as when it is compacted already
+            await self._call("kv/compaction", {"revision": revision, "physical": True}, Nothing)
+        with contextlib.suppress(OutcomeUnknown):
+            await self._call("maintenance/defragment", {}, Nothing)
+        self._rest_until_s = began_s + max(10 * (time.monotonic() - began_s), 2.0)
+
+    async def _call(self, path: str, request: object, answer: type[T]) -> T:
+        return await self._gateway.call(self._endpoint, path, request, answer, TIDY_DEADLINE_S)

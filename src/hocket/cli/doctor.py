@@ -1,0 +1,154 @@
+"""`hocket doctor`: checks of this machine and, as far as its credentials reach, of the cluster."""
+
+import asyncio
+import resource
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Literal
+
+import typer
+from msgspec import Struct
+
+from hocket.cli.options import SiteFolder
+from hocket.cli.output import AsJson, print_json, print_table
+from hocket.model.errors import HocketError
+from hocket.site.cluster_file import load_cluster
+from hocket.site.config import Site, find_site
+
+RENEW_WITHIN_DAYS = 30
+MOST_CLOCK_ERROR_MS = 5.0
+SPARE_FILES = 1024
+
+
+class Finding(Struct):
+    level: Literal["ok", "warning", "problem"]
+    what: str  # for anything but "ok", with what to do about it
+    check: str = ""
+
+
+def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Check clocks, etcd, certificates, limits and namespaces, and say what to do."""
+    findings = [*_run("etcd", _etcd, "warning"), *_run("namespaces", _namespaces, "warning")]
+    try:
+        found = find_site(site)
+    except HocketError as error:
+        findings.append(Finding("warning", str(error), "site"))
+    else:
+        findings += _run("credentials", lambda: _credentials(found))
+        findings += _run("limits", lambda: _limits(found))
+        findings += _run("store", lambda: _store(found))
+        findings += _run("cluster", lambda: _cluster(found))
+    if as_json:
+        print_json(findings)
+    else:
+        print_table(["check", "result", "finding"], ((f.check, f.level, f.what) for f in findings))
+    if any(finding.level == "problem" for finding in findings):
+        raise typer.Exit(1)
+
+
+def _run(
+    name: str,
+    check: Callable[[], Iterator[Finding]],
+    failure: Literal["warning", "problem"] = "problem",
+) -> Iterator[Finding]:
+    try:
+        for finding in check():
+            yield Finding(finding.level, finding.what, finding.check or name)
+    except (HocketError, OSError) as error:
+        yield Finding(failure, str(error), name)
+
+
+def _etcd() -> Iterator[Finding]:
+    from hocket.scheduler.store.programs import find_programs
+
+    programs = find_programs()
+    yield Finding("ok", f"{programs.etcd} is {'.'.join(map(str, programs.version))}")
+
+
+def _namespaces() -> Iterator[Finding]:
+    from hocket.lab.fabric import check_namespaces
+
+    check_namespaces()
+    yield Finding("ok", "`hocket up` can build its network here")
+
+
+def _credentials(site: Site) -> Iterator[Finding]:
+    from hocket.site.authority import expires_s
+
+    secrets = [*site.credentials_folder.glob("*"), *site.folder.glob("authority/*")]
+    if exposed := [file for file in secrets if file.stat().st_mode & 0o077]:
+        what = f"other accounts can read {len(exposed)} secrets, such as {exposed[0]}"
+        yield Finding("problem", f"{what}; run `chmod 600` on them")
+    certificates = [site.ca_file, *site.credentials_folder.glob("*.pem")]
+    first_s, first = min((expires_s(file), file) for file in certificates)
+    days = (first_s - time.time()) / 86_400
+    renew = "renew it with `hocket issue`"
+    if days <= 0:
+        yield Finding("problem", f"{first} has expired; {renew}")
+    elif days < RENEW_WITHIN_DAYS:
+        yield Finding("warning", f"{first} expires in {days:.0f} days; {renew}")
+    else:
+        yield Finding("ok", f"all are valid for another {days:.0f} days")
+
+
+def _limits(site: Site) -> Iterator[Finding]:
+    """One replica may have to take every agent, all at once."""
+    if not any(site.credentials_folder.glob("replica-*.pem")):
+        return
+    servers = load_cluster(site.cluster_file).servers
+    files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if files < servers + SPARE_FILES:
+        advice = f"raise it to {servers + SPARE_FILES} (LimitNOFILE, in a systemd unit)"
+        yield Finding("problem", f"a replica could open only {files} files; {advice}")
+    else:
+        yield Finding("ok", f"a replica can open {files} files, for {servers} agents")
+    backlog = int(Path("/proc/sys/net/core/somaxconn").read_text())
+    if backlog < servers / len(site.replicas):
+        advice = f"run `sysctl net.core.somaxconn={servers}`"
+        yield Finding("warning", f"only {backlog} agents can queue to connect; {advice}")
+
+
+def _store(site: Site) -> Iterator[Finding]:
+    from hocket.scheduler.store.operator import MemberView, local_replica, operate
+
+    async def look() -> list[MemberView]:
+        async with operate(site) as operator:
+            return await operator.members()
+
+    if local_replica(site) is None:
+        return
+    members = asyncio.run(look())
+    unwell = [member for member in members if member.note or member.state != "voter"]
+    for member in unwell:
+        yield Finding("problem", f"member {member.replica} is {member.state}: {member.note}")
+    if not unwell:
+        yield Finding("ok", f"all {len(members)} members vote")
+    for member in members:
+        if abs(member.clock_error_ms) > MOST_CLOCK_ERROR_MS:
+            yield _bad_clock(f"replica {member.replica}", member.clock_error_ms)
+
+
+def _cluster(site: Site) -> Iterator[Finding]:
+    from hocket.client import Client
+
+    if not any(site.credentials_folder.glob("[ou]*.pem")):
+        return
+    with Client.for_site(site.folder, within_s=5.0) as client:
+        view = client.cluster()
+    yield Finding("ok", f"{view.leader} leads, in epoch {view.epoch}")
+    for replica in view.replicas:
+        if not replica.reachable:
+            yield Finding("problem", f"{replica.name} is out of reach; start `hocket scheduler`")
+    if silent := view.servers.get("silent"):
+        advice = "start their agents, or switch them off and `hocket fence` them"
+        yield Finding("warning", f"{silent} servers are silent; {advice}")
+    bad = {name: ms for name, ms in view.clock_errors_ms.items() if abs(ms) > MOST_CLOCK_ERROR_MS}
+    yield from map(_bad_clock, bad, bad.values())
+    if view.clock_errors_ms and not bad:
+        yield Finding("ok", f"servers agree to within {MOST_CLOCK_ERROR_MS:.0f} ms", "clocks")
+
+
+def _bad_clock(name: str, error_ms: float) -> Finding:
+    what = f"{name} is {error_ms:+.0f} ms off, which makes bursts overlap; run chrony or PTP there"
+    return Finding("warning", what, "clocks")

@@ -1,0 +1,137 @@
+"""The commands that make a site folder and its credentials."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec import structs
+from typer import Argument, Option
+
+from hocket.cli.options import SiteFolder
+from hocket.cli.output import note
+from hocket.model.cluster import Routing
+from hocket.model.errors import HocketError
+from hocket.site import hostlist
+from hocket.site.cluster_file import format_cluster, load_cluster
+from hocket.site.config import Replica, Site, find_site, site_folder
+from hocket.site.identity import Identity, Role
+from hocket.site.topology import import_topology as read_topology
+
+NEXT_STEPS = """\
+Made {folder}, with credentials for {servers} servers and for operator {operator}.
+Keep it safe: it can issue any credentials. Next (docs/deploying.md has each step):
+  hocket issue replica 0-{last_replica} --out DIR   and copy each folder to its machine
+  hocket issue server 0-{last_server} --out DIR   likewise
+  hocket scheduler   on every replica's machine, and then on one of them:
+  hocket store create
+  hocket agent   on every server"""
+
+
+def init(
+    cluster: Annotated[Path, Option(help="The cluster file: racks, servers and links.")],
+    replicas: Annotated[str, Option(help="The hosts of 3 or 5 replicas, such as 'head[1-3]'.")],
+    operator: Annotated[str, Option(help="The first operator's login name.")] = "admin",
+    store_endpoint: Annotated[
+        list[str] | None, Option(help="The URL of a member of your own etcd. Give one for each.")
+    ] = None,
+    site: SiteFolder = None,
+) -> None:
+    """Make a site folder for real machines: settings, an authority and everyone's credentials."""
+    from hocket.site.create import create_site
+
+    shape = load_cluster(cluster)
+    hosts = _expand(replicas)
+    if len(set(hosts)) < len(hosts):
+        raise HocketError("each replica needs a host of its own; for one machine, try `hocket up`")
+    made = create_site(
+        site_folder(site),
+        shape,
+        [Replica(host) for host in hosts],
+        operators=[_identity("operator", operator).name],
+        store_endpoints=store_endpoint or (),
+    )
+    made.new_store_file.unlink()  # copies of it could empty a store whose disks are only unmounted
+    last = {"last_replica": len(hosts) - 1, "last_server": shape.servers - 1}
+    note(NEXT_STEPS.format(folder=made.folder, servers=shape.servers, operator=operator, **last))
+
+
+def issue(
+    role: Role,
+    names: Annotated[
+        list[str], Argument(help="Login names, or servers' and replicas' numbers, such as 0-99.")
+    ],
+    out: Annotated[
+        Path | None, Option(help="Make a site folder for each in here, with only what it needs.")
+    ] = None,
+    days: Annotated[int, Option(min=1, max=3650, help="How long they are valid.")] = 730,
+    site: SiteFolder = None,
+) -> None:
+    """Make or renew credentials, on the machine where `hocket init` ran."""
+    from hocket.site import authority
+    from hocket.site.create import export_site
+
+    found = find_site(site)
+    if role in ("server", "replica"):
+        names = [number for name in names for number in _numbers(found, role, name)]
+    identities = [_identity(role, name) for name in names]
+    authority.issue(found, identities, days)
+    for identity in identities:
+        if out:
+            typer.echo(export_site(found, identity, out / str(identity)).folder)
+        else:
+            typer.echo(found.credentials_file(identity))
+
+
+def import_topology(
+    file: Annotated[Path, Argument(help="Slurm's topology.conf.")],
+    link_gbps: Annotated[
+        float, Option(min=0.001, max=1e6, help="From a rack to one spine; Slurm does not know it.")
+    ],
+    spines: Annotated[
+        int | None, Option(min=1, max=256, help="By default as many as the file lists.")
+    ] = None,
+    accelerators_per_server: Annotated[int, Option(min=1, max=64)] = 8,
+    server_gbps: Annotated[float, Option(min=0.001, max=1e6)] = 400.0,
+    routing: Routing = "hashed",
+) -> None:
+    """Print a cluster file made from a Slurm topology.conf."""
+    cluster = structs.replace(
+        read_topology(file, link_gbps, spines),
+        accelerators_per_server=accelerators_per_server,
+        server_gbps=server_gbps,
+        routing=routing,
+        hash_known=False,  # a real switch's hash is its own
+    )
+    typer.echo(format_cluster(cluster), nl=False)
+
+
+def _numbers(site: Site, role: Role, name: str) -> list[str]:
+    if name.replace("-", "").replace(",", "").isdecimal():
+        numbers = [int(number) for number in _expand(f"[{name}]")]
+    else:
+        known = [replica.host for replica in site.replicas]
+        if role == "server":
+            cluster = load_cluster(site.cluster_file)
+            known = [cluster.server_name(server) for server in range(cluster.servers)]
+        number_of = {host: number for number, host in enumerate(known)}
+        try:
+            numbers = [number_of[host] for host in _expand(name)]
+        except KeyError as error:
+            raise HocketError(f"the site's files name no {role} {error}; give a number") from None
+    if role == "replica" and max(numbers) >= len(site.replicas):
+        raise HocketError(f"{site.site_file} lists no replica {max(numbers)}")
+    return [str(number) for number in numbers]
+
+
+def _expand(names: str) -> list[str]:
+    try:
+        return hostlist.expand(names)
+    except ValueError as error:
+        raise HocketError(str(error)) from None
+
+
+def _identity(role: Role, name: str) -> Identity:
+    try:
+        return Identity(role, name)
+    except ValueError as error:
+        raise HocketError(str(error)) from None

@@ -1,0 +1,109 @@
+"""`hocket store`: looking after the store, from a replica's machine."""
+
+import asyncio
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from hocket.cli.options import SiteFolder
+from hocket.cli.output import AsJson, print_json, print_table
+from hocket.model.errors import HocketError
+from hocket.site.config import find_site
+
+if TYPE_CHECKING:
+    from hocket.scheduler.store.operator import Operator
+
+T = TypeVar("T")
+
+Yes = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first.")]
+HELD = "Jobs that may already have run are held: see `hocket jobs --state held`."
+
+store = typer.Typer(help="Create, back up, restore and recover the store, on a replica's machine.")
+
+
+@store.command()
+def status(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Show what each member is doing, or waiting for."""
+    members = _run(site, lambda operator: operator.members())
+    if as_json:
+        print_json(members)
+        return
+    rows = (
+        (m.replica, m.state, m.generation, m.index, m.size_bytes and m.size_bytes // 2**20, m.note)
+        for m in members
+    )
+    print_table(["replica", "state", "generation", "index", "MiB", "note"], rows)
+
+
+@store.command()
+def create(site: SiteFolder = None) -> None:
+    """Make a new site's empty store, once every replica is running."""
+    _run(site, lambda operator: operator.create())
+    typer.echo("The store is running.")
+
+
+@store.command()
+def backup(file: Path, site: SiteFolder = None) -> None:
+    """Save every job and setting to a file, while the cluster runs."""
+    _run(site, lambda operator: operator.back_up(file))
+    typer.echo(f"Saved and checked {file}. It holds users' commands and environments.")
+
+
+@store.command()
+def restore(
+    file: Path,
+    replica: Annotated[
+        int | None, typer.Option(help="This machine's. By default the one with credentials here.")
+    ] = None,
+    yes: Yes = False,
+    site: SiteFolder = None,
+) -> None:
+    """Go back to a backup. All that has happened since is forgotten."""
+    absent = _run(site, lambda operator: operator.absent(), replica)
+    _confirm("Jobs submitted since the backup will be forgotten and stopped.", absent, yes)
+    _run(site, lambda operator: operator.restore(file, absent), replica)
+    typer.echo(f"The store is restored. {HELD}")
+
+
+@store.command()
+def recover(yes: Yes = False, site: SiteFolder = None) -> None:
+    """Go on from the best disk that is left, when the store waits for one that is gone."""
+    absent = _run(site, lambda operator: operator.absent())
+    _confirm("The last few acknowledged jobs may be lost.", absent, yes)
+    _run(site, lambda operator: operator.recover(absent))
+    typer.echo(f"The store is running. {HELD}")
+
+
+@store.command()
+def stop(
+    data: Annotated[Path, typer.Option(help="The replica's data folder.")],
+) -> None:
+    """End a member that a stopped replica has left running."""
+    from hocket.scheduler.store.member.process import GRACE_S
+    from hocket.scheduler.store.opening import stop_member
+
+    asyncio.run(stop_member(data, GRACE_S))
+
+
+def _confirm(warning: str, absent: frozenset[int], yes: bool) -> None:
+    if absent:
+        warning += f" Replica {' and '.join(map(str, sorted(absent)))} must be switched off."
+    if not yes and not sys.stdin.isatty():
+        raise HocketError(f"nothing was done. {warning} Add --yes to go on.")
+    if not yes:
+        typer.confirm(f"{warning} Go on?", abort=True)
+
+
+def _run(
+    site: Path | None, action: Callable[["Operator"], Awaitable[T]], replica: int | None = None
+) -> T:
+    from hocket.scheduler.store.operator import operate
+
+    async def act() -> T:
+        async with operate(find_site(site), replica) as operator:
+            return await action(operator)
+
+    return asyncio.run(act())

@@ -1,0 +1,158 @@
+"""Old disks, empty disks and power cuts, with real etcd."""
+
+import asyncio
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from hocket.model.errors import HocketError
+from hocket.scheduler.store.client import Range, StoreReplaced
+from hocket.scheduler.store.gateway import OutcomeUnknown
+from hocket.scheduler.store.operator import operate
+from tests.scheduler.store.members import Members, running_members
+
+A, B, C = range(3)
+
+
+async def assert_closed(members: Members) -> None:
+    for _ in members.all:
+        with pytest.raises(OutcomeUnknown):
+            await members.store.transact([], [Range(b"n/", b"n0")])
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_forgetful_member_and_a_stale_one_make_no_quorum(tmp_path: Path, disk: str) -> None:
+    """Plain etcd would now serve a store that lacks every write which A and B acknowledged."""
+
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            await members.write(0)
+            old = members.copy_disk(B) if disk == "old" else None
+            members.signal(C, signal.SIGSTOP)
+            await members.write(*range(1, 100))
+            await members.kill(A, B, C)
+            members.swap_disk(B, old)
+            await members.start(B, C)
+            await members.until_saying(B, "replica 0 may hold writes that no other disk has")
+            await assert_closed(members)
+            await members.start(A)
+            assert await members.written() == list(range(100))
+            assert members.store.restored_s == 0
+
+    asyncio.run(story())
+
+
+def test_a_rejoined_member_has_everything(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            old = members.copy_disk(B)
+            await members.write(*range(10))
+            for member, copy in ((B, old), (C, None), (A, None)):
+                await members.kill(member)
+                members.swap_disk(member, copy)
+                await members.start(member)
+                await members.until_voting(A, B, C)
+            assert await members.written() == list(range(10))
+
+    asyncio.run(story())
+
+
+def test_a_power_cut_keeps_the_write_that_was_acknowledged_last(tmp_path: Path) -> None:
+    """No disk need say yet that it was committed."""
+
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            for cut in range(3):
+                await members.until_voting(A, B, C)
+                pids = [members.pid(member) for member in members.all]
+                await members.write(cut)
+                for pid in pids:
+                    os.kill(pid, signal.SIGKILL)
+                await members.kill(A, B, C)
+                await members.start(A, B, C)
+                assert await members.written() == list(range(cut + 1))
+
+    asyncio.run(story())
+
+
+def test_a_restarted_replica_adopts_its_member_unless_its_disk_was_swapped(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            before = [members.pid(member) for member in members.all]
+            await members.stop_replica(A, B, C)
+            await members.write(1)
+            members.swap_disk(C, None)
+            await members.start(A, B, C)
+            await members.until_voting(A, B, C)
+            after = [members.pid(member) for member in members.all]
+            assert after[:C] == before[:C]
+            assert after[C] != before[C]
+
+    asyncio.run(story())
+
+
+def test_two_of_five_rejoin_at_once_and_three_make_the_rest_stop(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=5) as members:
+            for step, victims in enumerate([(0, 1), (1, 2, 3)]):
+                await members.write(step)
+                await members.kill(*victims)
+                members.swap_disk(1, None)
+                await members.start(*victims)
+                await members.until_voting(*members.all)
+            assert await members.written() == [0, 1]
+
+    asyncio.run(story())
+
+
+def test_the_operator_recovers_without_a_member_which_may_then_return(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await members.write(1)
+            with pytest.raises(HocketError, match="nothing to recover"):
+                await operator.recover(frozenset())
+            await members.stop_replica(C)
+            await members.kill(A, B)
+            await members.start(A, B)
+            await members.until_saying(A, "hocket store recover")
+            await operator.recover(await operator.absent())
+            members.store = members.new_client()
+            await members.write(2)
+            assert members.store.restored_s
+            await members.start(C)
+            await members.until_voting(A, B, C)
+            assert await members.written() == [1, 2]
+
+    asyncio.run(story())
+
+
+def test_empty_disks_wait_for_a_backup_and_old_clients_are_shut_out(tmp_path: Path) -> None:
+    async def story() -> None:
+        backup = tmp_path / "backup"
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await members.write(1)
+            await operator.back_up(backup)
+            await members.write(2)
+            await members.kill(A, B, C)
+            for member in members.all:
+                members.swap_disk(member, None)
+            await members.start(A, B, C)
+            await members.until_saying(A, "no member has any data")
+            await assert_closed(members)
+
+            for _ in range(2):  # first on empty disks, then over a running store
+                await operator.restore(backup, frozenset())
+                with pytest.raises(StoreReplaced):
+                    await members.write(3)
+                members.store = members.new_client()
+                assert await members.written() == [1]
+                await members.write(4)
+
+            backup.write_bytes(backup.read_bytes()[:-1] + b"?!")
+            with pytest.raises(HocketError, match="not a whole backup"):
+                await operator.restore(backup, frozenset())
+            assert await members.written() == [1, 4]
+
+    asyncio.run(story())

@@ -1,0 +1,118 @@
+from collections.abc import Sequence
+from typing import Literal
+
+import pytest
+
+from hocket.scheduler.store.member import rules
+from hocket.scheduler.store.member.rules import (
+    Follow,
+    Halt,
+    Join,
+    Order,
+    Pledge,
+    Position,
+    Roll,
+    Running,
+    Seed,
+    Stop,
+    Stopped,
+    Wait,
+    decide,
+)
+from tests.scheduler.store.model import Rules, World
+
+SEEDS = range(60)
+
+
+def stopped(index: int | None, order: Order | None = None) -> Stopped:
+    return Stopped(Stop(f"at {index}", 0, Position(1, 1, index) if index else None, order))
+
+
+def pledged(view: Sequence[Stopped | None]) -> list[Stopped | None]:
+    roll = Roll(tuple(status.stop if status else None for status in view))
+    return [status and Stopped(status.stop, roll.name) for status in view]
+
+
+def why(instruction: rules.Instruction) -> str:
+    assert isinstance(instruction, Wait)
+    return instruction.why
+
+
+def test_a_stopped_member_joins_the_newest_generation_with_a_leader() -> None:
+    view: rules.View = [stopped(9), Running(1, led=True), Running(2, led=True)]
+    assert decide(0, view, 0) == Join(through=2, generation=2)
+    assert isinstance(decide(1, view, 0), Halt)
+
+
+def test_a_lone_survivor_keeps_running_until_everyone_is_back() -> None:
+    assert "replica 2" in why(decide(0, [Running(1), stopped(5), None], 99))
+    assert isinstance(decide(0, [Running(1), stopped(5), stopped(4)], 0), Halt)
+
+
+def test_two_survivors_are_given_time_to_elect() -> None:
+    view: rules.View = [Running(1), Running(1), stopped(4)]
+    assert isinstance(decide(0, view, 1), Wait)
+    assert isinstance(decide(0, view, 2 * rules.PATIENCE_S), Halt)
+
+
+def test_the_furthest_disk_is_the_seed_once_all_have_pledged() -> None:
+    view = [stopped(5), stopped(9), stopped(None)]
+    assert isinstance(decide(1, view, 0), Pledge)
+    agreed = pledged(view)
+    assert isinstance(decide(1, [view[0], *agreed[1:]], 0), Wait)
+    assert isinstance(decide(0, agreed, 0), Wait)
+    assert decide(1, agreed, 0) == Seed("disk", may_have_lost=False)
+    assert agreed[0]
+    founding = [agreed[0], Running(2, agreed[0].pledge), agreed[2]]
+    assert decide(0, founding, 0) == Follow(1)
+    assert isinstance(decide(1, founding, 99), Wait)
+
+
+@pytest.mark.parametrize(
+    ("indexes", "command", "source"),
+    [((None, None, None), "create", "nothing"), ((7, None, None), "recover", "disk")],
+)
+def test_empty_disks_wait_for_the_operator(
+    indexes: tuple[int | None, ...],
+    command: Literal["create", "recover"],
+    source: Literal["nothing", "disk"],
+) -> None:
+    view = [stopped(index) for index in indexes]
+    assert f"hocket store {command}" in why(decide(0, pledged(view), 0))
+    view[0] = stopped(indexes[0], Order(command))
+    assert decide(0, pledged(view), 0) == Seed(source, may_have_lost=command == "recover")
+
+
+def test_no_order_to_create_wipes_a_disk_with_data() -> None:
+    view = [stopped(None, Order("create")), stopped(None), stopped(7)]
+    assert all(isinstance(decide(me, pledged(view), 0), Wait) for me in range(3))
+
+
+def test_no_order_lets_a_minority_go_on() -> None:
+    view = [stopped(7, Order("recover", without=frozenset({1, 2}))), None, None]
+    assert isinstance(decide(0, pledged(view), 0), Wait)
+
+
+def live_through(seed: int, count: int, deciding: Rules = decide) -> None:
+    world = World(seed, count, deciding)
+    world.run(3000)
+    world.calm = True
+    world.run(1000)
+    assert all(isinstance(m.status, Running) and m.status.led for m in world.members), seed
+    assert world.write(0)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_no_run_loses_a_write_and_every_run_heals(count: int) -> None:
+    for seed in SEEDS:
+        live_through(seed, count)
+
+
+def test_the_model_catches_rules_that_trust_a_majority_of_disks(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(rules, "_missing", lambda view: [0] if view.count(None) > 1 else [])
+    monkeypatch.setattr(Roll, "is_whole", True)
+    with pytest.raises(AssertionError, match="serves without writes"):
+        for seed in SEEDS:
+            live_through(seed, 3)
