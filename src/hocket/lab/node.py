@@ -8,6 +8,7 @@ import psutil
 
 from hocket.lab.keeper import Keeper
 from hocket.lab.processes import is_alive, kill, send_signal, with_descendants
+from hocket.lab.teardown import store_members
 
 
 class Node:
@@ -48,4 +49,4 @@ class Node:
 
     def _processes(self, children: bool) -> list[psutil.Process]:
         itself = [] if self.process is None else [self.process]
-        return with_descendants(itself) if children else itself
+        return with_descendants(itself + store_members(self.data)) if children else itself

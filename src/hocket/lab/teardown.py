@@ -10,6 +10,7 @@ import psutil
 from hocket.lab.keeper import Keeper
 from hocket.lab.processes import power_off, variable_of, with_descendants
 from hocket.model.errors import HocketError
+from hocket.scheduler.store.member.process import Etcd
 
 _LAB_VARIABLE = "HOCKET_LAB"
 _MARKER = "lab"
@@ -30,10 +31,16 @@ def take_down(folder: Path) -> bool:
     """End the lab in this folder, even one that has lost its keeper. False if there is none."""
     if not (folder / _MARKER).exists():
         return False
-    while processes := _marked_processes(folder):
+    while processes := _marked_processes(folder) + store_members(folder):
         power_off(with_descendants(processes))
     shutil.rmtree(folder, ignore_errors=True)
     return True
+
+
+def store_members(folder: Path) -> list[psutil.Process]:
+    """A member outlives its replica, and has none of the lab's environment."""
+    pids = {member.pid for member in Etcd.find(folder)}
+    return [process for process in psutil.process_iter() if process.pid in pids]
 
 
 def _lab_environment(folder: Path) -> dict[str, str]:
