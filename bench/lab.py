@@ -15,12 +15,12 @@ import json
 import os
 import random
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from hocket.lab.lab import LINK_GBPS, Lab, lab_cluster
 from hocket.lab.trial import Emulation, Loops, Slowdown, Trial, at_least
@@ -35,7 +35,9 @@ CLUSTER = lab_cluster(racks=12, servers_per_rack=3)
 FAMILIES_MS = (300, 500, 800)
 STRETCH_LOOPS = 100
 CORES_FOR_TWO_LABS = 4
+POLICIES: tuple[Policy, ...] = ("hocket", "best-fit")
 
+Result = TypeVar("Result")
 Placements = Mapping[Emulation, tuple[int, ...]]
 
 
@@ -72,6 +74,12 @@ def _draw_loops_ms(family_ms: float, draws: random.Random) -> list[float]:
 def open_trial(cluster: Cluster, policy: Policy) -> Iterator[Trial]:
     with Lab(cluster, Path(tempfile.mkdtemp(prefix="hocket-bench-")), policy=policy) as lab:
         yield Trial(lab)
+
+
+def side_by_side(measure: Callable[[Policy], Result]) -> list[Result]:
+    """For `hocket` and for `best-fit`: at once if there are cores enough, and otherwise in turn."""
+    with ThreadPoolExecutor(2 if len(os.sched_getaffinity(0)) >= CORES_FOR_TWO_LABS else 1) as pool:
+        return list(pool.map(measure, POLICIES))
 
 
 def run(policy: Policy, jobs: list[Emulation], loops: int) -> Run:
@@ -158,9 +166,7 @@ def main() -> None:
     parser.add_argument("--loops", type=int, default=500, help="of the slowest job, in each run")
     options = parser.parse_args()
     jobs = draw_jobs(options.seed)
-    policies: list[Policy] = ["hocket", "best-fit"]
-    with ThreadPoolExecutor(2 if len(os.sched_getaffinity(0)) >= CORES_FOR_TWO_LABS else 1) as pool:
-        hocket, best_fit = pool.map(lambda policy: run(policy, jobs, options.loops), policies)
+    hocket, best_fit = side_by_side(lambda policy: run(policy, jobs, options.loops))
     print_jobs(hocket, best_fit)
     result = figures(hocket, best_fit, options.seed)
     print(json.dumps({"seed": options.seed} | {key: round(x, 4) for key, x in result.items()}))

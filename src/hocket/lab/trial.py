@@ -10,7 +10,7 @@ import numpy as np
 from hocket.client import JobSpec
 from hocket.lab.emulated.record import Looped, Record, read_records
 from hocket.lab.lab import Lab
-from hocket.model.api import FINISHED
+from hocket.model.api import FINISHED, JobDetail
 from hocket.model.errors import HocketError
 from hocket.model.flows import link_shares
 from hocket.model.job import Profile
@@ -80,7 +80,7 @@ class Trial:
         for job in jobs:
             self.submit(job)
             deadline_s = time.monotonic() + START_TIMEOUT_S
-            while self._client.status(self.ids[job]).state == "queued":
+            while self.status(job).state == "queued":
                 if time.monotonic() > deadline_s:
                     raise HocketError(f"job {job.name} was not placed in {START_TIMEOUT_S:g} s")
                 time.sleep(0.05)
@@ -100,8 +100,11 @@ class Trial:
         """Its first rank's."""
         return next(read_records(self._records, f"{self.ids[job]}.*.0"), None)
 
+    def status(self, job: Emulation) -> JobDetail:
+        return self._client.status(self.ids[job])
+
     def servers(self, job: Emulation) -> tuple[int, ...]:
-        return tuple(rank.server for rank in self._client.status(self.ids[job]).ranks)
+        return tuple(rank.server for rank in self.status(job).ranks)
 
     def neighbours(self) -> Iterator[tuple[Emulation, Emulation]]:
         """Every two jobs that share a link."""

@@ -1,0 +1,120 @@
+"""Goodput in real bytes: one stream of arriving jobs, under `hocket` and under `best-fit`.
+
+The workload is one of the `narrow` family, made to fit a machine: 40 servers, rates 3,000 times
+lower, and arrivals, lengths and time limits 60 times shorter. Loops keep their length. It offers
+more work than the cluster can do. The simulator runs the very same workload beside the labs.
+"""
+
+import argparse
+import json
+import math
+import statistics
+import time
+
+from msgspec.structs import replace
+
+from bench.lab import open_trial, side_by_side
+from hocket.lab.lab import LINK_GBPS, lab_cluster
+from hocket.lab.trial import Emulation, Trial
+from hocket.model.planning import Policy
+from hocket.sim.generator import generate
+from hocket.sim.presets import PRESETS
+from hocket.sim.simulation import simulate
+from hocket.sim.workload import JobSpec, Workload
+
+CLUSTER = lab_cluster(racks=10, servers_per_rack=4)
+SIZES = {8: 10, 16: 15, 24: 25, 40: 25, 48: 15, 56: 10}
+RATE_SCALE = LINK_GBPS / 300
+TIME_SCALE = 1 / 60
+WARM_UP_MIN = 2
+
+
+def draw_workload(seed: int, minutes: float) -> Workload:
+    preset = replace(
+        PRESETS["narrow"],
+        racks=CLUSTER.racks,
+        servers_per_rack=CLUSTER.servers // CLUSTER.racks,
+        sizes=SIZES,
+        warm_up_h=WARM_UP_MIN,
+        measured_h=minutes,
+        load=1.1,
+        backlog=10,
+    )
+    full = generate(preset, seed)
+    jobs = tuple(map(_shrunk, full.jobs))
+    return Workload(CLUSTER, jobs, full.from_s * TIME_SCALE, full.to_s * TIME_SCALE)
+
+
+def _shrunk(job: JobSpec) -> JobSpec:
+    return replace(
+        job,
+        submit_s=job.submit_s * TIME_SCALE,
+        iterations=math.ceil(job.iterations * TIME_SCALE),
+        gbps=job.gbps * RATE_SCALE,
+        time_limit_s=job.time_limit_s and job.time_limit_s * TIME_SCALE,
+    )
+
+
+def run(policy: Policy, workload: Workload) -> dict[str, float]:
+    with open_trial(CLUSTER, policy) as trial:
+        origin_s = time.time()
+        for seed, job in enumerate(workload.jobs):
+            time.sleep(max(0, origin_s + job.submit_s - time.time()))
+            servers = CLUSTER.servers_for(job.accelerators)
+            trial.submit(
+                Emulation(job.name, servers, job.profile, seed, job.iterations, job.time_limit_s)
+            )
+        time.sleep(max(0, origin_s + workload.to_s - time.time()))
+        window_s = (origin_s + workload.from_s, origin_s + workload.to_s)
+        return _from_records(trial, *window_s) | _from_scheduler(trial, *window_s)
+
+
+def _from_records(trial: Trial, from_s: float, to_s: float) -> dict[str, float]:
+    worth_s = held_s = 0.0
+    for job in trial.ids:
+        if record := trial.record(job):
+            ends_s = ((loop.began_ms + loop.burst_ms) / 1000 for loop in record.loops)
+            loops = sum(from_s <= end_s < to_s for end_s in ends_s)
+            worth_s += job.servers * loops * job.profile.iteration_ms / 1000
+            exited_s = record.exited.at_ms / 1000 if record.exited else to_s
+            inside_s = min(exited_s, to_s) - max(record.started.at_ms / 1000, from_s)
+            held_s += job.servers * max(0, inside_s)
+    all_s = CLUSTER.servers * (to_s - from_s)
+    return {"goodput": worth_s / all_s, "occupancy": held_s / all_s, "efficiency": worth_s / held_s}
+
+
+def _from_scheduler(trial: Trial, from_s: float, to_s: float) -> dict[str, float]:
+    jobs = [trial.status(job) for job in trial.ids]
+    starts_s = [(job.submitted_s, min(job.started_s or to_s, to_s)) for job in jobs]
+    for job in jobs:
+        if job.state == "failed":
+            print(f"{job.name} failed: {job.reason}")
+    return {
+        "wait_mean_s": statistics.mean(at - since for since, at in starts_s if at >= from_s),
+        "succeeded": sum(job.state == "succeeded" for job in jobs),
+        "failed": sum(job.state == "failed" for job in jobs),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--minutes", type=float, default=13, help="measured, after a warm-up")
+    options = parser.parse_args()
+    workload = draw_workload(options.seed, options.minutes)
+
+    def figures(policy: Policy) -> dict[str, float]:
+        measured = run(policy, workload)
+        simulated = simulate(workload, policy, stride=1).summary.goodput
+        return {
+            key: round(x, 4) for key, x in (measured | {"simulated_goodput": simulated}).items()
+        }
+
+    hocket, best_fit = side_by_side(figures)
+    gain = round(hocket["goodput"] / best_fit["goodput"], 4)
+    about = {"seed": options.seed, "jobs": len(workload.jobs), "goodput_gain": gain}
+    print(json.dumps(about | {"hocket": hocket, "best_fit": best_fit}))
+
+
+if __name__ == "__main__":
+    main()
