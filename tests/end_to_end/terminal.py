@@ -12,7 +12,7 @@ import psutil
 
 from hocket.lab.emulated.record import Record, read_records
 from hocket.lab.processes import is_alive, variable_of, with_descendants
-from tests.waiting import eventually
+from tests.waiting import DEADLINE_S, eventually
 
 HOCKET = str(Path(sysconfig.get_path("scripts")) / "hocket")
 
@@ -36,7 +36,9 @@ class Terminal:
 
     def attempt(self, line: str, *more: str) -> subprocess.CompletedProcess[str]:
         command = [*self._command, *line.split(), *more]
-        return subprocess.run(command, capture_output=True, check=False, **self._place)
+        return subprocess.run(
+            command, capture_output=True, check=False, timeout=DEADLINE_S, **self._place
+        )
 
     def run(self, line: str, *more: str) -> str:
         result = self.attempt(line, *more)

@@ -30,8 +30,9 @@ def ordinary_user() -> Iterator[Terminal]:
     folder = Path(tempfile.mkdtemp())
     if os.geteuid() == 0:
         os.chown(folder, NOBODY, NOBODY)
-    yield Terminal(folder, AS_NOBODY.split() if os.geteuid() == 0 else [])
-    shutil.rmtree(folder)
+    as_nobody = [*AS_NOBODY.split(), "env", f"HOME={folder}"]
+    yield Terminal(folder, as_nobody if os.geteuid() == 0 else [])
+    shutil.rmtree(folder, ignore_errors=True)
 
 
 def await_welcome(up: subprocess.Popen[str]) -> None:
@@ -62,7 +63,7 @@ def test_ctrl_c_ends_a_lab_on_loopback(tmp_path: Path) -> None:
 @pytest.mark.usefixtures("namespaces")
 def test_an_ordinary_users_lab_leaves_nothing_when_it_is_killed(ordinary_user: Terminal) -> None:
     hocket = ordinary_user
-    with hocket.open(f"up {SMALL}") as up:
+    with hocket.open(f"up {SMALL} --policy best-fit") as up:
         try:
             await_welcome(up)
             sleeper = hocket.script("-n 1", "setsid sleep 600 & wait")

@@ -80,7 +80,7 @@ def demo(
     seconds: Annotated[float, typer.Option(min=5, help="How long each half lasts.")] = 40,
     loopback: Loopback = False,
 ) -> None:
-    """Run four jobs in a lab of their own, first untimed and then timed, and compare."""
+    """Run six jobs in a lab of their own, first untimed and then timed, and compare."""
     from hocket.lab.demo import run_demo
     from hocket.lab.picture import draw
     from hocket.lab.trial import Slowdown

@@ -1,4 +1,4 @@
-"""The demo: four jobs on a fabric where they must share links, first running free, then timed."""
+"""The demo: six jobs on a fabric where they must share links, first running free, then timed."""
 
 import tempfile
 import time
@@ -10,13 +10,16 @@ from hocket.lab.lab import LINK_GBPS, Lab, lab_cluster
 from hocket.lab.trial import Emulation, Loops, Trial
 from hocket.model.job import Profile
 
-# Three servers do not fit a rack of two, so every job shares a rack, and its links, with another.
-CLUSTER = lab_cluster(racks=6, servers_per_rack=2)
+# A job of five servers leaves one idle in a rack. So a job of two must take two of those, and
+# share the links of two racks with the jobs that are there.
+CLUSTER = lab_cluster(racks=8, servers_per_rack=3)
 JOBS = (
-    Emulation("vision-a", 3, Profile(300, 0.45, LINK_GBPS), seed=1),
-    Emulation("speech-a", 3, Profile(490, 0.44, LINK_GBPS), seed=2),
-    Emulation("vision-b", 3, Profile(310, 0.44, LINK_GBPS), seed=3),
-    Emulation("speech-b", 3, Profile(510, 0.45, LINK_GBPS), seed=4),
+    Emulation("vision-a", 5, Profile(300, 0.45, LINK_GBPS), seed=1),
+    Emulation("speech-a", 5, Profile(490, 0.44, LINK_GBPS), seed=2),
+    Emulation("vision-c", 5, Profile(314, 0.43, LINK_GBPS), seed=3),
+    Emulation("speech-c", 5, Profile(501, 0.45, LINK_GBPS), seed=4),
+    Emulation("vision-b", 2, Profile(307, 0.44, LINK_GBPS), seed=5),
+    Emulation("speech-b", 2, Profile(512, 0.44, LINK_GBPS), seed=6),
 )
 
 
@@ -27,10 +30,10 @@ class Demo(NamedTuple):
 
 
 def run_demo(phase_s: float, loopback: bool, tell: Callable[[str], None]) -> Demo:
-    tell(f"Starting a lab: a store, 3 replicas and {CLUSTER.servers} servers in racks of 2.")
+    tell(f"Starting a lab: a store, 3 replicas and {CLUSTER.servers} servers in racks of 3.")
     with Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-demo-")), loopback=loopback) as lab:
         trial = Trial(lab)
-        tell(f"Submitting {len(JOBS)} jobs of 3 servers each.")
+        tell(f"Submitting {len(JOBS)} jobs that compute, then send real bytes.")
         trial.start(JOBS)
         neighbours = list(trial.neighbours())
         for first, second in neighbours:

@@ -11,7 +11,7 @@ from hocket.lab.emulated.record import Looped
 from hocket.lab.trial import Emulation, Loops, Slowdown
 
 CLOSE_UP_MS = 4000.0
-COLOURS = ("#2a6fbb", "#63b5e5", "#2e8b57", "#8fcf7a")
+COLOURS = ("#1d4f91", "#3d8bd4", "#8cc4ee", "#1f6b43", "#4ba46a", "#a3d593")
 COLLISION = "#d62728"
 HOLD = "#c4c4c4"
 
@@ -21,10 +21,9 @@ Pair = tuple[Emulation, Emulation]
 
 def draw(free: Loops, timed: Loops, pairs: Sequence[Pair], path: Path) -> None:
     """`pairs` are the jobs that share links."""
-    figure = Figure(figsize=(11, 7), layout="constrained")
-    panels = figure.subplot_mosaic("FF;TT;ft", height_ratios=(3, 3, 3.4))
-    jobs = list(dict.fromkeys([job for pair in pairs for job in pair] + list(free)))
-    colours = dict(zip(jobs, COLOURS, strict=True))
+    figure = Figure(figsize=(11, 8), layout="constrained")
+    panels = figure.subplot_mosaic("FF;TT;ft", height_ratios=(1, 1, 1))
+    colours = dict(zip(sorted(free), COLOURS, strict=True))
     collisions = list(_collisions(free, pairs))
     worst_ms = max(collisions, key=lambda found: found[1][1] - found[1][0])[1][0]
     latest_ms = min(loops[-1].began_ms for loops in timed.values())
@@ -37,7 +36,7 @@ def draw(free: Loops, timed: Loops, pairs: Sequence[Pair], path: Path) -> None:
     panels["f"].set_ylabel("loop time over its ideal")
     panels["t"].sharey(panels["f"])
     panels["t"].set_ylim(0.9, max(panels[name].dataLim.y1 for name in "ft") + 0.05)
-    meanings = {"burst": COLOURS[0], "two bursts on one link": COLLISION, "held for its turn": HOLD}
+    meanings = {"burst": COLOURS[1], "two bursts on one link": COLLISION, "held for its turn": HOLD}
     keys = [Patch(color=colour, label=label) for label, colour in meanings.items()]
     figure.legend(handles=keys, loc="outside upper right", ncols=3, frameon=False)
     for axes in panels.values():
@@ -48,7 +47,7 @@ def draw(free: Loops, timed: Loops, pairs: Sequence[Pair], path: Path) -> None:
 def _close_up(
     axes: Axes, loops: Loops, pairs: Sequence[Pair], colours: dict[Emulation, str], from_ms: float
 ) -> None:
-    rows = {job: row + row // 2 * 0.6 for row, job in enumerate(colours)}
+    rows = {job: row + row // 3 * 0.6 for row, job in enumerate(colours)}
 
     def bars(job: Emulation, spans: Sequence[Span], colour: str, height: float) -> None:
         ranges = [((start - from_ms) / 1000, (end - start) / 1000) for start, end in spans]
