@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo test lint format lock
+.PHONY: setup demo browser test lint format lock
 
 setup: .venv/ready .venv/compiled
 
@@ -27,7 +27,13 @@ demo: setup
 		echo "pip has no CPU build of PyTorch, so its tests are skipped: see docs/pytorch.md"
 	touch $@
 
-test: lint .venv/torch
+# The dashboard's tests drive Chromium, and are skipped without it.
+browser:
+	@command -v chromium >/dev/null || { \
+		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends chromium; } >/dev/null; \
+	} || echo "There is no Chromium, so the dashboard's tests are skipped: sudo apt-get install chromium"
+
+test: lint .venv/torch browser
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
 
 lint: setup

@@ -26,9 +26,8 @@ JOBS_A_PAGE = 1000
 
 class JobFailed(HocketError):
     def __init__(self, job: JobSummary) -> None:
-        super().__init__(f"job {job.job} {_outcome(job)}")
-        code = job.exit_code or 1
-        self.exit_code = code if code > 0 else 128 - code
+        super().__init__(f"job {job.job} {job.outcome}")
+        self.exit_code = job.exit_code or 1
 
 
 def jobs(
@@ -176,11 +175,6 @@ def _printable(text: str) -> str:
     return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
 
 
-def _outcome(job: JobSummary) -> str:
-    verb = "was cancelled" if job.state == "cancelled" else job.state
-    return f"{verb}: {job.reason}" if job.reason else verb
-
-
 def _time(job: JobSummary) -> str:
     """How long it has waited, or else how long its latest attempt has run."""
     began_s = job.submitted_s if job.state == "queued" else job.started_s or job.submitted_s
@@ -188,7 +182,9 @@ def _time(job: JobSummary) -> str:
 
 
 def _row(job: JobSummary) -> list[object]:
-    remark = job.reason or ("takes turns" if job.timed and job.state == "running" else "")
+    remark = _printable(job.reason) or (
+        "takes turns" if job.timed and job.state == "running" else ""
+    )
     state = coloured(job.state)
     return [job.job, job.name, job.user, state, job.accelerators, job.priority, _time(job), remark]
 
@@ -200,7 +196,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
         "State": f"{coloured(job.state)} {when} {_time(job)}",
-        "Reason": job.reason,
+        "Reason": _printable(job.reason),
         "Exit code": None if job.exit_code is None else str(job.exit_code),
         "Attempt": spec.restarts and f"{job.attempt} of at most {spec.restarts + 1}",
         "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",

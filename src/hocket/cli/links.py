@@ -39,7 +39,7 @@ def _show_links(links: Sequence[LinkView], as_json: bool) -> None:
         print_json(links)
     else:
         print_table(
-            ["link", "state", "capacity", "jobs", "timed", "mean", "peak"], map(_row, links)
+            ["link", "state", "capacity", "jobs", "take-turns", "mean", "peak"], map(_row, links)
         )
 
 
@@ -53,8 +53,8 @@ def _show_circle(circle: Circle, as_json: bool) -> None:
     span_ms = max((arc.turns.period_ms for arc in circle.arcs if arc.turns), default=0)
     typer.echo()
     print_table(
-        ["job", "sends", "loop", "burst", "period", "turns"],
-        [[arc.job, *_arc_cells(arc), _strip(arc, span_ms)] for arc in circle.arcs],
+        ["job", "name", "sends", "loop", "burst", "period", "turns"],
+        [[arc.job, arc.name, *_arc_cells(arc), _strip(arc, span_ms)] for arc in circle.arcs],
     )
     if span_ms:
         note(f"\nEach strip is the same {words.ms(span_ms)}, with the job's planned bursts in it.")
@@ -71,7 +71,7 @@ def _row(link: LinkView) -> list[object]:
         coloured(state),
         words.rate(link.gbps),
         ",".join(link.jobs),
-        link.timed_jobs,
+        link.take_turns if len(link.jobs) > 1 else None,
         *load,
     ]
 

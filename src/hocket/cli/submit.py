@@ -15,7 +15,7 @@ from hocket.client import Client, JobSpec, OutcomeUnknown, new_key
 from hocket.model.api import Acknowledgement
 from hocket.model.errors import HocketError
 from hocket.model.job import Pattern
-from hocket.model.spec import ProcessPer
+from hocket.model.spec import ProcessPer, in_words
 from hocket.site.files import read_toml
 
 QUEUE, STOP, TRAFFIC = "In the queue", "Stopping and restarting", "Traffic (learned if left out)"
@@ -138,8 +138,7 @@ def _spec(file: Path | None, options: dict[str, Any]) -> JobSpec:
     try:
         return msgspec.convert(fields, JobSpec)
     except msgspec.ValidationError as error:
-        problem, _, field = str(error).partition(" - at `$.")
-        raise HocketError(f"{field.rstrip('`') or 'the job'} is not valid: {problem}") from None
+        raise HocketError(in_words(error)) from None
 
 
 def _send(client: Client, spec: JobSpec, key: str) -> Acknowledgement:

@@ -76,6 +76,10 @@ class JobQuery(Input, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=1000)] = 100
 
 
+class QueueQuery(Input, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
+
+
 class LogQuery(Input, frozen=True):
     rank: Index = 0  # one log a server
     attempt: Index | None = None  # none: the latest
@@ -140,9 +144,15 @@ class JobSummary(Struct, frozen=True):
     started_s: float | None  # when its latest attempt was placed
     finished_s: float | None
 
+    @property
+    def outcome(self) -> str:
+        """How it ended, to follow its number in a sentence."""
+        verb = "was cancelled" if self.state == "cancelled" else self.state
+        return f"{verb}, because {self.reason}" if self.reason else verb
+
 
 class JobList(Struct, frozen=True):
-    jobs: list[JobSummary]  # newest first
+    jobs: list[JobSummary]
     more: bool
 
 
@@ -232,7 +242,7 @@ class LinkView(Struct, frozen=True):
     gbps: float
     built_gbps: float
     jobs: list[str]
-    timed_jobs: int
+    take_turns: Literal["all", "some", "none"]  # which pairs of its jobs keep step
     peak_gbps: float  # if all its jobs burst at once
     mean_gbps: float
 
@@ -245,6 +255,7 @@ class Arc(Struct, frozen=True):
     """A job on a link's circle. Its planned burst begins at `turns.shift_ms`."""
 
     job: str
+    name: str  # empty for another user's job
     gbps: float  # on this link; 0 until its profile is known
     profile: Profile | None
     turns: Turns | None

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+MOST_LAPS = 4  # jobs keep step if neither period is more than this many of their common beat
+
 
 class Placement(Struct, frozen=True):
     servers: tuple[int, ...]  # in rank order
@@ -14,6 +16,11 @@ class Turns(Struct, frozen=True):
     period_ms: float
     shift_ms: float
     slip_ms: float  # a job this late for its turn still takes it
+
+    def keeps_step_with(self, other: "Turns") -> bool:
+        """Whether the two grids repeat together within a few periods."""
+        shorter_ms, longer_ms = sorted((self.period_ms, other.period_ms))
+        return any(laps * shorter_ms % longer_ms == 0 for laps in range(1, MOST_LAPS + 1))
 
 
 class Pin(Struct, frozen=True, array_like=True):

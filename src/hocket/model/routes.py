@@ -42,7 +42,8 @@ HTTP_STATUS: dict[api.ProblemCode, int] = {
 ANSWER_WITHIN_S = 5.0  # a replica that is running answers every request in about this time
 
 SUBMIT = Route("POST", "/v1/jobs", api.Submission, api.Acknowledgement, "Submit a job")
-JOBS = Route("GET", "/v1/jobs", api.JobQuery, api.JobList, "List jobs")
+JOBS = Route("GET", "/v1/jobs", api.JobQuery, api.JobList, "List jobs, newest first")
+QUEUE = Route("GET", "/v1/queue", api.QueueQuery, api.JobList, "List the longest queued jobs")
 STATUS = Route("GET", "/v1/jobs/{job}", api.Input, api.JobDetail, "Show a job")
 WHY = Route("GET", "/v1/jobs/{job}/why", api.Input, api.Why, "Explain a job")
 LOG = Route("GET", "/v1/jobs/{job}/log", api.LogQuery, api.LogPage, "Read part of a rank's log")

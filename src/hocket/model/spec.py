@@ -9,10 +9,21 @@ from msgspec import Meta, Struct
 
 from hocket.model.job import Pattern, Profile
 
-Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)", max_length=128)]
-Text = Annotated[str, Meta(pattern=r"^[^\x00]*$", max_length=32_768)]
-Line = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f]*$(?!\n)", max_length=256)]
-Variable = Annotated[str, Meta(pattern=r"^[^\x00=]+$", max_length=256)]
+_NAME = r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)"
+_TEXT = r"^[^\x00]*$"
+_LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
+_VARIABLE = r"^[^\x00=]+$"
+_IN_WORDS = {
+    _NAME: "letters, digits and _.@:+=-",
+    _TEXT: "text without a NUL",
+    _LINE: "one line of text",
+    _VARIABLE: "the name of a variable",
+}
+
+Name = Annotated[str, Meta(pattern=_NAME, max_length=128)]
+Text = Annotated[str, Meta(pattern=_TEXT, max_length=32_768)]
+Line = Annotated[str, Meta(pattern=_LINE, max_length=256)]
+Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
 ProcessPer = Literal["accelerator", "server"]
@@ -53,6 +64,14 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
+
+
+def in_words(error: Exception) -> str:
+    """A decoder's complaint, with the field first and no regular expression in it."""
+    problem, _, field = str(error).partition(" - at `$.")
+    for pattern, meaning in _IN_WORDS.items():
+        problem = problem.replace(f"`str` matching regex {pattern!r}", meaning)
+    return f"{field.rstrip('`')}: {problem[:1].lower()}{problem[1:]}" if field else problem
 
 
 def new_key() -> str:

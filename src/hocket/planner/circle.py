@@ -8,10 +8,10 @@ overlap is exact and takes no longer to find for unrelated periods than for equa
 
 import math
 
+from hocket.model.plan import MOST_LAPS
 from hocket.planner.compiled import compiled
 
 TICKS_PER_MS = 64  # periods are whole ticks, which floats hold exactly
-MOST_LAPS = 4  # jobs keep step if neither period is more than this many of their small circle
 
 
 @compiled

@@ -9,7 +9,8 @@ import math
 
 import numpy as np
 
-from hocket.planner.circle import MOST_LAPS, whole_ticks
+from hocket.model.plan import MOST_LAPS
+from hocket.planner.circle import whole_ticks
 from hocket.planner.compiled import Floats, compiled
 from hocket.planner.drift import Part, lost_servers
 from hocket.planner.shifts import solve_shifts

@@ -39,10 +39,13 @@ class Call(Generic[Takes]):
     def is_operator(self) -> bool:
         return self.caller.role == "operator"
 
+    def may_touch(self, job: Job) -> bool:
+        return job.user == self.caller.name or self.is_operator
+
     async def job(self) -> Job:
         """The job that the path names, as of now, if the caller may touch it."""
         job = (await self.replica.read()).job(self.path["job"])
-        if job.user != self.caller.name and not self.is_operator:
+        if not self.may_touch(job):
             raise Refused("forbidden", f"job {job.id} is another user's")
         return job
 

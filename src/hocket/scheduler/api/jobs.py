@@ -54,8 +54,18 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     if query.user not in (None, user):
         raise Refused("forbidden", "only an operator sees other users' jobs")
     state = await call.replica.read()
-    found = list(islice(_matching(state, user, query), query.limit + 1))
-    return api.JobList(list(map(summary, found[: query.limit])), more=len(found) > query.limit)
+    return _page(_matching(state, user, query), query.limit)
+
+
+@handlers.of(routes.QUEUE)
+async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
+    queued = (await call.replica.read()).by_state["queued"].values()
+    return _page(filter(call.may_touch, queued), call.input.limit)
+
+
+def _page(jobs: Iterator[Job], limit: int) -> api.JobList:
+    found = list(islice(jobs, limit + 1))
+    return api.JobList(list(map(summary, found[:limit])), more=len(found) > limit)
 
 
 def _matching(state: State, user: str | None, query: api.JobQuery) -> Iterator[Job]:

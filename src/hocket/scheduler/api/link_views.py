@@ -2,11 +2,14 @@
 
 import asyncio
 from collections import defaultdict
-from typing import NamedTuple
+from collections.abc import Callable
+from itertools import combinations
+from typing import Literal, NamedTuple
 
 from hocket.model import api
 from hocket.model.cluster import Cluster
 from hocket.model.flows import link_shares
+from hocket.model.plan import Turns
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
@@ -54,16 +57,27 @@ def link(state: State, number: int, loads: list[Load]) -> api.LinkView:
         gbps=state.ledger.link_gbps.get(number, cluster.link_gbps[number]),
         built_gbps=cluster.link_gbps[number],
         jobs=[job.id for job, _ in loads],
-        timed_jobs=sum(job.plan.turns is not None for job, _ in loads),
+        take_turns=_take_turns([job.plan.turns for job, _ in loads]),
         peak_gbps=sum(gbps for _, gbps in loads),
         mean_gbps=sum(gbps * job.profile.comm_fraction for job, gbps in loads if job.profile),
     )
 
 
-def circle(replica: Replica, number: int, loads: list[Load]) -> api.Circle:
+def _take_turns(plans: list[Turns | None]) -> Literal["all", "some", "none"]:
+    timed = [turns for turns in plans if turns]
+    in_step = [one.keeps_step_with(other) for one, other in combinations(timed, 2)]
+    if not any(in_step):
+        return "none"
+    return "all" if all(in_step) and len(timed) == len(plans) else "some"
+
+
+def circle(
+    replica: Replica, number: int, loads: list[Load], is_visible: Callable[[Job], bool]
+) -> api.Circle:
     arcs = []
     for job, gbps in loads:
         track = replica.telemetry.tracks.get(job.id)
         measured = (track.latest.report, track.latest.last_burst_s) if track else (None, None)
-        arcs.append(api.Arc(job.id, gbps, job.profile, job.plan.turns, *measured))
+        name = job.spec.name if is_visible(job) else ""
+        arcs.append(api.Arc(job.id, name, gbps, job.profile, job.plan.turns, *measured))
     return api.Circle(link(replica.state, number, loads), arcs)

@@ -25,7 +25,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield f"Job {job.job} is held: {job.reason}."
         yield f"An operator decides, with `hocket release {job.job}` or `hocket cancel {job.job}`."
     elif job.state in FINISHED:
-        yield f"Job {job.job} has finished ({job.state}){job.reason and ': '}{job.reason}."
+        yield f"Job {job.job} {job.outcome}."
     elif job.state == "stopping":
         yield f"Job {job.job} is stopping: {job.reason}."
         yield _awaited(job)
@@ -60,8 +60,8 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
         case Waiting("fit", _, loss, until_s):
             when = f"in {words.duration(until_s - cluster.now_s)}" if until_s else "as it waits"
             return (
-                f"{opening} for a better place. It would fit now, but on links where "
-                f"{words.percent(loss or 0)} of its time would be lost to the network. "
+                f"{opening} for a better place. It would fit now, but there the cluster would "
+                f"lose time worth {words.percent(loss or 0)} of the job's own. "
                 f"It stops being choosy {when}."
             )
         case Waiting("quota"):
@@ -90,7 +90,7 @@ def _place(why: Why) -> str:
 
 def _company(why: Why) -> str:
     if not why.shared_links:
-        return "It has to share no link with another job."
+        return "It competes with no other job for a link."
     links_with: dict[tuple[str, ...], list[str]] = {}
     for link in why.shared_links:
         links_with.setdefault(link.jobs, []).append(link.name)

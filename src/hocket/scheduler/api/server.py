@@ -13,7 +13,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from hocket.model.api import MAX_BODY_BYTES, Problem
 from hocket.model.routes import HTTP_STATUS, Route, Takes
-from hocket.model.spec import Name
+from hocket.model.spec import Name, in_words
 from hocket.scheduler.api import jobs, openapi, site
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
@@ -118,7 +118,7 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
             body = await request.read()
         return msgspec.json.decode(body or b"{}", type=route.takes)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise Refused("malformed", str(error)[:500]) from None
+        raise Refused("malformed", in_words(error)[:500]) from None
     except web.HTTPRequestEntityTooLarge:
         raise Refused("too_large", f"a request may have {MAX_BODY_BYTES} bytes at most") from None
     except (OSError, web.RequestPayloadError, HttpProcessingError):

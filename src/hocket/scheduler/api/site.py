@@ -53,7 +53,7 @@ async def links(call: Call[api.Input]) -> api.LinkList:
 async def circle(call: Call[api.Input]) -> api.Circle:
     link = await call.link()
     loads = await call.services.link_loads.by_link(call.replica.state)
-    return link_views.circle(call.replica, link, loads.get(link, []))
+    return link_views.circle(call.replica, link, loads.get(link, []), call.may_touch)
 
 
 @handlers.of(routes.ADD_SERVER)

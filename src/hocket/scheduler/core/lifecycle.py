@@ -59,7 +59,7 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
     job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
     if job.state != "stopping" and (end.cause, end.code) != ("exited", 0):
         job = replace(job, exit_code=end.code, restartable=end.cause != "time_limit")
-        job = _stop(state, job, _failure(f"rank {rank.rank} on {state.server_name(number)}", end))
+        job = _stop(state, job, _failure(rank, state.server_name(number), end))
     if job.gone_ranks < len(job.placement.servers):
         state.put_job(job)
     else:
@@ -100,13 +100,16 @@ def _put_rank(state: State, number: int, old: Rank, new: Rank | None) -> None:
     state.put_server(number, replace(server, ranks=tuple(filter(None, ranks))))
 
 
-def _failure(rank: str, end: Exit) -> str:
+def _failure(rank: Rank, server_name: str, end: Exit) -> str:
+    if end.cause == "exited" and end.detail:
+        return f"{end.detail} on {server_name}"
+    who = f"rank {rank.rank} on {server_name}"
     what = {
-        "exited": f"{rank} exited with code {end.code}",
+        "exited": f"{who} exited with code {end.code}",
         "time_limit": "it reached its time limit",
-        "spawn_failed": f"{rank} could not be started",
-        "unstarted": f"{rank} was not started",
-        "lost": f"{rank} was lost",
+        "spawn_failed": f"{who} could not be started",
+        "unstarted": f"{who} was not started",
+        "lost": f"{who} was lost",
     }[end.cause]
     return f"{what} ({end.detail})" if end.detail else what
 

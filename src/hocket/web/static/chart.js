@@ -18,7 +18,7 @@ export function chart({ label, edges, layers, rule, xText, yText }) {
   return h("svg.chart", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label },
     ticks.map((at) => [
       h("line.grid", across(at)),
-      h("text.end", { x: LEFT - 8, y: y(at) + 4 }, yText(at)),
+      h("text.end", { x: LEFT - 8, y: y(at) + 4 }, at === 0 ? 0 : yText(at)),
     ]),
     layers.map(({ kind }, index) => {
       const points = [...outline(stack[index + 1]), ...outline(stack[index]).reverse()];

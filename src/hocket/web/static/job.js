@@ -7,7 +7,7 @@ import * as format from "./format.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
 import { badge, card, empty, facts, heading, jobTime, legend } from "./parts.js";
 
-const CIRCLES = 6;
+const CIRCLES = 3;
 const LOG_BYTES = 32 * 1024;
 const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
 
@@ -18,14 +18,12 @@ export async function jobPage({ id, rank = "0" }) {
   const [circles, log] = await Promise.all([gallery(links), job.attempt > 0 && logCard(job, rank)]);
   return [
     heading(`Job ${job.job}`, badge(job.state), job.name),
-    h("div.columns",
+    h("div", { class: links.length > 0 && "columns" },
       card("Why", null, why.words.map((paragraph) => h("p", paragraph))),
-      card("What", null, jobFacts(job))),
-    links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles),
+      links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),
     samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(samples)),
     log,
-    card("History", null, h("ol.history", job.history.map((event) =>
-      h("li", h("time", format.date(event.at_s)), event.what)))),
+    h("div.columns", card("Details", null, jobFacts(job)), card("History", null, history(job))),
   ];
 }
 
@@ -41,6 +39,11 @@ function jobFacts(job) {
     Plan: plan.turns && `version ${job.version}: a turn every ${format.ms(plan.turns.period_ms)}, `
       + `at a shift of ${format.ms(plan.turns.shift_ms)}`,
   });
+}
+
+function history(job) {
+  return h("ol.history", job.history.map((event) =>
+    h("li", h("time", format.date(event.at_s)), event.what)));
 }
 
 function overTime(label, samples, kinds, rule) {

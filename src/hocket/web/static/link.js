@@ -34,7 +34,7 @@ export async function gallery(links) {
     h("figure",
       h("a", { href: `#/links/${link.link}` }, circle(layOut(arcs)), format.linkName(link.name)),
       verdict(link),
-      h("ul.legend", arcs.map((arc, index) => h("li", swatch(jobColour(index)), jobLink(arc.job)))))));
+      h("ul.legend", arcs.map((arc, index) => h("li", jobLabel(arc, index)))))));
 }
 
 // Of the links that carry the very same jobs, the first.
@@ -45,6 +45,8 @@ export function onePerGroup(links) {
     return !groups.has(group) && groups.add(group);
   });
 }
+
+const jobLabel = (arc, index) => [swatch(jobColour(index)), jobLink(arc.job), " ", arc.name];
 
 function verdict(link) {
   const kind = contention(link);
@@ -70,7 +72,7 @@ function demand({ spanMs, rings }, which, link, otherwise) {
 }
 
 const COLUMNS = {
-  Job: (arc, index) => [swatch(jobColour(index)), jobLink(arc.job)],
+  Job: jobLabel,
   "Sends#": (arc) => format.rate(arc.gbps),
   "Own loop#": ({ profile }) => profile && format.ms(profile.iteration_ms),
   "Period#": ({ turns }) => (turns ? format.ms(turns.period_ms) : "runs free"),

@@ -23,7 +23,7 @@ export async function overviewPage() {
   const [cluster, { links }, queue] = await Promise.all([
     get("cluster"),
     get("links"),
-    get("jobs", { state: "queued", limit: QUEUED_JOBS }),
+    get("queue", { limit: QUEUED_JOBS }),
   ]);
   return [
     h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(cluster)),
@@ -57,9 +57,9 @@ function clusterCard(cluster) {
 // The busiest links, half of them with turns and half without where there are enough of each.
 async function turnsCard(links, cluster) {
   const load = (link) => link.mean_gbps / link.gbps;
-  const busiest = (kind) =>
-    links.filter((link) => contention(link) === kind).sort((a, b) => load(b) - load(a));
-  const [turns, collides] = [busiest("turns"), busiest("collides")];
+  const busiest = (...kinds) =>
+    links.filter((link) => kinds.includes(contention(link))).sort((a, b) => load(b) - load(a));
+  const [turns, collides] = [busiest("turns", "partly"), busiest("collides")];
   const [timed, free] = [onePerGroup(turns), onePerGroup(collides)];
   const chosen = [...timed.slice(0, Math.max(CIRCLES / 2, CIRCLES - free.length)), ...free];
   return card("Who takes turns with whom", legend(RING_LEGEND),
@@ -75,7 +75,7 @@ async function turnsCard(links, cluster) {
 
 function queueCard({ jobs }, cluster) {
   const all = h("a", { href: "#/jobs?state=queued" }, `${format.number(cluster.jobs.queued ?? 0)} queued`);
-  return card("Queue", all, jobs.length > 0 ? jobTable(jobs) : empty("None of your jobs is queued."));
+  return card("Longest in the queue", all, jobs.length > 0 ? jobTable(jobs) : empty("No job that you may see is queued."));
 }
 
 function replicasCard(cluster) {

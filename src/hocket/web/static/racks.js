@@ -4,13 +4,14 @@ import { h } from "./dom.js";
 import * as format from "./format.js";
 import { card, legend } from "./parts.js";
 
-const SLACK = 1.001;
+const SLACK = 1.02; // learned rates are no more exact than this
 const LARGE_TILES_UP_TO = 16;
 
 export const CONTENTION = {
   unused: "unused",
   roomy: "room for all",
   turns: "jobs take turns",
+  partly: "some take turns",
   collides: "jobs collide",
   overloaded: "one job overloads it",
   down: "down",
@@ -21,7 +22,7 @@ export function contention(link) {
   if (link.jobs.length === 0) return "unused";
   if (link.peak_gbps <= link.gbps * SLACK) return "roomy";
   if (link.jobs.length === 1) return "overloaded";
-  return link.timed_jobs === link.jobs.length ? "turns" : "collides";
+  return { all: "turns", some: "partly", none: "collides" }[link.take_turns];
 }
 
 export function rackMap(cluster, links) {

@@ -1,0 +1,68 @@
+"""What the command line says to mistakes, with no cluster running."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from hocket.cli.options import duration_s
+from hocket.client import Client
+from hocket.model.cluster import Cluster
+from hocket.site.create import create_site, local_replicas
+from tests.cli.shell import Shell
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"),
+    [
+        ("jobs", "no site is here"),
+        ("jbos", "Did you mean 'jobs'"),
+        ("status", "Missing argument"),
+        ("submit", "say what to run"),
+        ("submit job.toml", "--file job.toml"),
+        ("submit --file job.toml", "job.toml: No such file"),
+        ("submit -n 0 -- true", "accelerators: expected `int` >= 1"),
+        ("submit --tenant 'a b' -- true", "tenant: expected letters, digits"),
+        ("submit --time-limit 5 -- true", "not a duration"),
+        ("submit --signal KILL -- true", "warning_signal"),
+        ("submit --gbps 100 -- true", "together"),
+        ("submit --env NOT_SET_ANYWHERE -- true", "no such variable"),
+        ("quota vision many", "neither a number"),
+        ("link down rack0", "not a link"),
+    ],
+)
+def test_a_mistake_gets_one_line(offline: Shell, line: str, complaint: str) -> None:
+    assert complaint in offline.refused(line)
+
+
+def test_a_bad_job_file_is_named_with_its_line_and_field(offline: Shell) -> None:
+    Path("job.toml").write_text('command = ["true"]\naccelerators = "many"\n')
+    assert "job.toml:2: accelerators: " in offline.refused("submit --file job.toml")
+
+
+def test_with_no_scheduler_a_submission_is_plainly_not_made(
+    offline: Shell, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    create_site(Path("site"), Cluster.regular(1, 1), local_replicas(3))
+    for_site = Client.for_site
+    monkeypatch.setattr(Client, "for_site", lambda folder: for_site(folder, within_s=0.2))
+    result = offline.attempt("submit -- true")
+    assert (result.code, result.out) == (69, "")
+    assert "it changed nothing" in result.err
+
+
+@pytest.mark.parametrize(
+    ("text", "seconds"), [("90s", 90), ("1.5h", 5400), ("1d12h", 129_600), ("1-00:01:02", 86_462)]
+)
+def test_durations(text: str, seconds: float) -> None:
+    assert duration_s(text) == seconds
+
+
+@pytest.mark.parametrize("command", ["--help", "submit", "jobs"])
+def test_nothing_heavy_is_imported_to_start(command: str) -> None:
+    code = (
+        f"import sys; from hocket.cli.main import build_app; build_app([{command!r}]);"
+        "print(*{'numpy', 'aiohttp', 'cryptography'} & sys.modules.keys())"
+    )
+    assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == ""

@@ -1,0 +1,80 @@
+"""What an operator does, on a running cluster."""
+
+from typing import Any
+
+from hocket.lab.lab import Lab
+from tests.cli.shell import Shell
+from tests.waiting import eventually
+
+
+def servers(hocket: Shell) -> dict[str, Any]:
+    return {server["name"]: server for server in hocket.json("servers")}
+
+
+def capacities(hocket: Shell) -> list[float]:
+    return [link["gbps"] for link in hocket.json("links")]
+
+
+def test_a_drained_server_keeps_its_job_and_takes_no_more(hocket: Shell) -> None:
+    old = hocket.running("-n 1")
+    hocket.run("drain server0 1 --reason 'new fans'")
+    assert hocket.run("servers --state drained").count("new fans") == 2
+    new = hocket.script("", "true")
+    eventually(lambda: "the cluster has 0 free" in hocket.why(new))
+    assert (hocket.state(old), hocket.state(new)) == ("running", "queued")
+    hocket.run("undrain server0 server1")
+    hocket.run(f"wait {new}")
+
+
+def test_a_quota_holds_back_one_tenant_alone(hocket: Shell) -> None:
+    hocket.run("quota vision 4")
+    hocket.running("-n 4 --tenant vision")
+    over = hocket.script("-n 1 --tenant vision", "true")
+    hocket.run(f"wait {hocket.script('-n 1 --tenant speech', 'true')}")
+    eventually(lambda: "tenant vision over its quota" in hocket.why(over))
+    assert hocket.run("usage").split()[-2:] == ["vision", "4"]
+    hocket.run("quota vision none")
+    hocket.run(f"wait {over}")
+    hours = {row["tenant"]: row["accelerator_hours"] for row in hocket.json("usage")["rows"]}
+    assert hours["vision"] > 0
+
+
+def test_a_silent_server_keeps_its_slots_until_it_is_fenced(hocket: Shell, lab: Lab) -> None:
+    job = hocket.running("-n 16")
+    hocket.refused("fence server1")
+    lab.power_off(1)
+    eventually(lambda: servers(hocket)["server1"]["state"] == "silent")
+    hocket.run(f"cancel {job}")
+    eventually(lambda: servers(hocket)["server0"]["busy_slots"] == 0)
+    assert (hocket.state(job), servers(hocket)["server1"]["busy_slots"]) == ("stopping", 8)
+    assert "`hocket fence`" in hocket.why(job)
+
+    hocket.run("fence server1 --reason 'unplugged'")
+    assert (hocket.state(job), servers(hocket)["server1"]["busy_slots"]) == ("cancelled", 0)
+    lab.start()
+    eventually(lambda: servers(hocket)["server1"]["state"] == "up")
+
+
+def test_a_link_is_marked_both_ways_unless_told_otherwise(hocket: Shell) -> None:
+    hocket.run("link down rack1:spine0")
+    hocket.run("link degraded spine0:rack0 --gbps 0.05 --one-way")
+    assert capacities(hocket) == [0.1, 0.05, 0, 0]
+    states = [line.split()[1] for line in hocket.run("links").splitlines()[1:]]
+    assert states == ["up", "degraded", "down", "down"]
+    hocket.run("link up rack0:spine0")
+    hocket.run("link up rack1:spine0")
+    assert capacities(hocket) == [0.1] * 4
+    assert "no link" in hocket.refused("link down rack9:spine0")
+
+
+def test_leadership_is_handed_over_under_a_running_job(hocket: Shell) -> None:
+    job, before = hocket.running("-n 16"), hocket.json("cluster")
+    successor = next(each["name"] for each in before["replicas"] if not each["leader"])
+    hocket.run(f"handover {successor}")
+    after = hocket.json("cluster")
+    assert (after["leader"], after["epoch"] > before["epoch"]) == (successor, True)
+    assert hocket.state(job) == "running"
+
+
+def test_only_a_held_job_is_released(hocket: Shell) -> None:
+    assert "not held" in hocket.refused(f"release {hocket.running('')}")

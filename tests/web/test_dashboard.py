@@ -1,0 +1,150 @@
+"""The dashboard in a real browser, on a cluster where two jobs must share a rack's links."""
+
+from collections.abc import Iterator
+
+import pytest
+from playwright.sync_api import Browser, Page, expect
+
+from bench.browser import chromium, find_chromium
+from hocket.cli.main import run
+from hocket.client import JobSpec, Profile
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.model import api, routes
+from tests.waiting import DEADLINE_S, eventually
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+def emulated(name: str, loop_ms: float) -> JobSpec:
+    options = f"--loops=-1 --iteration-ms={loop_ms} --comm-fraction=0.4 --gbps=0.01"
+    script = f"echo '{MARKUP}' on $HOCKET_SERVER; exec hocket-emulate {options}"
+    return JobSpec(("sh", "-c", script), 24, name, "server", declared=Profile(loop_ms, 0.4, 0.01))
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    if not find_chromium():
+        pytest.skip("there is no chromium on the PATH")
+    expect.set_options(timeout=DEADLINE_S * 1000)
+    with chromium() as browser:
+        yield browser
+
+
+@pytest.fixture(scope="module")
+def lab(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    cluster, folder = lab_cluster(3, 2, link_gbps=0.01), tmp_path_factory.mktemp("web") / "site"
+    with Lab(cluster, folder, loopback=True, replicas=1, users=["alice", "bob"]) as lab:
+        with lab.client("alice") as alice, lab.client("bob") as bob:
+            alice.submit(emulated("speech", 400))
+            bob.submit(emulated(MARKUP, 410))
+            eventually(lambda: alice.status("1").attempt and bob.status("2").attempt)
+            alice.submit(JobSpec(("true",), 48, "waiting"))
+        yield lab
+
+
+@pytest.fixture
+def page(browser: Browser, lab: Lab) -> Iterator[Page]:
+    """No test may make the page throw, break its policy, or fetch from anywhere else."""
+    complaints: list[str] = []
+    home = lab.site.replicas[0].api_url
+
+    def check_console(text: str) -> None:
+        if "Failed to load resource" not in text:
+            complaints.append(text)
+
+    with browser.new_context(ignore_https_errors=True) as context:
+        page = context.new_page()
+        page.on("pageerror", lambda error: complaints.append(str(error)))
+        page.on("console", lambda message: check_console(message.text))
+        page.on(
+            "request", lambda it: None if it.url.startswith(home) else complaints.append(it.url)
+        )
+        yield page
+    assert not complaints
+
+
+def visit(page: Page, lab: Lab, user: str, address: str = "") -> None:
+    with lab.client(user) as client:
+        token = client.call(routes.TOKEN, api.TokenRequest()).token
+    home = lab.site.replicas[0].api_url
+    page.goto(f"{home}/#token={token}")
+    expect(page.locator(".caller")).to_contain_text(user)
+    page.goto(f"{home}/#/{address}")
+
+
+@pytest.mark.parametrize("fragment", ["", "#token=operator-admin~9999999999~forged"])
+def test_a_stranger_sees_nothing(page: Page, lab: Lab, fragment: str) -> None:
+    response = page.goto(f"{lab.site.replicas[0].api_url}/{fragment}")
+    assert response and "default-src 'none'" in response.headers["content-security-policy"]
+    expect(page.locator("main")).to_contain_text("Sign in")
+    expect(page.locator(".card")).to_have_count(1)
+
+
+def test_the_commands_link_signs_in_and_leaves_no_token_in_the_address(
+    page: Page, lab: Lab, capsys: pytest.CaptureFixture[str]
+) -> None:
+    assert run(["dashboard", "--site", str(lab.folder)]) == 0
+    page.goto(capsys.readouterr().out.strip())
+    expect(page.locator(".caller")).to_contain_text("admin (operator)")
+    assert "token" not in page.url
+    page.get_by_text("Sign out").click()
+    expect(page.locator("main")).to_contain_text("Sign in")
+
+
+def test_the_overview_leads_to_the_circle_of_two_jobs_taking_turns(page: Page, lab: Lab) -> None:
+    visit(page, lab, "admin")
+    expect(page.locator(".rack")).to_have_count(3)
+    expect(page.locator(".links .turns")).to_have_count(2)
+    expect(page.locator(".card", has_text="Longest in the queue")).to_contain_text("waiting")
+    expect(page.locator(".card", has_text="Replicas")).to_contain_text("epoch 1")
+    expect(page.locator("figure")).to_contain_text(MARKUP)
+
+    page.locator("figure > a").click()
+    expect(page.locator("h1")).to_have_text("rack1 → spine0")
+    for ring in ("job0", "job1"):
+        expect(page.locator(f".circle .{ring} .planned")).not_to_have_count(0)
+        expect(page.locator(f".circle .{ring} .measured")).not_to_have_count(0)
+
+
+def test_a_jobs_page_has_its_reasons_loops_and_each_servers_log(page: Page, lab: Lab) -> None:
+    visit(page, lab, "alice", "jobs/1")
+    expect(page.locator(".card", has_text="Why")).to_contain_text("It takes turns")
+    expect(page.get_by_role("img", name="Loop times")).to_be_visible()
+    expect(page.get_by_role("img", name="Drift")).to_be_visible()
+    with lab.client() as client:
+        last = client.status("1").ranks[-1]
+    page.get_by_label("Server").select_option(label=last.server_name)
+    expect(page.locator(".log")).to_have_text(f"{MARKUP} on {last.server}")
+    expect(page.locator("main img")).to_have_count(0)
+
+
+def test_a_user_is_not_shown_anothers_job(page: Page, lab: Lab) -> None:
+    visit(page, lab, "bob", "jobs/1")
+    expect(page.get_by_role("alert")).to_have_text("job 1 is another user's")
+    for address, shown in {"": "jobs take turns", "jobs": MARKUP, "usage": "bob"}.items():
+        visit(page, lab, "bob", address)
+        expect(page.locator("main")).to_contain_text(shown)
+        for secret in ("speech", "waiting", "alice"):
+            expect(page.locator("main")).not_to_contain_text(secret)
+
+
+def test_a_page_follows_the_cluster_and_says_when_it_cannot(page: Page, lab: Lab) -> None:
+    visit(page, lab, "admin", "servers?show=out")
+    expect(page.locator("main")).to_contain_text("no such servers")
+    assert run(["drain", "server5", "--reason", "new fans", "--site", str(lab.folder)]) == 0
+    expect(page.locator("tbody")).to_contain_text("new fans")
+    page.context.set_offline(True)
+    expect(page.get_by_role("alert")).to_contain_text("out of date")
+    expect(page.locator("tbody")).to_contain_text("new fans")
+
+
+def test_the_timing_switch_shows_on_the_map_and_in_the_reasons(page: Page, lab: Lab) -> None:
+    site = ["--site", str(lab.folder)]
+    visit(page, lab, "admin")
+    assert run(["timing", "off", *site]) == 0
+    expect(page.locator(".links .collides")).to_have_count(2)
+    assert run(["timing", "on", *site]) == run(["timing", "off", "1", *site]) == 0
+    visit(page, lab, "admin", "jobs/1")
+    expect(page.locator("main")).to_contain_text("timing is switched off for this job")
+    assert run(["timing", "on", "1", *site]) == 0
+    expect(page.locator("main")).to_contain_text("It takes turns")
