@@ -25,6 +25,7 @@ class Generation:
     seed: Log
     log: Log
     voters: dict[int, object]  # by member, the life that has the vote
+    learner: int | None = None
 
 
 @dataclass(frozen=True)
@@ -39,8 +40,9 @@ class Life:
 class Member:
     disk: Life | None
     runs: bool = False
+    pledged: int = 0  # this is on its disk too
     status: rules.Status | None = None  # none while its supervisor is down
-    images: list[Life | None] = field(default_factory=lambda: [None])
+    images: list[tuple[Life | None, int]] = field(default_factory=lambda: [(None, 0)])
 
 
 class World:
@@ -76,12 +78,12 @@ class World:
 
     def _strike(self, me: int) -> None:
         member = self.members[me]
-        member.images.append(member.disk)
+        member.images.append((member.disk, member.pledged))
         member.status, self._supervisors[me] = None, self._supervise(me)
         if self.random.random() < 0.8:
             member.runs = False
             if me < len(self.members) // 2 and self.random.random() < 0.7:
-                member.disk = self.random.choice(member.images[-4:])
+                member.disk, member.pledged = self.random.choice(member.images[-4:])
 
     def _live_voters(self, generation: Generation) -> list[Member]:
         live = [
@@ -124,6 +126,9 @@ class World:
                 case rules.Pledge(pledged):
                     assert isinstance(member.status, Stopped)
                     member.status = Stopped(member.status.stop, pledged.name)
+                    member.pledged = pledged.generation
+                case rules.Retract():
+                    member.status = None
                 case rules.Join(through):
                     yield from self._join(me, through)
                 case rules.Promote():
@@ -140,28 +145,32 @@ class World:
             member.status = running if votes else structs.replace(running, standing="caught up")
         elif not isinstance(member.status, Stopped):
             disk = Position(life.generation.number, 1, 1 + len(life.log)) if life else None
-            member.status = Stopped(Stop(str(self._now), 0, disk))
+            highest = max(member.pledged, life.generation.number if life else 0)
+            member.status = Stopped(Stop(str(self._now), highest + 1, disk))
 
     def _join(self, me: int, through: int) -> Iterator[None]:
         member, peer = self.members[me], self.members[through].disk
         member.status = Joining()
-        if not peer or len(peer.generation.voters.keys() - {me}) < rules.majority(
-            len(self.members)
-        ):
+        if not peer:
             return
-        if self._commit(peer.generation, self._now):
-            peer.generation.voters.pop(me, None)
+        generation = peer.generation
+        if generation.learner == me and self._commit(generation, self._now):
+            generation.learner = None
+        others_vote = len(generation.voters.keys() - {me}) == len(self.members) - 1
+        if generation.learner is None and others_vote and self._commit(generation, self._now):
+            generation.learner = me
             yield
-            if self._commit(peer.generation, self._now):
+            if self._commit(generation, self._now):
+                generation.voters.pop(me, None)
                 yield
-                member.disk, member.runs = Life(peer.generation, (), object(), None), True
+                member.disk, member.runs = Life(generation, (), object(), None), True
 
     def _promote(self, me: int) -> None:
         member, life = self.members[me], self.members[me].disk
         assert life
         if self._commit(life.generation, self._now):
             member.disk = replace(life, log=life.generation.log)
-            life.generation.voters[me] = life.name
+            life.generation.voters[me], life.generation.learner = life.name, None
 
     def _found(self, me: int, roll: Roll) -> None:
         member = self.members[me]

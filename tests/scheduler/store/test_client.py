@@ -15,7 +15,7 @@ from hocket.site.identity import Identity
 from tests.scheduler.store.members import running_members
 
 
-def test_guards_ranges_and_the_tail(tmp_path: Path) -> None:
+def test_guards_and_ranges(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members:
             store = members.store
@@ -24,15 +24,11 @@ def test_guards_ranges_and_the_tail(tmp_path: Path) -> None:
             assert (refused.succeeded, refused.ranges) == (False, [[Item(b"a/1", b"\xff\x00")]])
             assert not (await store.transact([Equals(b"a/9", b"")], [])).succeeded
 
-            tail = store.tail(Range(b"a/", b"a0"), quiet_s=60)
-            assert await anext(tail) == [Item(b"a/1", b"\xff\x00")]
             large = Item(b"a/2", bytes(1_000_000))
             guard = Equals(b"a/1", b"\xff\x00")
             assert (
                 await store.transact([guard], [Delete(b"a/1"), Put(b"a/2", large.value)])
             ).succeeded
-            assert await anext(tail) == [large]
-            await tail.aclose()
             assert (await store.peek(Range(b"a/", b"a0", keys_only=True))).ranges == [
                 [Item(b"a/2")]
             ]

@@ -61,6 +61,7 @@ def test_the_furthest_disk_is_the_seed_once_all_have_pledged() -> None:
     agreed = pledged(view)
     assert isinstance(decide(1, [view[0], *agreed[1:]], 0), Wait)
     assert isinstance(decide(0, agreed, 0), Wait)
+    assert decide(1, [stopped(6), *agreed[1:]], 0) == rules.Retract()
     assert decide(1, agreed, 0) == Seed("disk", may_have_lost=False)
     assert agreed[0]
     founding = [agreed[0], Running(2, agreed[0].pledge), agreed[2]]

@@ -1,17 +1,16 @@
 """Guarded transactions on the store, through whichever member answers.
 
 Only the outcome of a transaction that went through the store's own log is to be trusted. etcd 3.4
-has known bugs in its watches and in its reads after a pause, so `transact` sends even a pure read
-through that log, and `peek` and `tail` promise only data that was committed at some time.
+has known bugs in its watches and in its reads after a pause, so nothing here watches, `transact`
+sends even a pure read through that log, and `peek` promises only data that was once committed.
 
 A restored store may have forgotten what a running replica remembers. So every request is also
 guarded on the time of the last restore, and a client that has seen one past never sees another.
 """
 
-import contextlib
 import logging
 import time
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct, structs
@@ -94,31 +93,6 @@ class Store:
     async def peek(self, *ranges: Range) -> Outcome:
         """What one member has, at one revision. It needs no quorum, and may be out of date."""
         return await self._run([], ranges, [], ordered=False)
-
-    async def tail(self, keys: Range, quiet_s: float = 1.0) -> AsyncGenerator[list[Item]]:
-        """The items in a range, then each put into it, until things break or go quiet.
-
-        Items may be missed. If the first batch reaches the range's limit, it is the only one.
-        """
-        present = await self.peek(keys)
-        if items := present.ranges[0]:
-            yield items
-        if keys.limit and len(items) == keys.limit:
-            return
-        watch = {
-            "key": keys.key,
-            "range_end": keys.range_end,
-            "start_revision": present.revision + 1,
-            "filters": ["NODELETE"],
-        }
-        request = {"create_request": watch}
-        answers = self._gateway.stream(self._endpoints[0], "watch", request, _Watched, quiet_s)
-        async with contextlib.aclosing(answers):
-            async for answer in answers:
-                if answer.result is None or answer.result.canceled:
-                    return
-                if answer.result.events:
-                    yield [event.kv for event in answer.result.events]
 
     async def _run(
         self,
@@ -217,16 +191,3 @@ class _Transacted(Struct):
     header: _Header
     responses: list[_Response]
     succeeded: bool = False
-
-
-class _Event(Struct):
-    kv: Item
-
-
-class _Events(Struct):
-    events: list[_Event] = []
-    canceled: bool = False
-
-
-class _Watched(Struct):
-    result: _Events | None = None

@@ -1,7 +1,6 @@
 """Calls to one etcd member, through its JSON gateway."""
 
 import ssl
-from collections.abc import AsyncGenerator
 from typing import TypeVar
 
 import aiohttp
@@ -11,8 +10,6 @@ from msgspec import Struct
 from hocket.model.errors import HocketError
 
 T = TypeVar("T")
-
-_BROKEN = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 
 
 class OutcomeUnknown(HocketError):
@@ -62,28 +59,8 @@ class Gateway:
             raise NotTaken(f"the store at {endpoint} is not there: {error.os_error}") from None
         except TimeoutError:
             raise NoAnswer(f"the store at {endpoint} was silent for {deadline_s:.1f} s") from None
-        except _BROKEN as error:
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise OutcomeUnknown(f"the store at {endpoint} broke off: {error}") from None
-
-    async def stream(
-        self, endpoint: str, path: str, request: object, answer: type[T], quiet_s: float
-    ) -> AsyncGenerator[T]:
-        """The answers to a streaming call, until it breaks or is quiet for too long."""
-        try:
-            async with self.session.post(
-                f"{endpoint}/v3/{path}",
-                data=msgspec.json.encode(request),
-                timeout=aiohttp.ClientTimeout(connect=quiet_s, sock_read=quiet_s),
-            ) as response:
-                unfinished = bytearray()
-                async for chunk in response.content.iter_any():
-                    unfinished += chunk
-                    if b"\n" in chunk:
-                        *lines, unfinished = unfinished.split(b"\n")
-                        for line in lines:
-                            yield msgspec.json.decode(line, type=answer, strict=False)
-        except _BROKEN:
-            return
 
 
 def _error(endpoint: str, message: str) -> OutcomeUnknown:

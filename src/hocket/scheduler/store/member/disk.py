@@ -2,12 +2,14 @@
 
 member-000007/   the present life: life.json, etcd's data, etcd.log, and the seed if founded
 member-000006/   the life before, kept only for an operator to look at
+pledged-N        the highest generation that it has pledged
 scratch/         unfinished work
 """
 
 import os
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import msgspec
@@ -49,6 +51,23 @@ class Disk:
             return None
         return Position(life.generation, *wal.last_entry(current / DATA / "member" / "wal"))
 
+    def next_generation(self) -> int:
+        """Counting from the clock also outranks disks that an operator's order has left out."""
+        life = self.life()
+        pledged = (
+            int(file.name.removeprefix("pledged-")) for file in self.folder.glob("pledged-*")
+        )
+        return max(int(time.time()), *pledged, life.generation if life else 0) + 1
+
+    def pledge(self, generation: int) -> None:
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        earlier = set(self.folder.glob("pledged-*"))
+        latest = self.folder / f"pledged-{generation}"
+        latest.touch()
+        self._sync_folder(latest)
+        for file in earlier - {latest}:
+            file.unlink()
+
     def new_scratch(self) -> Path:
         """An empty folder that only we can enter. The one before it is deleted."""
         scratch = self.folder / "scratch"
@@ -64,11 +83,14 @@ class Disk:
         earlier = sorted(self.folder.glob("member-*"))
         number = int(earlier[-1].name.removeprefix("member-")) + 1 if earlier else 1
         current = scratch.rename(self.folder / f"member-{number:09}")
-        for path in (self.folder, *self.folder.parents[:2]):
-            sync(path)
+        self._sync_folder(current)
         for folder in earlier[:-1]:
             shutil.rmtree(folder, ignore_errors=True)
         return current
+
+    def _sync_folder(self, entry: Path) -> None:
+        for path in (entry, self.folder, self.folder.parent):
+            sync(path)
 
 
 def sync(path: Path) -> None:

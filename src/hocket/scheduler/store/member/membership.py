@@ -6,7 +6,6 @@ from msgspec import Struct, field
 
 from hocket.model.errors import HocketError
 from hocket.scheduler.store.gateway import Gateway, Nothing
-from hocket.scheduler.store.member.rules import Joining, Running, View, majority
 from hocket.site.config import Replica, Site
 
 DEADLINE_S = 3.0
@@ -41,20 +40,25 @@ class Membership:
         self._replicas = site.replicas
         self._endpoint = site.replicas[through].store_url
 
-    async def replace(self, me: int, peer_url: str, view: View) -> str:
+    async def replace(self, me: int, peer_url: str) -> str:
         """Swap our stopped member for a new learner, and return etcd's `initial-cluster`.
 
-        Once this is committed, the others hold all that the old member ever helped to commit.
+        Once the learner is added, the others hold all that the old member helped to commit. Only
+        one voter may be missing at a time, so that a write is always on most replicas' disks.
+        etcd allows one learner, so adding ours first keeps two members from leaving at once.
         """
+        replica = self._replicas[me]
         members = (await self._call("list", {})).members
-        others = [m for m in members if not m.learner and not m.is_at(self._replicas[me])]
-        if len(others) < majority(len(self._replicas)):
-            raise HocketError("too few voters would be left; other members must join first")
         for member in members:
-            if self._is_in_the_way(member, me, view):
+            if member.learner and member.is_at(replica):
                 await self._call("remove", {"ID": str(member.id)})
-        added = await self._call("add", {"peerURLs": [peer_url], "isLearner": True})
-        return ",".join(f"{self._name(member)}={member.peer_urls[0]}" for member in added.members)
+        self._check_turn(replica, members)
+        members = (await self._call("add", {"peerURLs": [peer_url], "isLearner": True})).members
+        self._check_turn(replica, members)
+        for member in list(members):
+            if not member.learner and member.is_at(replica):
+                members = (await self._call("remove", {"ID": str(member.id)})).members
+        return ",".join(f"{self._name(member)}={member.peer_urls[0]}" for member in members)
 
     async def promote(self, peer_url: str) -> None:
         for member in (await self._call("list", {})).members:
@@ -63,14 +67,10 @@ class Membership:
                 path = "cluster/member/promote"
                 await self._gateway.call(self._endpoint, path, request, Nothing, DEADLINE_S)
 
-    def _is_in_the_way(self, member: _Member, me: int, view: View) -> bool:
-        """etcd allows only one learner, so one that nobody is tending has to go as well."""
-        if member.is_at(self._replicas[me]):
-            return True
-        return member.learner and not any(
-            member.is_at(replica) and isinstance(status, Joining | Running)
-            for replica, status in zip(self._replicas, view, strict=True)
-        )
+    def _check_turn(self, me: Replica, members: list[_Member]) -> None:
+        for number, replica in enumerate(self._replicas):
+            if replica != me and not any(m.is_at(replica) and not m.learner for m in members):
+                raise HocketError(f"replica {number} has begun to join, and must finish first")
 
     def _name(self, member: _Member) -> str:
         numbers = (n for n, replica in enumerate(self._replicas) if member.is_at(replica))

@@ -14,9 +14,10 @@ becomes the seed of a new *generation*: a new etcd cluster, which no older disk 
 This needs every member, since the one that is missing may hold the only true copy.
 
 The members must agree on what they compared. Each stop has a name that is never used again, and a
-*roll* lists every member's stop. A member pledges the last roll that it saw, and founds only from
-the roll that it has pledged, once all have pledged it. So there was a moment when all were stopped
-with just these disks, and after a later roll is founded nobody can found an earlier one.
+*roll* lists every member's stop. A stop is pledged to one roll at most, and a roll is founded only
+once all its stops are pledged to it. So there was a moment when all were stopped with just these
+disks. A pledge is also saved, so that the next generation's number is higher even if the only
+member that founded this one has been rolled back, and may yet be rolled forward again.
 """
 
 import hashlib
@@ -47,7 +48,7 @@ class Order(Struct, frozen=True):
 
 class Stop(Struct, frozen=True):
     name: str
-    at_s: int
+    next_generation: int  # above all that this disk has pledged, and no less than the time
     disk: Position | None  # none: it is empty
     order: Order | None = None
 
@@ -69,9 +70,7 @@ class Roll(Struct, frozen=True):
 
     @property
     def generation(self) -> int:
-        """Counted from the clock, to outrank disks that an operator's order left out."""
-        later = (disk.generation + 1 for disk in self.disks.values())
-        return max(*later, *(stop.at_s for stop in self.present.values()), 1)
+        return max(stop.next_generation for stop in self.present.values())
 
     @property
     def furthest(self) -> int | None:
@@ -127,6 +126,10 @@ class Pledge(Struct, frozen=True):
     roll: Roll
 
 
+class Retract(Struct, frozen=True):
+    """Take a new name for this stop, which voids its pledge."""
+
+
 class Seed(Struct, frozen=True):
     """Found a generation on what this member has."""
 
@@ -140,7 +143,7 @@ class Follow(Struct, frozen=True):
     founder: int
 
 
-Instruction = Wait | Halt | Join | Promote | Pledge | Seed | Follow
+Instruction = Wait | Halt | Join | Promote | Pledge | Retract | Seed | Follow
 
 
 def majority(members: int) -> int:
@@ -191,16 +194,23 @@ def _while_stopped(me: int, mine: Stopped, view: View) -> Instruction:
         return Wait(_waiting_for(missing))
     if any(isinstance(status, Running | Joining) for status in view):
         return Wait("the members that still run have yet to elect a leader or to stop")
+    return _while_all_are_stopped(me, mine, view)
+
+
+def _while_all_are_stopped(me: int, mine: Stopped, view: View) -> Instruction:
     roll = Roll(tuple(status.stop if isinstance(status, Stopped) else None for status in view))
+    pledges = {status.pledge for status in view if isinstance(status, Stopped)}
+    if mine.pledge not in (None, roll.name):
+        return Retract()
     seeding = _seeding(roll)
     if isinstance(seeding, Wait):
         return seeding
-    if mine.pledge != roll.name:
-        return Pledge(roll)
     founder, seed = seeding
-    if founder == me and all(s.pledge == roll.name for s in view if isinstance(s, Stopped)):
+    if founder == me and pledges == {roll.name}:
         return seed
-    return Wait(f"replica {founder} is about to found the store's next generation")
+    if mine.pledge is None and pledges <= {None, roll.name}:
+        return Pledge(roll)
+    return Wait("the members are agreeing on the store's next generation")
 
 
 def _seeding(roll: Roll) -> tuple[int, Seed] | Wait:

@@ -106,7 +106,11 @@ class Supervisor:
             first_start = Order("create") if self._site.new_store_file.exists() else None
             order, self._order = self._order or first_start, None
             position = await asyncio.to_thread(self._disk.position)
-            self._become(Stopped(Stop(secrets.token_hex(8), int(time.time()), position, order)))
+            self._stop_anew(position, order)
+
+    def _stop_anew(self, position: rules.Position | None, order: Order | None) -> None:
+        stop = Stop(secrets.token_hex(8), self._disk.next_generation(), position, order)
+        self._become(Stopped(stop))
 
     def _order_has_lapsed(self) -> bool:
         assert isinstance(self.status, Stopped)
@@ -144,13 +148,17 @@ class Supervisor:
             case rules.Halt(why):
                 await self._halt(why)
             case rules.Join(through, generation):
-                await self._join(through, generation, view)
+                await self._join(through, generation)
             case rules.Promote(through):
                 await self._promote(through)
             case rules.Pledge(roll):
                 assert isinstance(self.status, Stopped)
+                await asyncio.to_thread(self._disk.pledge, roll.generation)
                 self._pledged = roll
                 self._become(Stopped(self.status.stop, roll.name))
+            case rules.Retract():
+                assert isinstance(self.status, Stopped)
+                self._stop_anew(self.status.stop.disk, self.status.stop.order)
             case rules.Seed() | rules.Follow() as how:
                 await self._found(how)
 
@@ -160,13 +168,13 @@ class Supervisor:
             await self._etcd.stop()
             self._etcd = None
 
-    async def _join(self, through: int, generation: int, view: View) -> None:
+    async def _join(self, through: int, generation: int) -> None:
         self._say("it is joining as a new learner, because its disk may be out of date")
         self._become(Joining())
         peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
         membership = Membership(self._gateway, self._site, through)
-        members = await membership.replace(self._me, peer_url, view)
+        members = await membership.replace(self._me, peer_url)
         health = await upkeep.ask_health(self._gateway, self._site.replicas[through].store_url)
         await self._begin(Life(generation, peer_url, joined_at=health.raft_index), scratch, members)
 
