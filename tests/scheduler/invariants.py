@@ -1,0 +1,39 @@
+"""What must hold of the scheduler's state after every entry."""
+
+from collections import Counter
+from copy import deepcopy
+
+from hocket.scheduler.core.state import State
+
+
+def validate(state: State) -> None:
+    ranks_of: Counter[str] = Counter()
+    for number, server in enumerate(state.servers):
+        slots = [slot for rank in server.ranks for slot in rank.slots]
+        assert len(slots) == len(set(slots)), "P3: a slot is given to two jobs"
+        for rank in server.ranks:
+            job = state.jobs[rank.job]
+            assert (job.attempt, job.placement.servers[rank.rank]) == (rank.attempt, number)
+            assert rank.lingering == job.disbanded
+            ranks_of[job.id] += 1
+        assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
+    assert ranks_of == {job.id: len(job.peers) - job.gone_ranks for job in state.placed()}
+    assert all(ranks_of[job.id] for job in state.placed())
+
+    jobs = list(state.jobs.values())
+    assert all(state.by_state[job.state][job.id] is job for job in jobs)
+    assert all(state.by_key[job.user][job.key] == job.id for job in jobs)
+    assert (
+        sum(map(len, state.by_state.values())) == sum(map(len, state.by_key.values())) == len(jobs)
+    )
+    assert set(state.finished) == {job.id for job in jobs if job.is_finished}
+    assert state.finished_bytes == sum(job.size_bytes for job in jobs if job.is_finished)
+    assert state.active_bytes == sum(job.size_bytes for job in jobs if not job.is_finished)
+    assert state.active_bytes == state.active_bytes_of.total()
+
+
+def contents(state: State) -> object:
+    """All that two states must share, if only empty entries lie between them."""
+    ledger = state.ledger
+    settings = ledger.cluster, ledger.link_gbps, ledger.timing, ledger.quotas, ledger.accounts
+    return deepcopy((settings, ledger.next_job, state.jobs, state.servers, list(state.finished)))

@@ -1,0 +1,110 @@
+"""The promises, checked as things happen. P1 to P12 are in docs/promises.md."""
+
+from collections import Counter, defaultdict
+
+from msgspec import msgpack
+
+from hocket.agent.events import Audit
+from hocket.model.messages import Launch
+from hocket.model.plan import Plan
+from hocket.scheduler.core import snapshot
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import State
+from hocket.scheduler.log import decode_entry
+from hocket.scheduler.store.client import Put
+from tests.scheduler.invariants import contents, validate
+
+ORDER = {"queued": 0, "starting": 1, "running": 2, "stopping": 3}
+
+
+class Checks:
+    def __init__(self) -> None:
+        self.truth = State()  # the log as the store holds it, applied at once
+        self.counts: Counter[str] = Counter()
+        self.acknowledged: dict[str, str] = {}  # job by key
+        self.refused: set[str] = set()
+        self.cancelled: set[str] = set()
+        self.progress: dict[str, tuple[int, int]] = {}  # the furthest that any answer has shown
+        self._started: dict[tuple[str, int, int], str] = {}
+        self._placements: dict[tuple[str, int], object] = {}
+        self._alive: defaultdict[int, dict[tuple[str, int], Launch]] = defaultdict(dict)
+        self._plans: dict[tuple[str, int], Plan] = {}
+        self._versions: Counter[tuple[int, str]] = Counter()
+        self._epochs: Counter[int] = Counter()
+
+    def written(self, put: Put) -> None:
+        if not put.key.startswith(b"hocket/log/"):
+            return
+        entry, ledger = decode_entry(put.value), self.truth.ledger
+        assert entry.position == ledger.position + 1, "P10: the log was overwritten"
+        assert entry.epoch >= ledger.epoch, "P4: a deposed leader wrote"
+        if apply(self.truth, entry).results:
+            validate(self.truth)
+        for server, launches in self._alive.items():
+            held = {(rank.job, rank.attempt) for rank in self.truth.servers[server].ranks}
+            assert held >= launches.keys(), "P3: slots were freed under a live process"
+
+    def started(self, server: int, launch: Launch) -> None:
+        self.counts["ranks"] += 1
+        key, attempt = launch.key, launch.attempt
+        assert (key, attempt, launch.rank) not in self._started, "P2: a rank started twice"
+        self._started[key, attempt, launch.rank] = launch.job
+        assert attempt <= launch.spec.restarts + 1, "P2: a restart that nobody asked for"
+        placement = launch.slots, [peer.server for peer in launch.peers]
+        assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
+        assert key not in self.refused, "P8: a refused job ran"
+        for where, launches in self._alive.items():
+            for other in launches.values():
+                assert other.key != key or other.attempt == attempt, "P2: attempts overlap"
+                shared = where == server and set(other.slots) & set(launch.slots)
+                assert not shared, "P3: a slot holds two jobs"
+        self._alive[server][launch.job, attempt] = launch
+
+    def exited(self, server: int, launch: Launch) -> None:
+        del self._alive[server][launch.job, launch.attempt]
+
+    def planned(self, server: int, launch: Launch) -> None:
+        self.counts["plans"] += 1
+        first = self._plans.setdefault((launch.job, launch.version), launch.plan)
+        assert first == launch.plan, "P5: one version has two plans"
+        assert launch.version >= self._versions[server, launch.job], "P6: a version went back"
+        self._versions[server, launch.job] = launch.version
+
+    def audited(self, server: int, audit: Audit) -> None:
+        self.counts[f"{audit.verdict}s"] += 1
+        if audit.verdict == "accept":
+            assert audit.epoch >= self._epochs[server], "P4: an older epoch was accepted"
+            self._epochs[server] = audit.epoch
+
+    def was_acknowledged(self, key: str, job: str) -> None:
+        assert self.acknowledged.setdefault(key, job) == job, "P2: one key made two jobs"
+        assert job in self.truth.jobs, "P1: acknowledged before it was committed"
+
+    def was_read(self, state: State, job_id: str, before: tuple[int, int], cancelled: bool) -> None:
+        """`before` and `cancelled` are what was known when the read began."""
+        assert job_id in state.jobs, "P1: an acknowledged job is missing"
+        job = state.jobs[job_id]
+        seen = job.attempt + (job.state == "queued"), ORDER.get(job.state, 4)
+        seen = (10**6, 0) if job.is_finished else seen
+        assert seen >= before, "P9: a read went back in time"
+        assert not cancelled or job.cancelled or job.is_finished, "P9: a cancellation was lost"
+        self.progress[job_id] = max(seen, self.progress.get(job_id, seen))
+
+    def at_rest(self, states: list[State]) -> None:
+        """Once every fault has healed, and the deadline has passed."""
+        unfinished = [job for job in self.truth.jobs.values() if not job.is_finished]
+        assert not unfinished, f"P11: no progress: {unfinished[0]}"
+        assert not any(self._alive.values()), "P3: a process outlived its job"
+        assert all(server.usable for server in self.truth.servers), "P11: a server stays unusable"
+        for key, job_id in self.acknowledged.items():
+            job = self.truth.jobs[job_id]
+            ranks = self.truth.ledger.cluster.servers_for(job.spec.accelerators)
+            ran = all((key, job.attempt, rank) in self._started for rank in range(ranks))
+            assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
+        assert self.refused.isdisjoint(job.key for job in self.truth.jobs.values()), "P8"
+        for state in (*states, snapshot.decode(snapshot.encode(self.truth))):
+            assert contents(state) == contents(self.truth), "P9: a replica's state differs"
+            validate(state)
+
+    def fingerprint(self) -> bytes:
+        return msgpack.encode(list(self.truth.jobs.values()))

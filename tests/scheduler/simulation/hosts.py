@@ -1,0 +1,190 @@
+"""A server: the real agent state machine, over pretended processes, a disk and a connection."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec import msgpack
+
+from hocket.agent import events
+from hocket.agent.events import RankId, Survivor
+from hocket.agent.state import AgentState
+from hocket.model import messages
+from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
+from hocket.scheduler.replica import Replica
+from hocket.scheduler.sessions import Session
+from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.loops import Loop
+from tests.scheduler.simulation.nodes import Network, Node
+
+
+class Link:
+    """A connection. What is sent arrives in order or never, and may outlive its sender."""
+
+    def __init__(self, host: "Host", node: Node) -> None:
+        self.heard_s = host.loop.time()
+        self._host = host
+        self._node = node
+        self._session: Session | None = None
+        self._arrives_s = {"up": 0.0, "down": 0.0}
+        self._broken: set[str] = set()
+        self._up(self._open)
+
+    def tell_replica(self, message: FromAgent) -> None:
+        copy = messages.FROM_AGENT.decode(msgpack.encode(message))
+        self._up(lambda replica: self._session and replica.sessions.receive(self._session, copy))
+
+    def hang_up(self) -> None:
+        self._up(lambda replica: self._session and replica.sessions.close(self._session))
+
+    def send(self, message: ToAgent) -> None:
+        copy = messages.TO_AGENT.decode(msgpack.encode(message))
+        self._down(lambda: self._host.receive(self, copy))
+
+    def close(self) -> None:
+        self._session = None
+        self._down(lambda: self._host.leave(self))
+
+    def _open(self, replica: Replica) -> None:
+        self._session = replica.sessions.open(self._host.number, self) if replica.ready else None
+        if self._session is None:
+            self.close()
+
+    def _up(self, action: Callable[[Replica], object]) -> None:
+        if (delay_s := self._delay_s("up", self._host.name, self._node.name)) is not None:
+            self._node.deliver(delay_s, action)
+
+    def _down(self, action: Callable[[], None]) -> None:
+        delay_s = self._delay_s("down", self._node.name, self._host.name)
+        if delay_s is not None and self._node.alive:
+            self._host.loop.call_later(delay_s, action)
+
+    def _delay_s(self, way: str, source: str, destination: str) -> float | None:
+        network = self._host.network
+        if way in self._broken or not network.carries(source, destination):
+            self._broken.add(way)
+            return None
+        now_s = network.timeline.now_s
+        self._arrives_s[way] = max(self._arrives_s[way] + 1e-6, now_s + network.delay_s())
+        return self._arrives_s[way] - now_s
+
+    @property
+    def broken(self) -> bool:
+        return bool(self._broken)
+
+
+@dataclass
+class Process:
+    launch: Launch
+    version: int
+
+
+class Host:
+    def __init__(self, number: int, network: Network, checks: Checks) -> None:
+        self.number = number
+        self.name = f"server{number}"
+        self.network = network
+        self.loop = Loop(network.timeline)
+        self.agent: AgentState | None = None
+        self.processes: dict[RankId, Process] = {}
+        self.disk: dict[RankId, Survivor] = {}
+        self._checks = checks
+        self._random = network.timeline.random
+        self._link: Link | None = None
+        self._heard: list[Desired] = []
+        self.loop.call_later(self._random.random(), self._tick)
+
+    def boot(self) -> None:
+        if self.agent is not None:
+            return
+        self.agent = AgentState(f"{self._random.getrandbits(64):x}", self.name, 29_500)
+        found = {
+            name: Survivor(name, record.slots, record.version, record.exit or Exit("lost"))
+            for name, record in self.disk.items()
+        }
+        for name, process in self.processes.items():
+            found[name] = Survivor(name, process.launch.slots, process.version)
+        self.agent.adopt(found.values())
+
+    def crash_agent(self) -> None:
+        if self._link and self.network.timeline.chance(0.7):
+            self._link.hang_up()
+        self.agent = self._link = None
+
+    def power_off(self) -> None:
+        self.agent = self._link = None
+        for name in list(self.processes):
+            self._checks.exited(self.number, self.processes.pop(name).launch)
+
+    def replay(self) -> None:
+        """Hear again something that a replica once said, to this boot or an earlier one."""
+        if self._heard and self._link:
+            self.receive(self._link, self._random.choice(self._heard))
+
+    def receive(self, link: Link, message: ToAgent) -> None:
+        if link is not self._link:
+            return
+        link.heard_s = self.loop.time()
+        if isinstance(message, Desired):
+            self._heard.append(message)
+        if isinstance(message, Desired | Pong):
+            self._handle(message)
+
+    def leave(self, link: Link) -> None:
+        if link is self._link:
+            link.hang_up()
+            self._link = None
+            self._handle(events.Disconnected())
+
+    def _tick(self) -> None:
+        self.loop.call_later(messages.PING_EVERY_S, self._tick)
+        link = self._link
+        if link and (link.broken or self.loop.time() - link.heard_s > messages.REPLICA_SILENT_S):
+            self.leave(link)
+        if self.agent:
+            self._link = self._link or Link(self, self._random.choice(self.network.nodes))
+            self._link.tell_replica(messages.Ping(self.loop.time()))
+
+    def _handle(self, event: events.Event) -> None:
+        if (agent := self.agent) is None:
+            return
+        for instruction in agent.handle(event):
+            match instruction:
+                case events.Audit():
+                    self._checks.audited(self.number, instruction)
+                case Status() if self._link:
+                    self._link.tell_replica(instruction)
+                case events.Leave() if self._link:
+                    self.leave(self._link)
+                case events.StartRank(launch):
+                    self.loop.call_later(self._random.uniform(0, 0.3), self._spawn, agent, launch)
+                case events.ApplyPlan(launch):
+                    self._apply(launch)
+                case events.StopRank(name):
+                    self.loop.call_later(self._random.expovariate(1.0), self._end, name, 143)
+                case events.ForgetRank(name):
+                    self.disk.pop(name, None)
+        agent.validate()
+
+    def _spawn(self, agent: AgentState, launch: Launch) -> None:
+        if agent is not self.agent:
+            return
+        name = RankId(launch.job, launch.attempt)
+        self._checks.started(self.number, launch)
+        self.disk[name] = Survivor(name, launch.slots, launch.version)
+        self.processes[name] = Process(launch, launch.version)
+        self._apply(launch)
+        code = int(self.network.timeline.chance(0.1))
+        self.loop.call_later(float(launch.spec.command[1]), self._end, name, code)
+        self._handle(events.RankStarted(name))
+
+    def _apply(self, launch: Launch) -> None:
+        if process := self.processes.get(RankId(launch.job, launch.attempt)):
+            self._checks.planned(self.number, launch)
+            process.version = launch.version
+
+    def _end(self, name: RankId, code: int) -> None:
+        if process := self.processes.pop(name, None):
+            self._checks.exited(self.number, process.launch)
+            exit_ = Exit("exited", code)
+            self.disk[name] = Survivor(name, process.launch.slots, process.version, exit_)
+            self._handle(events.RankGone(name, exit_))

@@ -1,0 +1,95 @@
+"""The replicas, and the network that loses, delays and reorders what they say."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+from msgspec import msgpack
+
+from hocket.model.cluster import Cluster
+from hocket.model.plan import Plan, Turns
+from hocket.model.planning import Replan
+from hocket.scheduler.log import Log
+from hocket.scheduler.peers import FROM_PEER, PeerMessage, Peers
+from hocket.scheduler.planner_host import PlannerHost
+from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
+from hocket.scheduler.replica import Replica
+from tests.scheduler.simulation.loops import Loop, Timeline
+from tests.scheduler.simulation.store import Store, StoreClient
+
+START_S = 1_800_000_000.0
+REPLICAS = 3
+
+
+class Network:
+    def __init__(self, timeline: Timeline) -> None:
+        self.timeline = timeline
+        self.unreliability = 0.0
+        self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
+        self.nodes: list[Node] = []
+
+    def carries(self, source: str, destination: str) -> bool:
+        return not any(a in (source, "*") and b in (destination, "*") for a, b in self.cuts)
+
+    def delay_s(self) -> float:
+        late = self.timeline.chance(self.unreliability)
+        return self.timeline.random.uniform(0, 4.0 if late else 0.003)
+
+
+class Node:
+    """One life of a replica. It keeps nothing on disk, so every life begins with nothing."""
+
+    def __init__(self, number: int, cluster: Cluster, network: Network, store: Store) -> None:
+        self.name = f"replica{number}"
+        self.loop = Loop(network.timeline)
+        self.alive = True
+        self.clock_error_s = 0.0
+        self.replica: Replica | None = None
+        self._network = network
+        self._planner = PlannerHost("best-fit")
+        client = StoreClient(store, lambda: self.alive and network.carries(self.name, "store"))
+        self._task = self.loop.watch(self.loop.create_task(self._run(number, cluster, client)))
+
+    def crash(self) -> None:
+        self.alive = False
+        self.loop.resume()
+        self._task.cancel()
+
+    def deliver(self, delay_s: float, action: Callable[[Replica], object]) -> None:
+        def arrive() -> None:
+            if self.alive and self.replica:
+                action(self.replica)
+
+        self.loop.call_later(delay_s, arrive)
+
+    async def _run(self, number: int, cluster: Cluster, client: StoreClient) -> None:
+        peers = Peers(number, REPLICAS, partial(self._send, number))
+        nonce = self._network.timeline.random.getrandbits(61)
+        self.replica = Replica(cluster, Log(client), peers, self._play, self._clock, nonce)
+        await self.replica.run()
+
+    def _clock(self) -> float:
+        return START_S + self.loop.time() + self.clock_error_s
+
+    def _send(self, me: int, peer: int, message: PeerMessage) -> None:
+        network, data = self._network, msgpack.encode(message)
+        to = network.nodes[peer]
+        lost = network.timeline.chance(network.unreliability)
+        if self.alive and network.carries(self.name, to.name) and not lost:
+            to.deliver(network.delay_s(), lambda it: it.receive(me, FROM_PEER.decode(data)))
+
+    async def _play(self, round_: Round) -> Outcome:
+        """Best-fit, but with new plans at random, and now and then a crash."""
+        timeline, unreliability = self._network.timeline, self._network.unreliability
+        await asyncio.sleep(timeline.random.uniform(0, 0.02))
+        if timeline.chance(unreliability / 4):
+            self._planner = PlannerHost("best-fit")
+            raise PlannerFailed("it died")
+        outcome = self._planner.play(round_)
+        decisions = outcome.decisions
+        if self.replica and round_.decide_at_s is not None:
+            for job in self.replica.state.placed():
+                if timeline.chance(0.1):
+                    turns = Turns(500.0, timeline.random.uniform(0, 500), 50.0)
+                    decisions.append(Replan(job.id, Plan(turns), None))
+        return Outcome(decisions, outcome.busy, outcome.explanations)

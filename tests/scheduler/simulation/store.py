@@ -1,0 +1,104 @@
+"""A store that keeps its word, but is slow, loses requests and replies, and shows stale data."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from hocket.scheduler.store.client import (
+    Absent,
+    Delete,
+    Guard,
+    Item,
+    Operation,
+    Outcome,
+    Put,
+    Range,
+)
+from hocket.scheduler.store.gateway import OutcomeUnknown, StoreFull
+from tests.scheduler.simulation.loops import Loop, Timeline
+
+DEADLINE_S = 0.5
+
+Contents = dict[bytes, bytes]
+
+
+class Store:
+    def __init__(self, timeline: Timeline, written: Callable[[Put], None]) -> None:
+        self.timeline = timeline
+        self.loop = Loop(timeline)
+        self.unreliability = 0.0
+        self.full = False
+        self.pasts: deque[Contents] = deque([{}], maxlen=8)  # the last is the present
+        self._written = written
+
+    def carry_out(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome:
+        contents = self.pasts[-1]
+        if not all(
+            contents.get(guard.key) == (None if isinstance(guard, Absent) else guard.value)
+            for guard in guards
+        ):
+            return Outcome(False, 0, [])
+        if not all(isinstance(operation, Range) for operation in operations):
+            self.pasts.append(contents := dict(contents))
+        for operation in operations:
+            if isinstance(operation, Put):
+                contents[operation.key] = operation.value
+                self._written(operation)
+            elif isinstance(operation, Delete):
+                for item in read(contents, Range(operation.key, operation.range_end)):
+                    del contents[item.key]
+        return Outcome(True, 0, [read(contents, o) for o in operations if isinstance(o, Range)])
+
+
+def read(contents: Contents, keys: Range) -> list[Item]:
+    if not keys.range_end:
+        return [Item(keys.key, contents[keys.key])] if keys.key in contents else []
+    found = sorted(key for key in contents if keys.key <= key < keys.range_end)
+    return [Item(key, contents[key]) for key in found[: keys.limit or None]]
+
+
+class StoreClient:
+    restored_s: int | None = 0
+
+    def __init__(self, store: Store, reaches: Callable[[], bool]) -> None:
+        self._store = store
+        self._reaches = reaches
+
+    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome:
+        store, timeline = self._store, self._store.timeline
+        if store.full and any(isinstance(operation, Put) for operation in operations):
+            if timeline.chance(0.1):
+                await self._call(lambda: store.carry_out(guards, operations))
+            raise StoreFull("no space")
+        return await self._call(lambda: store.carry_out(guards, operations))
+
+    async def peek(self, *ranges: Range) -> Outcome:
+        store = self._store
+
+        def look() -> Outcome:
+            stale = store.timeline.chance(3 * store.unreliability)
+            contents = store.timeline.random.choice(store.pasts) if stale else store.pasts[-1]
+            return Outcome(True, 0, [read(contents, keys) for keys in ranges])
+
+        return await self._call(look)
+
+    async def _call(self, action: Callable[[], Outcome]) -> Outcome:
+        store, loop = self._store, asyncio.get_running_loop()
+        answer: asyncio.Future[Outcome] = loop.create_future()
+
+        def serve() -> None:
+            outcome = action()
+            if not store.timeline.chance(store.unreliability):
+                loop.call_later(self._delay_s(), answer.set_result, outcome)
+
+        if self._reaches() and not store.timeline.chance(store.unreliability):
+            store.loop.call_later(self._delay_s(), serve)
+        await asyncio.wait([answer], timeout=DEADLINE_S)
+        if not answer.done():
+            raise OutcomeUnknown("no answer")
+        return answer.result()
+
+    def _delay_s(self) -> float:
+        timeline = self._store.timeline
+        late = timeline.chance(self._store.unreliability)
+        return timeline.random.uniform(0, 6.0 if late else 0.01)

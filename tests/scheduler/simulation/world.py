@@ -1,0 +1,224 @@
+"""One run: clients and faults for a while, then healing, then the final checks."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from functools import partial
+from unittest.mock import patch
+
+from hocket.model.api import Acknowledgement
+from hocket.model.cluster import Cluster
+from hocket.model.spec import JobSpec
+from hocket.scheduler import compaction
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.replica import Replica
+from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.hosts import Host
+from tests.scheduler.simulation.loops import Loop, Timeline
+from tests.scheduler.simulation.nodes import REPLICAS, START_S, Network, Node
+from tests.scheduler.simulation.store import Store
+
+CLUSTER = Cluster.regular(2, 3)
+FAULTS_S = 45.0
+HEALED_WITHIN_S = 600.0  # for all the queued work to be done
+
+Undo = Callable[[], object]
+
+
+def simulate(seed: int) -> Checks:
+    """Raises AssertionError if a promise is broken."""
+    world = World(seed)
+    try:
+        with patch.object(compaction, "LEAST_LOG_BYTES", 100_000):
+            world.run()
+    finally:
+        world.dismantle()
+    return world.checks
+
+
+class World:
+    def __init__(self, seed: int) -> None:
+        self.timeline = timeline = Timeline(seed)
+        self.random = timeline.random
+        self.loop = Loop(timeline)
+        self.checks = Checks()
+        self.store = Store(timeline, self.checks.written)
+        self.network = network = Network(timeline)
+        network.nodes = [Node(n, CLUSTER, network, self.store) for n in range(REPLICAS)]
+        self.hosts = [Host(n, network, self.checks) for n in range(CLUSTER.servers)]
+        self._tasks: list[asyncio.Task[None]] = []
+
+    def run(self) -> None:
+        timeline, random = self.timeline, self.random
+        self.network.unreliability = random.choice([0.0, 0.01, 0.05])
+        self.store.unreliability = random.choice([0.0, 0.01, 0.05])
+        for host in self.hosts:
+            host.boot()
+        for _ in range(random.randrange(3, 30)):
+            self.loop.call_at(random.uniform(0, FAULTS_S), self._strike)
+        for number in range(40):
+            self.loop.call_at(random.uniform(0, FAULTS_S), self._submit, number)
+        for _ in range(120):
+            self.loop.call_at(random.uniform(0, FAULTS_S), self._ask)
+        timeline.run_until(FAULTS_S)
+        self.network.unreliability = self.store.unreliability = 0.0
+        timeline.run_until(FAULTS_S + 35.0)
+        while self.checks.truth.active_bytes and timeline.now_s < FAULTS_S + HEALED_WITHIN_S:
+            timeline.run_until(timeline.now_s + 5.0)
+        timeline.run_until(timeline.now_s + 5.0)
+        self.checks.at_rest([node.replica.state for node in self.network.nodes if node.replica])
+        self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
+        self.checks.counts["acknowledged"] = len(self.checks.acknowledged)
+
+    def dismantle(self) -> None:
+        self.timeline.failure = None
+        for node in self.network.nodes:
+            node.crash()
+        for task in self._tasks:
+            task.cancel()
+        with suppress(AssertionError):
+            self.timeline.run_until(self.timeline.now_s)
+
+    def _call(self, request: Callable[[Replica], Coroutine[None, None, None]]) -> None:
+        """Send a request to any replica. One that dies meanwhile never answers."""
+        node = self.random.choice(self.network.nodes)
+
+        async def serve(replica: Replica) -> None:
+            with suppress(Refused):
+                await request(replica)
+
+        def arrive(replica: Replica) -> None:
+            self._tasks.append(node.loop.watch(node.loop.create_task(serve(replica))))
+
+        node.deliver(self.network.delay_s(), arrive)
+
+    def _submit(self, number: int) -> None:
+        random = self.random
+        spec = JobSpec(
+            command=("sleep", str(random.expovariate(1 / 4))),
+            accelerators=random.choice([1, 2, 4, 8, 16, 16, 24, 32]),
+            restarts=random.choice([0, 0, 2]),
+        )
+        key = f"{int(START_S * 1000) + number}.key" if number % 2 else f"plain{number}"
+        tries = random.choice([1, 1, 2, 3])
+
+        async def submit(replica: Replica) -> None:
+            try:
+                result = await replica.write(commands.Submit("alice", key, spec))
+            except Refused as refusal:
+                if tries == 1 and refusal.problem.code != "unknown":
+                    self.checks.refused.add(key)
+            else:
+                assert isinstance(result, Acknowledgement)
+                self.checks.was_acknowledged(key, result.job)
+
+        for _ in range(tries):
+            self.loop.call_later(random.choice([0, 0.01, 5]), self._call, submit)
+
+    def _ask(self) -> None:
+        checks = self.checks
+        if not checks.acknowledged:
+            return
+        job = self.random.choice(list(checks.acknowledged.values())[-8:])
+        before, cancelled = checks.progress.get(job, (0, 0)), job in checks.cancelled
+
+        async def status(replica: Replica) -> None:
+            checks.was_read(await replica.read(), job, before, cancelled)
+
+        async def cancel(replica: Replica) -> None:
+            await replica.write(commands.Cancel(job, "alice"))
+            checks.cancelled.add(job)
+
+        self._call(cancel if self.timeline.chance(0.08) else status)
+
+    def _strike(self) -> None:
+        fault = self.random.choice(
+            [
+                self._crash_replica,
+                self._pause_replica,
+                self._cut,
+                self._cut,
+                self._fill_store,
+                self._step_clock,
+                self._hand_over,
+                self._crash_agent,
+                self._crash_agent,
+                self._replay,
+                self._power_off,
+            ]
+        )
+        self.checks.counts["faults"] += 1
+        if undo := fault():
+            self.loop.call_later(min(self.random.expovariate(1 / 4), 25.0), undo)
+
+    def _some_replica(self) -> int:
+        leader = self.checks.truth.ledger.leader
+        return self.random.choice([self.random.randrange(REPLICAS), leader or 0])
+
+    def _crash_replica(self) -> Undo:
+        number, nodes = self._some_replica(), self.network.nodes
+        nodes[number].crash()
+
+        def restart() -> None:
+            if not nodes[number].alive:
+                nodes[number] = Node(number, CLUSTER, self.network, self.store)
+
+        return restart
+
+    def _pause_replica(self) -> Undo:
+        loop = self.network.nodes[self._some_replica()].loop
+        loop.pause()
+        return loop.resume
+
+    def _cut(self) -> Undo:
+        replica, other = (f"replica{self._some_replica()}" for _ in range(2))
+        host = self.random.choice(self.hosts).name
+        pairs = [(replica, other), (replica, "*"), ("*", replica), (host, "*"), ("*", host)]
+        cut = self.random.choice([*pairs, (replica, "store"), ("*", "store")])
+        self.network.cuts.append(cut)
+        return partial(self.network.cuts.remove, cut)
+
+    def _fill_store(self) -> Undo:
+        self.store.full = True
+        return partial(setattr, self.store, "full", False)
+
+    def _step_clock(self) -> Undo:
+        node = self.network.nodes[self._some_replica()]
+        node.clock_error_s = self.random.uniform(-10_000, 10_000)
+        return partial(setattr, node, "clock_error_s", 0.0)
+
+    def _hand_over(self) -> None:
+        async def hand_over(replica: Replica) -> None:
+            await replica.write(commands.HandOver(self.random.randrange(REPLICAS)))
+
+        self._call(hand_over)
+
+    def _crash_agent(self) -> Undo:
+        """It crashes some time from now, and comes back with its disk, today's or none."""
+        host = self.random.choice(self.hosts)
+        old_disk = dict(host.disk)
+
+        def crash() -> None:
+            host.crash_agent()
+            host.disk = self.random.choice([host.disk, old_disk, {}])
+            self.loop.call_later(self.random.choice([0.0, 0.5, 4.0]), host.boot)
+
+        return crash
+
+    def _replay(self) -> None:
+        for host in self.hosts:
+            host.loop.call_soon(host.replay)
+
+    def _power_off(self) -> Undo:
+        host = self.random.choice(self.hosts)
+        host.power_off()
+        servers = self.checks.truth.servers
+        incarnation = servers[host.number].incarnation if servers else ""
+
+        async def fence(replica: Replica) -> None:
+            await replica.write(commands.Fence(host.number, incarnation, "it is off"))
+
+        if self.timeline.chance(0.5):
+            self._call(fence)
+        return host.boot
