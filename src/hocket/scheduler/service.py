@@ -19,11 +19,11 @@ from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.server import make_app
 from hocket.scheduler.connections import AgentConnection, Mesh
 from hocket.scheduler.core.commands import HandOver, Refused
-from hocket.scheduler.log import Log
+from hocket.scheduler.log import Keys, Log
 from hocket.scheduler.peers import Peers
 from hocket.scheduler.planner_process import PlannerProcess
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.store.client import Store, StoreReplaced
+from hocket.scheduler.store.client import StoreReplaced
 from hocket.scheduler.store.opening import open_store
 from hocket.scheduler.timeouts import ELECTION_S, until
 from hocket.site.cluster_file import load_cluster
@@ -57,7 +57,7 @@ async def serve_until_signalled(settings: Settings) -> None:
     async with open_store(site, settings.replica, folder, keep_member=settings.keep_store) as store:
         while not stop.is_set():
             try:
-                await _serve(settings, cluster, store, stop)
+                await serve(settings, cluster, store, stop)
             except ExceptionGroup as group:
                 if not isinstance(cause := _first_cause(group), StoreReplaced):
                     raise cause from None
@@ -69,7 +69,7 @@ def _first_cause(error: Exception) -> Exception:
     return _first_cause(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
 
 
-async def _serve(settings: Settings, cluster: Cluster, store: Store, stop: asyncio.Event) -> None:
+async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio.Event) -> None:
     site, me = settings.site, settings.replica
     planner, mesh = PlannerProcess(settings.policy), Mesh()
     peers = Peers(me, len(site.replicas), mesh.send)

@@ -98,6 +98,7 @@ class Sessions:
                 epoch = self._mirror.state.ledger.epoch
                 session.connection.send(messages.Pong(sent_s, self._clock(), epoch))
                 session.clock_error_ms = clock_error_ms or 0.0
+                self._remind(session)
                 self._report(session)
             case Status():
                 session.status = message
@@ -139,6 +140,13 @@ class Sessions:
         if old is None or replace(old, epoch=new.epoch, position=new.position) != new:
             session.sent = new
             session.connection.send(new)
+
+    def _remind(self, session: Session) -> None:
+        """An agent that is wrong about whom it replaces could never register."""
+        incarnation = self._mirror.state.servers[session.server].incarnation
+        if session.status and session.status.replaces != incarnation:
+            session.sent = None
+            self._tell(session)
 
     def _report(self, session: Session) -> None:
         status, server = session.status, self._mirror.state.servers[session.server]

@@ -11,7 +11,7 @@ from hocket.agent.state import AgentState
 from hocket.model import messages
 from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.sessions import Session
+from hocket.scheduler.sessions import Session, Sessions
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
@@ -31,10 +31,10 @@ class Link:
 
     def tell_replica(self, message: FromAgent) -> None:
         copy = messages.FROM_AGENT.decode(msgpack.encode(message))
-        self._up(lambda replica: self._session and replica.sessions.receive(self._session, copy))
+        self._in_session(lambda sessions, session: sessions.receive(session, copy))
 
     def hang_up(self) -> None:
-        self._up(lambda replica: self._session and replica.sessions.close(self._session))
+        self._in_session(Sessions.close)
 
     def send(self, message: ToAgent) -> None:
         copy = messages.TO_AGENT.decode(msgpack.encode(message))
@@ -48,6 +48,9 @@ class Link:
         self._session = replica.sessions.open(self._host.number, self) if replica.ready else None
         if self._session is None:
             self.close()
+
+    def _in_session(self, action: Callable[[Sessions, Session], None]) -> None:
+        self._up(lambda it: action(it.sessions, self._session) if self._session else None)
 
     def _up(self, action: Callable[[Replica], object]) -> None:
         if (delay_s := self._delay_s("up", self._host.name, self._node.name)) is not None:

@@ -1,0 +1,82 @@
+"""The promises hold in simulation, and the simulation notices when they are broken on purpose."""
+
+from collections.abc import Callable
+
+import pytest
+
+from hocket.model.messages import Exit, Status
+from hocket.scheduler import log
+from hocket.scheduler.core import commands, lifecycle, machine, presence
+from hocket.scheduler.core.records import Rank, Server
+from hocket.scheduler.core.state import State
+from hocket.scheduler.replica import Replica
+from hocket.scheduler.store.client import Absent
+from tests.scheduler.simulation.world import simulate
+
+
+@pytest.mark.parametrize("seed", [*range(30), 136])
+def test_promises_hold(seed: int) -> None:
+    assert simulate(seed).counts["ranks"] > 0
+
+
+def test_a_seed_replays_its_run() -> None:
+    assert simulate(7).fingerprint() == simulate(7).fingerprint() != simulate(8).fingerprint()
+
+
+def append_without_a_guard(patch: pytest.MonkeyPatch) -> None:
+    patch.setattr(log, "Equals", lambda key, value: Absent(b"nothing"))
+
+
+def free_slots_on_silence(patch: pytest.MonkeyPatch) -> None:
+    def detach(state: State, command: commands.Detached) -> None:
+        presence.detach(state, command)
+        for number in command.servers:
+            for rank in state.servers[number].ranks:
+                lifecycle.rank_gone(state, number, rank, Exit("lost"))
+
+    patch.setitem(machine._HANDLERS, commands.Detached, detach)
+
+
+def read_without_a_barrier(patch: pytest.MonkeyPatch) -> None:
+    async def read(replica: Replica) -> State:
+        return replica.state
+
+    patch.setattr(Replica, "read", read)
+
+
+def register_any_boot(patch: pytest.MonkeyPatch) -> None:
+    honest = presence.has_news
+
+    def has_news(server: Server, replica: int, status: Status) -> bool:
+        return status.incarnation != server.incarnation or honest(server, replica, status)
+
+    patch.setattr(presence, "has_news", has_news)
+
+
+def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
+    honest = lifecycle.rank_gone
+
+    def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.0) -> None:
+        if end is not presence._NOT_FOUND:
+            honest(state, number, rank, end, loss)
+
+    patch.setattr(lifecycle, "rank_gone", rank_gone)
+
+
+@pytest.mark.parametrize(
+    ("plant", "promise"),
+    [
+        (append_without_a_guard, "P10"),
+        (free_slots_on_silence, "P3"),
+        (read_without_a_barrier, "P[19]"),
+        (register_any_boot, "P3"),
+        (trust_an_empty_disk, "P2"),
+    ],
+)
+def test_a_planted_bug_is_caught(
+    plant: Callable[[pytest.MonkeyPatch], None], promise: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    plant(monkeypatch)
+    with pytest.raises(AssertionError, match=promise):
+        for seed in range(200):
+            simulate(seed)
