@@ -35,5 +35,9 @@ def validate(state: State) -> None:
 def contents(state: State) -> object:
     """All that two states must share, if only empty entries lie between them."""
     ledger = state.ledger
-    settings = ledger.cluster, ledger.link_gbps, ledger.timing, ledger.quotas, ledger.accounts
-    return deepcopy((settings, ledger.next_job, state.jobs, state.servers, list(state.finished)))
+    settings = ledger.cluster, ledger.link_gbps, ledger.timing, ledger.quotas, ledger.members
+    return (
+        deepcopy((settings, ledger.accounts)),
+        dict(state.jobs),
+        [*state.servers, *state.finished],
+    )

@@ -73,6 +73,9 @@ def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
     if used.quotas:
         typer.echo()
         print_table(["tenant", "quota"], sorted(used.quotas.items()))
+    if used.members:
+        typer.echo()
+        print_table(["tenant", "members"], [(t, " ".join(u)) for t, u in used.members.items()])
 
 
 def dashboard(

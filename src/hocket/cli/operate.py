@@ -124,6 +124,16 @@ def quota(
     _change(site, as_json, routes.SET_QUOTA, api.Quota(most), tenant=[tenant])
 
 
+def members(
+    tenant: str,
+    users: Annotated[list[str] | None, Argument(help="All of them. With none, it is open.")] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Name a tenant's users. They submit only under their tenants, and nobody else under this."""
+    _change(site, as_json, routes.SET_MEMBERS, api.Members(tuple(users or ())), tenant=[tenant])
+
+
 def release(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
     """Queue jobs that a restore is holding because they may already have run."""
     _change(site, as_json, routes.RELEASE, api.Input(), job=jobs)

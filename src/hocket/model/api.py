@@ -109,6 +109,12 @@ class Quota(Input, frozen=True):
     accelerators: Index | None  # none lifts it
 
 
+class Members(Input, frozen=True):
+    """A tenant with members takes only their jobs, and they submit only under their tenants."""
+
+    users: Annotated[tuple[Name, ...], Meta(max_length=1000)]
+
+
 class Handover(Input, frozen=True):
     to: Name | None = None  # none: any other live replica
 
@@ -324,6 +330,7 @@ class UsageRow(Struct, frozen=True):
 class Usage(Struct, frozen=True):
     rows: list[UsageRow]  # only an operator sees other users'
     quotas: dict[str, int]
+    members: dict[str, tuple[str, ...]] = {}  # by tenant
 
 
 class Caller(Struct, frozen=True):

@@ -29,6 +29,8 @@ Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 ProcessPer = Literal["accelerator", "server"]
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 
+DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
+
 _PROFILE_BOUNDS = {
     "iteration_ms": (1.0, 3_600_000.0),
     "comm_fraction": (0.0, 1.0),
@@ -52,7 +54,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     declared: Profile | None = None
     timing: bool = True
     priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0
-    tenant: Name = "default"
+    tenant: Name = DEFAULT_TENANT
     time_limit_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] | None = None  # of each attempt
     restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure
     warning_signal: WarningSignal = "SIGTERM"

@@ -16,7 +16,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.scheduler.api.calls import Services
 from hocket.scheduler.api.link_views import LinkLoads
-from hocket.scheduler.api.server import make_app
+from hocket.scheduler.api.server import make_runner
 from hocket.scheduler.connections import AgentConnection, Mesh
 from hocket.scheduler.core.commands import HandOver, Refused
 from hocket.scheduler.log import Keys, Log
@@ -93,9 +93,8 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
 async def _listen(settings: Settings, replica: Replica, mesh: Mesh, stack: AsyncExitStack) -> None:
     site, me = settings.site, settings.replica
     address = site.replicas[me]
-    app = make_app(Services(replica, settings.policy, Tokens(site), LinkLoads()))
-    settings.mount(app)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
+    services = Services(replica, settings.policy, Tokens(site), LinkLoads())
+    runner = make_runner(services, settings.mount)
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
     assert runner.server

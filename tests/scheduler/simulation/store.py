@@ -22,12 +22,8 @@ DEADLINE_S = 0.5
 Contents = dict[bytes, bytes]
 
 
-class Store:
-    def __init__(self, timeline: Timeline, written: Callable[[Put], None]) -> None:
-        self.timeline = timeline
-        self.loop = Loop(timeline)
-        self.unreliability = 0.0
-        self.full = False
+class KeyValues:
+    def __init__(self, written: Callable[[Put], None]) -> None:
         self.pasts: deque[Contents] = deque([{}], maxlen=8)  # the last is the present
         self._written = written
 
@@ -48,6 +44,15 @@ class Store:
                 for item in read(contents, Range(operation.key, operation.range_end)):
                     del contents[item.key]
         return Outcome(True, 0, [read(contents, o) for o in operations if isinstance(o, Range)])
+
+
+class Store(KeyValues):
+    def __init__(self, timeline: Timeline, written: Callable[[Put], None]) -> None:
+        super().__init__(written)
+        self.timeline = timeline
+        self.loop = Loop(timeline)
+        self.unreliability = 0.0
+        self.full = False
 
 
 def read(contents: Contents, keys: Range) -> list[Item]:

@@ -1,6 +1,7 @@
 """From an HTTP request to a handler and back: who asks, whether there is room, and what it says."""
 
 import asyncio
+import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -28,7 +29,7 @@ HANDLERS = jobs.handlers | site.handlers
 _encoder = msgspec.json.Encoder()
 
 
-def make_app(services: Services) -> web.Application:
+def make_runner(services: Services, mount: Callable[[web.Application], None]) -> web.AppRunner:
     server = _Server(services)
     app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_answer_problems])
     for route in HANDLERS:
@@ -37,7 +38,19 @@ def make_app(services: Services) -> web.Application:
     app.router.add_get("/readyz", server.readiness)
     app.router.add_get("/metrics", server.metrics)
     app.router.add_get("/openapi.json", server.description)
-    return app
+    mount(app)
+    return web.AppRunner(
+        app, logger=_logger, access_log=None, shutdown_timeout=1.0, auto_decompress=False
+    )
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """What is not HTTP gets its 400, but a stranger may not fill the log with tracebacks."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+_logger = logging.getLogger(__name__)
+_logger.addFilter(_is_our_fault)
 
 
 class _Server:

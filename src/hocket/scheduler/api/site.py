@@ -106,6 +106,11 @@ async def set_quota(call: Call[api.Quota]) -> api.Done:
     return await call.change(commands.SetQuota(call.path["tenant"], call.input.accelerators))
 
 
+@handlers.of(routes.SET_MEMBERS)
+async def set_members(call: Call[api.Members]) -> api.Done:
+    return await call.change(commands.SetMembers(call.path["tenant"], call.input.users))
+
+
 @handlers.of(routes.HANDOVER)
 async def hand_over(call: Call[api.Handover]) -> api.Done:
     replica, wanted = call.replica, call.input.to

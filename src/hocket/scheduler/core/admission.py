@@ -5,9 +5,11 @@ either raises its user's horizon to the key's date, below which unknown keys are
 key with no date, leaves the key behind for good. No clock has to be right for this to hold.
 """
 
+from msgspec.structs import replace
+
 from hocket.model.api import Acknowledgement
 from hocket.model.planning import JobQueued
-from hocket.model.spec import JobSpec, key_date_s
+from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core.commands import Refused, Submit
 from hocket.scheduler.core.records import Account, Job, Spent
 from hocket.scheduler.core.state import State
@@ -31,11 +33,13 @@ def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
 def submit(state: State, command: Submit) -> Acknowledgement:
     user, key, spec, ledger = command.user, command.key, command.spec, state.ledger
     if known := state.by_key[user].get(key):
-        if state.jobs[known].spec != spec:
+        first = state.jobs[known].spec
+        if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
             raise Refused("conflict", f"the key {key} already made job {known}, which differs")
         return Acknowledgement(known, duplicate=True)
 
     account = ledger.accounts.get(user) or Account()
+    spec = _under_tenant(state, user, spec)
     size_bytes = _size_bytes(spec)
     _check_key(state, account, key)
     _check_fit(state, spec)
@@ -65,6 +69,17 @@ def forget_old_jobs(state: State) -> None:
         account = state.ledger.accounts[job.user]
         account.forgotten_until_s = max(account.forgotten_until_s, key_date_s(job.key) or 0.0)
         state.forget(job)
+
+
+def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
+    """Without this, anyone could escape a quota by naming another tenant."""
+    members = state.ledger.members
+    own = [tenant for tenant, users in members.items() if user in users]
+    if spec.tenant in own or not (own or spec.tenant in members):
+        return spec
+    if own and spec.tenant == DEFAULT_TENANT:
+        return replace(spec, tenant=own[0])
+    raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
 
 
 def _check_key(state: State, account: Account, key: str) -> None:

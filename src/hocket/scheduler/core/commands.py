@@ -110,6 +110,11 @@ class SetQuota(_Command, frozen=True):
     accelerators: int | None
 
 
+class SetMembers(_Command, frozen=True):
+    tenant: str
+    users: tuple[str, ...]
+
+
 class HandOver(_Command, frozen=True):
     to: int
 
@@ -132,6 +137,7 @@ Command = (
     | RemoveServer
     | SetLink
     | SetQuota
+    | SetMembers
     | HandOver
 )
 

@@ -33,6 +33,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.RemoveServer: operations.remove_server,
     commands.SetLink: operations.set_link,
     commands.SetQuota: operations.set_quota,
+    commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
     commands.HandOver: operations.hand_over,
 }

@@ -1,5 +1,7 @@
 """What operators change: servers, links, quotas, timing and the leader."""
 
+from typing import TypeVar
+
 from msgspec.structs import replace
 
 from hocket.model.api import Done
@@ -10,7 +12,9 @@ from hocket.scheduler.core.presence import disowned
 from hocket.scheduler.core.records import Server
 from hocket.scheduler.core.state import State
 
-MOST_QUOTAS = 10_000
+MOST_TENANTS = 1_000  # with a quota, or with members
+
+Setting = TypeVar("Setting")
 
 
 def found(state: State, command: commands.Found) -> None:
@@ -76,14 +80,23 @@ def set_link(state: State, command: commands.SetLink) -> Done:
 
 def set_quota(state: State, command: commands.SetQuota) -> Done:
     quotas, tenant = state.ledger.quotas, command.tenant
-    if command.accelerators is None:
-        quotas.pop(tenant, None)
-    elif tenant in quotas or len(quotas) < MOST_QUOTAS:
-        quotas[tenant] = command.accelerators
-    else:
-        raise Refused("conflict", f"there are already {MOST_QUOTAS} quotas")
+    _set_for_tenant(quotas, tenant, command.accelerators)
     state.changes.facts.append(QuotaSet(tenant, command.accelerators))
     return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
+
+
+def set_members(state: State, command: commands.SetMembers) -> Done:
+    _set_for_tenant(state.ledger.members, command.tenant, command.users or None)
+    return Done(f"The tenant {command.tenant} is for {', '.join(command.users) or 'anyone'}.")
+
+
+def _set_for_tenant(settings: dict[str, Setting], tenant: str, setting: Setting | None) -> None:
+    if setting is None:
+        settings.pop(tenant, None)
+    elif tenant in settings or len(settings) < MOST_TENANTS:
+        settings[tenant] = setting
+    else:
+        raise Refused("conflict", f"there are already {MOST_TENANTS} tenants")
 
 
 def switch_timing(state: State, command: commands.SwitchTiming) -> Done:

@@ -151,4 +151,5 @@ class Ledger(Struct):
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True
     quotas: dict[str, int] = {}
+    members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}

@@ -1,0 +1,88 @@
+"""Feeds commands to the pure state, one entry each, and validates it after every one."""
+
+import itertools
+
+from msgspec import msgpack
+
+from hocket.model.api import Acknowledgement, Problem
+from hocket.model.cluster import Cluster
+from hocket.model.messages import Exit, RankStatus, Status
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Decision, Start
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.commands import Command, Entry, Proposal, Result
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import State
+from hocket.scheduler.log import decode_entry
+from tests.scheduler.invariants import validate
+
+START_S = 1_800_000_000.0
+WHOLE = tuple(range(8))
+OK = Exit("exited", 0)
+
+
+def dated_key(date_s: float) -> str:
+    return f"{int(date_s * 1000)}.key"
+
+
+class Driver:
+    """Four servers, whose agents have registered under the incarnation `boot`."""
+
+    def __init__(self) -> None:
+        self.state = State()
+        self.now_s = START_S
+        self.epoch = 1
+        self._keys = itertools.count()
+        self.do(commands.Found(Cluster.regular(2, 2)))
+        for server in range(4):
+            self.report(server)
+
+    def do(self, *some: Command) -> Result:
+        position = self.state.ledger.position + 1
+        entry = Entry(self.epoch, position, 0, self.now_s, tuple(Proposal(1, c) for c in some))
+        changes = apply(self.state, decode_entry(msgpack.encode(entry)))
+        validate(self.state)
+        return changes.results.get(1)
+
+    def refusal(self, command: Command) -> str | None:
+        result = self.do(command)
+        return result.code if isinstance(result, Problem) else None
+
+    def submit(self, spec: JobSpec, key: str = "", user: str = "alice") -> str:
+        result = self.do(commands.Submit(user, key or f"key{next(self._keys)}", spec))
+        assert isinstance(result, Acknowledgement), result
+        return result.job
+
+    def decide(self, decision: Decision) -> None:
+        self.do(commands.Decided(self.state.ledger.generation, decision))
+
+    def place(self, job: str, *servers: int, slots: tuple[int, ...] = WHOLE) -> None:
+        self.decide(Start(job, Placement(servers, slots), Plan(), None))
+
+    def run(self, spec: JobSpec, *servers: int) -> str:
+        job = self.submit(spec)
+        self.place(job, *servers)
+        for server in servers:
+            self.report(server, job)
+        return job
+
+    def report(
+        self,
+        server: int,
+        job: str | None = None,
+        end: Exit | None = None,
+        *,
+        boot: str = "boot",
+        replaces: str = "",
+        attempt: int = 1,
+    ) -> None:
+        ranks = (RankStatus(job, attempt, end),) if job else ()
+        self.do(commands.Reported(server, 0, Status(boot, replaces, f"host{server}", 9000, ranks)))
+
+    def state_of(self, job: str) -> str:
+        return self.state.jobs[job].state
+
+    @property
+    def busy_slots(self) -> list[int]:
+        return [server.busy_slots for server in self.state.servers]

@@ -1,0 +1,77 @@
+import pytest
+
+from hocket.model.api import Acknowledgement
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import admission
+from hocket.scheduler.core.commands import Cancel, RemoveServer, SetMembers, Submit
+from tests.scheduler.core.driver import START_S, Driver, dated_key
+
+SPEC = JobSpec(("train",))
+
+
+def test_a_key_makes_one_job(site: Driver) -> None:
+    job = site.submit(SPEC, "key")
+    assert site.do(Submit("alice", "key", SPEC)) == Acknowledgement(job, duplicate=True)
+    assert site.refusal(Submit("alice", "key", JobSpec(("other",)))) == "conflict"
+    assert site.submit(SPEC, "key", user="bob") != job
+
+
+@pytest.mark.parametrize("key", ["plain", dated_key(START_S), dated_key(START_S + 1000)])
+def test_the_key_of_a_forgotten_job_is_refused_even_if_the_clock_goes_back(
+    site: Driver, key: str
+) -> None:
+    site.do(Cancel(site.submit(SPEC, key), "alice"))
+    site.now_s += admission.HISTORY_S + 1
+    site.do()
+    assert not site.state.jobs
+    site.now_s = START_S
+    assert site.refusal(Submit("alice", key, SPEC)) == "key_expired"
+    site.submit(SPEC, dated_key(START_S + 1001))
+    site.submit(SPEC, key, user="bob")
+
+
+def test_a_key_from_the_future_is_refused(site: Driver) -> None:
+    assert site.refusal(Submit("alice", dated_key(START_S + 86_400), SPEC)) == "conflict"
+
+
+def test_history_is_bounded_in_size_and_spares_active_jobs(
+    site: Driver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    waiting = site.submit(SPEC)
+    monkeypatch.setattr(admission, "HISTORY_BYTES", 3 * site.state.active_bytes)
+    jobs = [site.submit(SPEC) for _ in range(10)]
+    site.do(*(Cancel(job, "alice") for job in jobs))
+    assert list(site.state.jobs) == [waiting, *jobs[-3:]]
+
+
+def test_a_flood_leaves_room_for_others(site: Driver, monkeypatch: pytest.MonkeyPatch) -> None:
+    site.submit(SPEC)
+    monkeypatch.setattr(admission, "ACTIVE_BYTES", 20 * site.state.active_bytes)
+    refusals = [site.refusal(Submit("alice", f"flood{n}", SPEC)) for n in range(30)]
+    assert refusals == [None] * 9 + ["retry_later"] * 21
+    site.submit(SPEC, user="bob")
+
+
+@pytest.mark.parametrize(
+    "spec",
+    [
+        JobSpec(("x",), 32),
+        JobSpec(("x",), 12),
+        JobSpec(("x",), 24, pattern="grid", stages=2),
+        JobSpec(("x",), 16, stages=2),
+    ],
+)
+def test_a_job_that_could_never_fit_is_refused(site: Driver, spec: JobSpec) -> None:
+    site.do(RemoveServer(3))
+    assert site.refusal(Submit("alice", "key", spec)) == "impossible"
+    assert not site.state.ledger.accounts
+
+
+def test_members_and_their_tenant_keep_to_each_other(site: Driver) -> None:
+    site.do(SetMembers("vision", ("alice",)))
+    job = site.submit(SPEC, "key")
+    assert site.state.jobs[job].spec.tenant == "vision"
+    assert site.submit(SPEC, "key") == job
+    assert site.refusal(Submit("alice", "a", JobSpec(("x",), tenant="other"))) == "forbidden"
+    assert site.refusal(Submit("bob", "b", JobSpec(("x",), tenant="vision"))) == "forbidden"
+    site.submit(JobSpec(("x",), tenant="other"), user="bob")

@@ -1,0 +1,157 @@
+import pytest
+
+from hocket.model.messages import Exit, Peer
+from hocket.model.plan import Placement, Plan, Turns
+from hocket.model.planning import JobAdopted, JobGone, JobQueued, Replan, ServerChanged, Start
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.records import Spent
+from hocket.scheduler.core.watchdog import Watchdog
+from tests.scheduler.core.driver import OK, START_S, WHOLE, Driver, dated_key
+
+PAIR = JobSpec(("train",), 16)
+RESTARTING = JobSpec(("train",), 16, restarts=1)
+TIMED = Plan(Turns(500.0, 20.0, 50.0))
+
+
+def test_a_job_runs_and_is_charged(site: Driver) -> None:
+    job = site.submit(PAIR)
+    site.place(job, 2, 0)
+    (launch,) = desired(site.state, 0).launches
+    assert (launch.rank, launch.peers) == (1, (Peer(2, "host2", 9000), Peer(0, "host0", 9000)))
+    site.report(0, job)
+    assert site.state_of(job) == "starting"
+    site.report(2, job)
+    assert site.state_of(job) == "running"
+    site.now_s += 100
+    site.report(0, job, OK)
+    assert (site.state_of(job), site.busy_slots) == ("running", [0, 0, 8, 0])
+    site.report(2, job, OK)
+    assert (site.state_of(job), site.state.jobs[job].exit_code) == ("succeeded", 0)
+    assert site.state.ledger.accounts["alice"].spent == {"default": Spent(1600.0)}
+
+
+@pytest.mark.parametrize(
+    "placement",
+    [
+        Placement((0, 1), WHOLE),  # taken
+        Placement((1, 3), WHOLE),  # drained
+        Placement((1, 1), WHOLE),
+        Placement((1,), WHOLE),
+        Placement((1, 9), WHOLE),
+        Placement((1, -2), WHOLE),
+        Placement((1, 2), WHOLE[1:]),
+        Placement((1, 2), (*WHOLE[1:], 8)),
+    ],
+)
+def test_a_bad_placement_goes_back_to_the_planner(site: Driver, placement: Placement) -> None:
+    site.place(site.submit(JobSpec(("small",))), 0, slots=(5,))
+    site.do(commands.Drain(3, "fan"))
+    job = site.submit(PAIR)
+    site.decide(Start(job, placement, Plan(), None))
+    assert (site.state_of(job), site.busy_slots) == ("queued", [1, 0, 0, 0])
+    assert list(map(type, site.state.changes.facts)) == [JobGone, JobQueued]
+
+
+def test_an_earlier_planner_is_ignored(site: Driver) -> None:
+    job = site.submit(PAIR)
+    start = Start(job, Placement((0, 1), WHOLE), Plan(), None)
+    late = commands.Decided(site.state.ledger.generation, start)
+    site.epoch += 1
+    site.do(late)
+    assert site.state_of(job) == "queued"
+
+
+def test_only_a_different_plan_gets_a_version_and_a_new_planner_adopts_it(site: Driver) -> None:
+    job = site.run(PAIR, 0, 1)
+    for _ in range(2):
+        site.decide(Replan(job, TIMED, None))
+    assert [desired(site.state, n).launches[0].version for n in (0, 1)] == [2, 2]
+    (adopted,) = briefing(site.state)
+    assert isinstance(adopted, JobAdopted) and adopted.plan == TIMED
+
+
+def test_a_restart_waits_until_the_last_attempt_is_gone(site: Driver) -> None:
+    job = site.run(RESTARTING, 0, 1)
+    site.report(0, job, Exit("exited", 3))
+    assert site.state_of(job) == "stopping" and desired(site.state, 1).launches[0].stop
+    site.report(1, job, Exit("exited", 143))
+    assert site.state_of(job) == "queued"
+    site.place(job, 1, 2)
+    site.report(1, job, Exit("exited", 143))  # a late word of the first attempt
+    assert (site.state_of(job), site.busy_slots) == ("starting", [0, 8, 8, 0])
+    site.report(1, job, Exit("exited", 4), attempt=2)
+    site.report(2, job, Exit("unstarted"), attempt=2)
+    assert (site.state_of(job), site.state.jobs[job].exit_code) == ("failed", 4)
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_neither_a_time_limit_nor_a_cancellation_restarts(site: Driver, cancelled: bool) -> None:
+    job = site.run(RESTARTING, 0, 1)
+    site.report(0, job, Exit("exited" if cancelled else "time_limit", 143))
+    if cancelled:
+        site.do(commands.Cancel(job, "alice"))
+    site.report(1, job, OK)
+    assert site.state_of(job) == ("cancelled" if cancelled else "failed")
+
+
+def test_a_new_boot_adopts_what_it_has_and_loses_the_rest(site: Driver) -> None:
+    job = site.run(PAIR, 0, 1)
+    site.report(0, job, boot="second", replaces="boot")
+    site.report(0, boot="dead", replaces="boot")
+    assert site.state_of(job) == "running"
+    site.report(1, boot="second", replaces="boot")
+    assert (site.state_of(job), site.busy_slots) == ("stopping", [8, 0, 0, 0])
+
+
+def test_a_silent_server_keeps_its_slots_until_it_is_fenced(site: Driver) -> None:
+    job = site.run(PAIR, 0, 1)
+    site.do(commands.Detached(0, (1,)), commands.Cancel(job, "alice"))
+    site.report(0, job, OK)
+    watchdog = Watchdog()
+    assert not watchdog.overdue(site.state, [], 0.0)
+    site.do(*watchdog.overdue(site.state, [], 1e6))
+    assert JobGone(job, START_S) in site.state.changes.facts
+    assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
+    assert site.refusal(commands.Fence(1, "earlier", "off")) == "conflict"
+    site.do(commands.Fence(1, "boot", "off"))
+    assert (site.state_of(job), site.busy_slots) == ("cancelled", [0, 0, 0, 0])
+
+
+def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(site: Driver) -> None:
+    job = site.run(PAIR, 0, 1)
+    site.do(commands.Fence(1, "boot", "off"))
+    site.report(1, job)
+    assert site.state.servers[1].state == "fenced"
+    site.report(1, job, boot="second", replaces=desired(site.state, 1).incarnation)
+    assert (site.state.servers[1].state, site.state.servers[1].usable) == ("up", False)
+    site.report(1, job, OK, boot="second")
+    assert site.state.changes.facts == [ServerChanged(1, usable=True)]
+
+
+def test_half_a_gang_is_aborted_if_the_other_server_stays_silent(site: Driver) -> None:
+    job = site.submit(PAIR)
+    site.place(job, 0, 1)
+    site.report(0, job)
+    site.do(commands.AbortGang(job, 1))
+    assert site.state_of(job) == "starting"
+    site.do(commands.Detached(0, (1,)), commands.AbortGang(job, 1))
+    assert (site.state_of(job), site.busy_slots) == ("stopping", [8, 8, 0, 0])
+
+
+def test_after_a_restore_nothing_runs_again_unasked(site: Driver) -> None:
+    alive, vanished = site.run(PAIR, 0, 1), site.run(RESTARTING, 2, 3)
+    queued = site.submit(PAIR)
+    site.do(commands.Restored(int(START_S) + 60))
+    site.now_s += 120
+    for server, found in enumerate([alive, alive, "999", None]):
+        site.report(server, found, boot="again", replaces=desired(site.state, server).incarnation)
+    assert list(map(site.state_of, (alive, vanished, queued))) == ["running", "held", "held"]
+    assert desired(site.state, 0).launches[0].version > 10**9
+    assert desired(site.state, 2).spare_strays and not site.state.servers[2].usable
+    assert site.refusal(commands.Submit("alice", dated_key(START_S + 30), PAIR)) == "key_expired"
+    assert int(site.submit(PAIR)) > 10**9
+    site.do(commands.Release(queued, "admin"))
+    assert (site.state_of(queued), site.state.jobs[queued].attempt) == ("queued", 1)

@@ -1,0 +1,177 @@
+"""Real replicas with real TLS sockets and planners, in a thread, over a store in memory."""
+
+import asyncio
+import contextlib
+import http.client
+import secrets
+import socket
+import ssl
+import threading
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+import uvloop
+
+from hocket.client import Client
+from hocket.model.cluster import Cluster
+from hocket.model.frames import FrameReader, frame
+from hocket.model.messages import (
+    MAX_TO_AGENT_BYTES,
+    TO_AGENT,
+    Desired,
+    FromAgent,
+    RankStatus,
+    Status,
+    ToAgent,
+)
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import State
+from hocket.scheduler.log import decode_entry
+from hocket.scheduler.service import Settings, serve
+from hocket.scheduler.store.client import Guard, Operation, Outcome, Put, Range
+from hocket.scheduler.store.gateway import OutcomeUnknown
+from hocket.site.create import create_site, local_replicas
+from hocket.site.identity import Identity
+from hocket.site.tls import client_context
+from tests.scheduler.invariants import contents
+from tests.scheduler.simulation.store import KeyValues, read
+from tests.waiting import DEADLINE_S, eventually
+
+CLUSTER = Cluster.regular(2, 2)
+
+Kind = TypeVar("Kind", bound=ToAgent)
+
+
+class MemoryStore:
+    restored_s: int | None = 0
+
+    def __init__(self) -> None:
+        self.truth = State()
+        self.failure: OutcomeUnknown | None = None  # of every write
+        self.lock = threading.Lock()
+        self._keys = KeyValues(self._written)
+
+    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome:
+        await asyncio.sleep(0)
+        if self.failure and any(isinstance(operation, Put) for operation in operations):
+            raise self.failure
+        return self._keys.carry_out(guards, operations)
+
+    async def peek(self, *ranges: Range) -> Outcome:
+        return Outcome(True, 0, [read(self._keys.pasts[-1], keys) for keys in ranges])
+
+    def _written(self, put: Put) -> None:
+        if put.key.startswith(b"hocket/log/"):
+            with self.lock:
+                apply(self.truth, decode_entry(put.value))
+
+
+class Served:
+    def __init__(self, folder: Path, replicas: int) -> None:
+        self.site = create_site(
+            folder,
+            CLUSTER,
+            local_replicas(replicas),
+            users=["alice", "bob"],
+            store_endpoints=["https://unused"],
+        )
+        self.store = MemoryStore()
+        self.stack = contextlib.ExitStack()
+        self._stopping = threading.Event()
+        self._thread = threading.Thread(target=lambda: uvloop.run(self._serve()))
+
+    def __enter__(self) -> "Served":
+        self._thread.start()
+        for replica in range(len(self.site.replicas)):
+            eventually(partial(self._is_ready, replica))
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stack.close()
+        self._stopping.set()
+        self._thread.join()
+
+    def client(self, user: str = "admin", replica: int = 0, within_s: float = 60.0) -> Client:
+        context = client_context(self.site, self.site.person(user))
+        client = Client([self.site.replicas[replica].api_url], context, within_s)
+        return self.stack.enter_context(client)
+
+    def http(self, who: Identity | None, replica: int = 0) -> http.client.HTTPSConnection:
+        if who:
+            context = client_context(self.site, who)
+        else:
+            context = ssl.create_default_context(cafile=self.site.ca_file)
+            context.check_hostname = False
+        address = self.site.replicas[replica]
+        connection = http.client.HTTPSConnection(address.host, address.api_port, context=context)
+        return self.stack.enter_context(contextlib.closing(connection))
+
+    def connect(self, who: Identity, port: int) -> ssl.SSLSocket:
+        plain = socket.create_connection((self.site.replicas[0].host, port), DEADLINE_S)
+        return client_context(self.site, who).wrap_socket(plain)
+
+    def agent(self, server: int, replica: int = 0) -> "FakeAgent":
+        port = self.site.replicas[replica].agent_port
+        return FakeAgent(self.stack.enter_context(self.connect(Identity.server(server), port)))
+
+    def contents(self) -> object:
+        with self.store.lock:
+            return contents(self.store.truth)
+
+    def _is_ready(self, replica: int) -> bool:
+        with contextlib.suppress(OSError):
+            return request(self.http(None, replica), "GET", "/readyz")[0] == 200
+        return False
+
+    async def _serve(self) -> None:
+        stop = asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            for replica in range(len(self.site.replicas)):
+                settings = Settings(self.site, replica, Path(), "best-fit", False, lambda _: None)
+                tasks.create_task(serve(settings, CLUSTER, self.store, stop))
+            await asyncio.to_thread(self._stopping.wait)
+            stop.set()
+
+
+def request(
+    connection: http.client.HTTPSConnection,
+    method: str,
+    path: str,
+    body: bytes | None = None,
+    **headers: str,
+) -> tuple[int, bytes]:
+    connection.request(method, path, body, headers)
+    response = connection.getresponse()
+    return response.status, response.read()
+
+
+class FakeAgent:
+    """Speaks the protocol by hand."""
+
+    def __init__(self, connection: ssl.SSLSocket) -> None:
+        self._connection = connection
+        self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
+        self._unread: deque[ToAgent] = deque()
+        self._replaces = self.expect(Desired).incarnation
+        self._incarnation = secrets.token_hex(4)
+        self.report()
+        self.expect(Desired, lambda desired: desired.incarnation == self._incarnation)
+        self._replaces = self._incarnation
+
+    def send(self, message: FromAgent) -> None:
+        self._connection.sendall(frame(message))
+
+    def report(self, *ranks: RankStatus) -> None:
+        self.send(Status(self._incarnation, self._replaces, "127.0.0.1", 9000, ranks))
+
+    def expect(self, kind: type[Kind], wanted: Callable[[Kind], object] = lambda _: True) -> Kind:
+        while True:
+            while self._unread:
+                if isinstance(message := self._unread.popleft(), kind) and wanted(message):
+                    return message
+            data = self._connection.recv(1 << 16)
+            assert data, "the replica hung up"
+            self._unread.extend(self._reader.feed(data))
