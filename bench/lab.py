@@ -22,8 +22,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from hocket.lab.lab import LINK_GBPS, Lab, lab_cluster
-from hocket.lab.trial import Emulation, Loops, Slowdown, Trial, at_least
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.lab.trial import GBPS, Emulation, Loops, Slowdown, Trial, at_least
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.plan import Plan, Turns
@@ -31,7 +31,7 @@ from hocket.model.planning import Policy
 from hocket.sim.network.network import Network
 from hocket.sim.workload import JobSpec
 
-CLUSTER = lab_cluster(racks=12, servers_per_rack=3)
+CLUSTER = lab_cluster(racks=12, servers_per_rack=3, link_gbps=GBPS)
 FAMILIES_MS = (300, 500, 800)
 STRETCH_LOOPS = 100
 CORES_FOR_TWO_LABS = 4
@@ -54,7 +54,7 @@ def draw_jobs(seed: int) -> list[Emulation]:
     jobs = []
     for family_ms, small in zip(FAMILIES_MS, draws.sample(range(3), 3), strict=True):
         for index, loop_ms in enumerate(_draw_loops_ms(family_ms, draws)):
-            profile = Profile(loop_ms, draws.uniform(0.40, 0.48), LINK_GBPS, jitter=0.02)
+            profile = Profile(loop_ms, draws.uniform(0.40, 0.48), GBPS, jitter=0.02)
             servers = 2 if index == small else 5
             jobs.append(
                 Emulation(f"{family_ms}{'abc'[index]}", servers, profile, draws.getrandbits(32))

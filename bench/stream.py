@@ -1,6 +1,6 @@
 """Goodput in real bytes: one stream of arriving jobs, under `hocket` and under `best-fit`.
 
-The workload is one of the `narrow` family, made to fit a machine: 40 servers, rates 3,000 times
+The workload is one of the `narrow` family, made to fit a machine: 40 servers, rates 6,000 times
 lower, and arrivals, lengths and time limits 60 times shorter. Loops keep their length. It offers
 more work than the cluster can do. The simulator runs the very same workload beside the labs.
 """
@@ -14,17 +14,17 @@ import time
 from msgspec.structs import replace
 
 from bench.lab import open_trial, side_by_side
-from hocket.lab.lab import LINK_GBPS, lab_cluster
-from hocket.lab.trial import Emulation, Trial
+from hocket.lab.lab import lab_cluster
+from hocket.lab.trial import GBPS, Emulation, Trial
 from hocket.model.planning import Policy
 from hocket.sim.generator import generate
 from hocket.sim.presets import PRESETS
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import JobSpec, Workload
 
-CLUSTER = lab_cluster(racks=10, servers_per_rack=4)
+CLUSTER = lab_cluster(racks=10, servers_per_rack=4, link_gbps=GBPS)
 SIZES = {8: 10, 16: 15, 24: 25, 40: 25, 48: 15, 56: 10}
-RATE_SCALE = LINK_GBPS / 300
+RATE_SCALE = GBPS / 300
 TIME_SCALE = 1 / 60
 WARM_UP_MIN = 2
 

@@ -6,20 +6,20 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from hocket.lab.lab import LINK_GBPS, Lab, lab_cluster
-from hocket.lab.trial import Emulation, Loops, Trial
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.lab.trial import GBPS, Emulation, Loops, Trial
 from hocket.model.job import Profile
 
 # A job of five servers leaves one idle in a rack. So a job of two must take two of those, and
 # share the links of two racks with the jobs that are there.
-CLUSTER = lab_cluster(racks=8, servers_per_rack=3)
+CLUSTER = lab_cluster(racks=8, servers_per_rack=3, link_gbps=GBPS)
 JOBS = (
-    Emulation("vision-a", 5, Profile(300, 0.45, LINK_GBPS), seed=1),
-    Emulation("speech-a", 5, Profile(490, 0.44, LINK_GBPS), seed=2),
-    Emulation("vision-c", 5, Profile(314, 0.43, LINK_GBPS), seed=3),
-    Emulation("speech-c", 5, Profile(501, 0.45, LINK_GBPS), seed=4),
-    Emulation("vision-b", 2, Profile(307, 0.44, LINK_GBPS), seed=5),
-    Emulation("speech-b", 2, Profile(512, 0.44, LINK_GBPS), seed=6),
+    Emulation("vision-a", 5, Profile(300, 0.45, GBPS), seed=1),
+    Emulation("speech-a", 5, Profile(490, 0.44, GBPS), seed=2),
+    Emulation("vision-c", 5, Profile(314, 0.43, GBPS), seed=3),
+    Emulation("speech-c", 5, Profile(501, 0.45, GBPS), seed=4),
+    Emulation("vision-b", 2, Profile(307, 0.44, GBPS), seed=5),
+    Emulation("speech-b", 2, Profile(512, 0.44, GBPS), seed=6),
 )
 
 

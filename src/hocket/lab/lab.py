@@ -28,7 +28,6 @@ from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
 from hocket.site.create import create_site, local_replicas
 
-LINK_GBPS = 0.1
 READY_TIMEOUT_S = 180.0
 
 _SERVER_VARIABLE = "HOCKET_SERVER"
@@ -41,7 +40,7 @@ def lab_cluster(
     *,
     spines: int = 1,
     routing: Routing = "hashed",
-    link_gbps: float = LINK_GBPS,
+    link_gbps: float = 0.1,
     accelerators_per_server: int = 8,
 ) -> Cluster:
     """A cluster with links slow enough for one machine to fill."""

@@ -15,6 +15,7 @@ from hocket.model.errors import HocketError
 from hocket.model.flows import link_shares
 from hocket.model.job import Profile
 
+GBPS = 0.05  # for links and jobs alike: slow enough that two cores carry 36 servers with ease
 START_TIMEOUT_S = 300.0
 POLL_S = 1.0
 

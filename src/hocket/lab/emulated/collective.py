@@ -20,10 +20,10 @@ from collections.abc import Sequence
 from hocket.model.job import Profile
 
 MEETING_TIMEOUT_S = 120.0
-STEP_MS = 4.0
-MAX_STEP_BYTES = 49_152  # the steps in flight must fit the socket buffers of a default kernel
+STEP_MS = 12.0
+MAX_STEP_BYTES = 80_000  # the steps in flight must fit the socket buffers of a default kernel
 STEPS_AHEAD = 3
-CYCLE_BYTES = 65_537
+CYCLE_BYTES = 100_003
 SO_MAX_PACING_RATE = 47
 
 Flow = tuple[int, int, float]  # source rank, destination rank, share of what the source sends
