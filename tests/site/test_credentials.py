@@ -10,10 +10,10 @@ from hocket.model.cluster import Cluster
 from hocket.site.authority import issue
 from hocket.site.config import Site, load_site
 from hocket.site.create import create_site, local_replicas
+from hocket.site.door import Door
 from hocket.site.files import BadFile
-from hocket.site.identity import Identity, identity_of
+from hocket.site.identity import Credential, Identity, identity_of
 from hocket.site.tls import client_context, server_context
-from hocket.site.tokens import Tokens
 
 ALICE = Identity("user", "alice")
 
@@ -95,14 +95,15 @@ def test_bad_identities(text: str) -> None:
 
 
 def test_a_token_works_until_it_expires_and_cannot_be_changed(site: Site) -> None:
-    tokens = Tokens(site)
-    token = tokens.sign(ALICE, expires_s=100)
-    assert tokens.verify(token, now_s=99) == ALICE
-    assert tokens.verify(token, now_s=100) is None
+    door, credential = Door(site), Credential(ALICE, issued_ms=7, expires_s=100)
+    token = door.token_for(credential)
+    assert door.credential_in(token) == credential
+    assert door.admits(credential, now_s=99)
+    assert not door.admits(credential, now_s=100)
     for forged in (token.replace("user", "operator"), token.replace("~100", "~999"), "", "é~é"):
-        assert tokens.verify(forged, now_s=0) is None
+        assert door.credential_in(forged) is None
 
 
 def test_using_credentials_does_not_load_cryptography() -> None:
-    program = "import sys, hocket.site.tls, hocket.site.tokens; exit('cryptography' in sys.modules)"
+    program = "import sys, hocket.site.tls, hocket.site.door; exit('cryptography' in sys.modules)"
     subprocess.run([sys.executable, "-c", program], check=True)

@@ -79,6 +79,8 @@ class Keeper:
     def run(self) -> Outcome:
         """Returns once every descendant is gone."""
         output, job_output = os.pipe()
+        if account := self._orders["account"]:
+            os.fchown(job_output, account["uid"], account["gid"])  # so that it can open /dev/stdout
         self._start(job_output)
         os.close(job_output)
         arguments = (output, Path(self._orders["log_folder"]))

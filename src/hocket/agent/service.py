@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import os
 import signal
 import socket
+import struct
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -77,11 +79,27 @@ def _check_kernel() -> None:
 
 
 def _only_agent(server: int, marks: range) -> socket.socket:
-    """A lock that needs no disk. A paused agent still holds it, and a dead one does not."""
-    lock = socket.socket(socket.AF_UNIX)
+    """A lock that needs no disk. A paused agent still holds it, and a dead one does not.
+
+    Any account can take its name, and a job that does so must not keep the agent from starting.
+    """
+    lock, name = socket.socket(socket.AF_UNIX), f"\0hocket-agent-{marks.start:x}"
     try:
-        lock.bind(f"\0hocket-agent-{marks.start:x}")
+        lock.bind(name)
+        lock.listen(socket.SOMAXCONN)
     except OSError:
-        lock.close()
-        raise HocketError(f"an agent of server {server} is already running here") from None
+        if _account_holding(name) == os.geteuid():
+            lock.close()
+            raise HocketError(f"an agent of server {server} is already running here") from None
+        log.warning("Going on without the lock against a second agent; another account has it.")
     return lock
+
+
+def _account_holding(name: str) -> int | None:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as probe:
+        if probe.connect_ex(name):
+            return None
+        _, uid, _ = struct.unpack(
+            "iII", probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        )
+        return int(uid)

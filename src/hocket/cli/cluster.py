@@ -1,5 +1,6 @@
 """The commands that look at the cluster as a whole."""
 
+import tempfile
 import webbrowser
 from collections.abc import Mapping
 from typing import Annotated, Any
@@ -95,7 +96,10 @@ def dashboard(
             f"Keep this link to yourself. A browser trusts it once given {find_site(site).ca_file}."
         )
     if browser:
-        webbrowser.open(url)
+        # Any account can read a browser's arguments, so the token goes by way of a private file.
+        with tempfile.NamedTemporaryFile("w", suffix=".html", delete=False) as page:
+            page.write(f'<meta http-equiv="refresh" content="0;url={url}">')
+        webbrowser.open(f"file://{page.name}")
 
 
 def token(

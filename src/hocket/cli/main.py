@@ -33,8 +33,8 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         ],
     },
     "Set up a site": {
+        "site": ["import-topology", "init", "issue", "revoke"],
         "scheduler": ["scheduler"],
-        "site": ["init", "issue", "import-topology"],
         "agent": ["agent"],
         "store": ["store"],
         "doctor": ["doctor"],

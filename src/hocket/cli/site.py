@@ -1,7 +1,7 @@
 """The commands that make a site folder and its credentials."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 from msgspec import structs
@@ -11,7 +11,7 @@ from hocket.cli.options import SiteFolder
 from hocket.cli.output import note
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
-from hocket.site import hostlist
+from hocket.site import door, hostlist
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.config import Replica, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
@@ -71,15 +71,22 @@ def issue(
     from hocket.site.create import export_site
 
     found = find_site(site)
-    if role in ("server", "replica"):
-        names = [number for name in names for number in _numbers(found, role, name)]
-    identities = [_identity(role, name) for name in names]
+    identities = _identities(found, role, names)
     authority.issue(found, identities, days)
     for identity in identities:
         if out:
             typer.echo(export_site(found, identity, out / str(identity)).folder)
         else:
             typer.echo(found.credentials_file(identity))
+
+
+def revoke(
+    role: Literal["user", "operator", "server"], names: list[str], site: SiteFolder = None
+) -> None:
+    """Void all the credentials and tokens that someone has now. New ones can be issued after."""
+    found = find_site(site)
+    door.revoke(found, _identities(found, role, names))
+    note(f"Now copy {found.revoked_file} into each replica's site folder. They need no restart.")
 
 
 def import_topology(
@@ -103,6 +110,12 @@ def import_topology(
         hash_known=False,  # a real switch's hash is its own
     )
     typer.echo(format_cluster(cluster), nl=False)
+
+
+def _identities(site: Site, role: Role, names: list[str]) -> list[Identity]:
+    if role in ("server", "replica"):
+        names = [number for name in names for number in _numbers(site, role, name)]
+    return [_identity(role, name) for name in names]
 
 
 def _numbers(site: Site, role: Role, name: str) -> list[str]:

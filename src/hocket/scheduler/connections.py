@@ -14,7 +14,8 @@ from hocket.scheduler.peers import FROM_PEER, MAX_PEER_BYTES, PeerMessage
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.sessions import Session
 from hocket.scheduler.timeouts import PEER_SILENT_S, now_s, until
-from hocket.site.identity import Identity, identity_of
+from hocket.site.door import Door
+from hocket.site.identity import Credential, Identity, credential_of
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +31,7 @@ class _Framed(asyncio.Protocol, Generic[Message]):
         self._identity: Identity | None = None
         self.closed = False
 
-    def opened(self, identity: Identity) -> bool:
+    def opened(self, credential: Credential) -> bool:
         """Whether to go on with whoever is at the other end."""
         raise NotImplementedError
 
@@ -39,8 +40,9 @@ class _Framed(asyncio.Protocol, Generic[Message]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._identity = identity_of(transport.get_extra_info("peercert"))
-        if self._identity is None or not self.opened(self._identity):
+        credential = credential_of(transport.get_extra_info("peercert"))
+        self._identity = credential.identity if credential else None
+        if credential is None or not self.opened(credential):
             self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -71,19 +73,27 @@ class _Framed(asyncio.Protocol, Generic[Message]):
 
 
 class AgentConnection(_Framed[FromAgent]):
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, door: Door) -> None:
         super().__init__(FrameReader(FROM_AGENT, MAX_FROM_AGENT_BYTES), MOST_UNSENT_TO_AGENT_BYTES)
         self._replica = replica
+        self._door = door
+        self._credential: Credential
         self._session: Session | None = None
 
-    def opened(self, identity: Identity) -> bool:
-        if identity.role == "server" and self._replica.ready:
+    def opened(self, credential: Credential) -> bool:
+        self._credential, identity = credential, credential.identity
+        if identity.role == "server" and self._replica.ready and self._is_admitted():
             self._session = self._replica.sessions.open(identity.number, self)
         return self._session is not None
 
     def received(self, message: FromAgent) -> None:
-        if self._session:
+        if self._session and self._is_admitted():
             self._replica.sessions.receive(self._session, message)
+        else:
+            self.close()
+
+    def _is_admitted(self) -> bool:
+        return self._door.admits(self._credential, self._replica.clock())
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -98,10 +108,10 @@ class _PeerConnection(_Framed[PeerMessage]):
         self._peer = -1
         self._heard_s = now_s()
 
-    def opened(self, identity: Identity) -> bool:
-        if identity.role != "replica":
+    def opened(self, credential: Credential) -> bool:
+        if credential.identity.role != "replica":
             return False
-        self._peer = identity.number
+        self._peer = credential.identity.number
         if old := self._mesh.links.get(self._peer):
             old.close()
         self._mesh.links[self._peer] = self

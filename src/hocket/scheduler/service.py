@@ -15,6 +15,7 @@ from aiohttp import web
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.scheduler.api.calls import Services
+from hocket.scheduler.api.crowding import thin_crowds
 from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.server import make_runner
 from hocket.scheduler.connections import AgentConnection, Mesh
@@ -28,9 +29,9 @@ from hocket.scheduler.store.opening import open_store
 from hocket.scheduler.timeouts import ELECTION_S, until
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
+from hocket.site.door import Door
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context, server_context
-from hocket.site.tokens import Tokens
 
 logger = logging.getLogger(__name__)
 
@@ -93,14 +94,15 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
 async def _listen(settings: Settings, replica: Replica, mesh: Mesh, stack: AsyncExitStack) -> None:
     site, me = settings.site, settings.replica
     address = site.replicas[me]
-    services = Services(replica, settings.policy, Tokens(site), LinkLoads())
-    runner = make_runner(services, settings.mount)
+    door = Door(site)
+    runner = make_runner(Services(replica, settings.policy, door, LinkLoads()), settings.mount)
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
     assert runner.server
+    stack.callback(asyncio.create_task(thin_crowds(runner.server)).cancel)
     listeners: list[tuple[int, Callable[[], asyncio.Protocol]]] = [
         (address.api_port, runner.server),
-        (address.agent_port, lambda: AgentConnection(replica)),
+        (address.agent_port, lambda: AgentConnection(replica, door)),
         (address.peer_port, mesh.connection),
     ]
     for port, protocol in listeners:

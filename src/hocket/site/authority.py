@@ -1,6 +1,7 @@
 """Issuing credentials. This is the only module that needs the `cryptography` package."""
 
 import ipaddress
+import secrets
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -12,7 +13,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hocket.site.config import Site
 from hocket.site.files import BadFile, write_secret
-from hocket.site.identity import Identity
+from hocket.site.identity import SERIAL_RANDOM_BITS, Identity
 
 AUTHORITY_DAYS = 20 * 365
 CREDENTIALS_DAYS = 2 * 365
@@ -92,10 +93,11 @@ class _Authority:
 
 def _draft(name: str, key: ec.EllipticCurvePrivateKey, days: int) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
+    issued_ms = int(1000 * now.timestamp())
     return x509.CertificateBuilder(
         subject_name=_name(name),
         public_key=key.public_key(),
-        serial_number=x509.random_serial_number(),
+        serial_number=issued_ms << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS),
         not_valid_before=(now - CLOCK_SLACK).replace(tzinfo=None),
         not_valid_after=(now + timedelta(days=days)).replace(tzinfo=None),
     )

@@ -2,6 +2,7 @@
 
 site.toml                      where the replicas and the store are
 cluster.toml                   racks, servers and links
+revoked.toml                   credentials that replicas refuse, if there are any
 ca.pem, store-ca.pem           the certificates that vouch for everyone, and for the store
 credentials/user-alice.pem     a key with its certificate; also operator-, server-, replica-
 credentials/store-0.pem        what replica 0 and its store member show to the store
@@ -66,6 +67,10 @@ class Site(Struct, frozen=True):
     @property
     def cluster_file(self) -> Path:
         return self.folder / "cluster.toml"
+
+    @property
+    def revoked_file(self) -> Path:
+        return self.folder / "revoked.toml"
 
     @property
     def ca_file(self) -> Path:

@@ -58,6 +58,7 @@ def export_site(site: Site, identity: Identity, folder: Path) -> Site:
     public, secret = [site.site_file, site.ca_file], [site.credentials_file(identity)]
     if identity.role == "replica":
         public += [site.cluster_file, site.store_ca_file]
+        public += filter(Path.exists, [site.revoked_file])
         secret += [site.token_key_file, site.store_credentials_file(identity.number)]
     for file in secret:
         write_secret(folder / file.relative_to(site.folder), file.read_bytes())

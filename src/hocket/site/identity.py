@@ -1,12 +1,16 @@
 """Who is at the other end of a connection. Only credentials decide that, never a message."""
 
+import functools
 import re
+import ssl
 from collections.abc import Mapping
 from typing import Any, Literal, Self, get_args
 
 from msgspec import Struct
 
 Role = Literal["replica", "server", "user", "operator"]
+
+SERIAL_RANDOM_BITS = 64  # the rest of a certificate's serial number is its time of issue
 
 
 class Identity(Struct, frozen=True):
@@ -46,9 +50,26 @@ class Identity(Struct, frozen=True):
         return self.role in ("user", "operator")
 
 
-def identity_of(certificate: Mapping[str, Any] | None) -> Identity | None:
-    """The identity in a verified peer certificate: `transport.get_extra_info("peercert")`."""
+class Credential(Struct, frozen=True):
+    """What a certificate or a token proves."""
+
+    identity: Identity
+    issued_ms: int
+    expires_s: int
+
+
+def credential_of(certificate: Mapping[str, Any] | None) -> Credential | None:
+    """From a verified peer certificate: `transport.get_extra_info("peercert")`."""
     if not certificate:
         return None
-    subject = dict(pair for part in certificate["subject"] for pair in part)
-    return Identity.parse(subject["commonName"])
+    name = dict(pair for part in certificate["subject"] for pair in part)["commonName"]
+    issued_ms = int(certificate["serialNumber"], 16) >> SERIAL_RANDOM_BITS
+    return Credential(Identity.parse(name), issued_ms, _seconds(certificate["notAfter"]))
+
+
+def identity_of(certificate: Mapping[str, Any] | None) -> Identity | None:
+    credential = credential_of(certificate)
+    return credential.identity if credential else None
+
+
+_seconds = functools.lru_cache(maxsize=1024)(ssl.cert_time_to_seconds)

@@ -11,22 +11,22 @@ from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.core.commands import Command, Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.replica import Replica
-from hocket.site.identity import Identity
-from hocket.site.tokens import Tokens
+from hocket.site.door import Door
+from hocket.site.identity import Credential, Identity
 
 
 @dataclass(frozen=True)
 class Services:
     replica: Replica
     policy: Policy
-    tokens: Tokens
+    door: Door
     link_loads: LinkLoads
 
 
 @dataclass(frozen=True)
 class Call(Generic[Takes]):
     services: Services
-    caller: Identity
+    credential: Credential
     by_token: bool
     path: Mapping[str, str]
     input: Takes
@@ -34,6 +34,10 @@ class Call(Generic[Takes]):
     @property
     def replica(self) -> Replica:
         return self.services.replica
+
+    @property
+    def caller(self) -> Identity:
+        return self.credential.identity
 
     @property
     def is_operator(self) -> bool:

@@ -21,7 +21,7 @@ from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.core.admission import has_room
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.timeouts import REQUEST_S, now_s
-from hocket.site.identity import Identity, identity_of
+from hocket.site.identity import Credential, Identity, credential_of
 
 MOST_IN_FLIGHT = 2048
 HANDLERS = jobs.handlers | site.handlers
@@ -81,16 +81,17 @@ class _Server:
         return web.Response(text="ok\n")
 
     async def metrics(self, request: web.Request) -> web.Response:
-        self._caller(request)
+        self._authenticate(request)
         headers = {"Content-Type": CONTENT_TYPE_LATEST}
         return web.Response(body=self._metrics.render(), headers=headers)
 
     async def description(self, request: web.Request) -> web.Response:
-        self._caller(request)
+        self._authenticate(request)
         return _json(openapi.document(HANDLERS))
 
     async def _call(self, route: Route[Any, Any], request: web.Request) -> object:
-        caller = self._caller(request)
+        credential = self._authenticate(request)
+        caller = credential.identity
         if route.operator and caller.role != "operator":
             raise Refused("forbidden", "only an operator may do that")
         if not has_room(self._in_flight_of[caller.name], 1, self._in_flight, MOST_IN_FLIGHT):
@@ -99,7 +100,7 @@ class _Server:
         try:
             given = await _decode(route, request)
             by_token = "Authorization" in request.headers
-            call = Call(self._services, caller, by_token, request.match_info, given)
+            call = Call(self._services, credential, by_token, request.match_info, given)
             return await HANDLERS[route](call)
         finally:
             self._count(caller, -1)
@@ -108,17 +109,22 @@ class _Server:
         self._in_flight += sign
         self._in_flight_of[caller.name] += sign
 
-    def _caller(self, request: web.Request) -> Identity:
+    def _authenticate(self, request: web.Request) -> Credential:
+        door = self._services.door
         if (header := request.headers.get("Authorization")) is not None:
-            token = header.removeprefix("Bearer ")
-            caller = self._services.tokens.verify(token, self._services.replica.clock())
+            credential = door.credential_in(header.removeprefix("Bearer "))
+        elif "Origin" in request.headers:
+            # A browser that holds a certificate would show it on behalf of any site's page.
+            raise Refused("unauthenticated", "a web page must show a token")
         else:
-            caller = identity_of(request.get_extra_info("peercert"))
-        if caller is None:
-            raise Refused("unauthenticated", "show a certificate, or a token that has not expired")
-        if not caller.is_person:
-            raise Refused("forbidden", f"the API is for people, not for {caller}")
-        return caller
+            credential = credential_of(request.get_extra_info("peercert"))
+        if credential is None:
+            raise Refused("unauthenticated", "show a certificate or a token")
+        if not door.admits(credential, self._services.replica.clock()):
+            raise Refused("unauthenticated", "these credentials have expired or been revoked")
+        if not credential.identity.is_person:
+            raise Refused("forbidden", f"the API is for people, not for {credential.identity}")
+        return credential
 
 
 async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:

@@ -1,5 +1,7 @@
 """The routes about servers, links and the cluster as a whole."""
 
+from msgspec.structs import replace
+
 from hocket.model import api, routes
 from hocket.scheduler.api import cluster_views, link_views
 from hocket.scheduler.api.calls import Call, Handlers
@@ -20,8 +22,9 @@ async def whoami(call: Call[api.Input]) -> api.Caller:
 async def token(call: Call[api.TokenRequest]) -> api.Token:
     if call.by_token:
         raise Refused("forbidden", "a token cannot be traded for another; show a certificate")
-    expires_s = call.replica.clock() + call.input.lifetime_s
-    return api.Token(call.services.tokens.sign(call.caller, expires_s), expires_s)
+    expires_s = min(int(call.replica.clock() + call.input.lifetime_s), call.credential.expires_s)
+    shorter = replace(call.credential, expires_s=expires_s)
+    return api.Token(call.services.door.token_for(shorter), expires_s)
 
 
 @handlers.of(routes.CLUSTER)
