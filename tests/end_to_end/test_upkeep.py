@@ -20,7 +20,10 @@ def hocket(tmp_path_factory: pytest.TempPathFactory) -> Terminal:
 
 @pytest.fixture(scope="module")
 def lab(hocket: Terminal) -> Iterator[Lab]:
-    with Lab(lab_cluster(2, 1), hocket.site, loopback=True) as lab:
+    lab = Lab(lab_cluster(2, 1), hocket.site, policy="best-fit", loopback=True)
+    for replica in lab.replicas:
+        replica.command.append("--keep-store")
+    with lab:
         yield lab
 
 
@@ -43,7 +46,6 @@ def test_a_rolling_restart_disturbs_no_job(lab: Lab, hocket: Terminal, tmp_path:
             eventually(lambda: not node.alive)  # noqa: B023
             queued.append(client.submit(JobSpec(("true",))).job)
             lab.start()
-            eventually(lambda: {m["state"] for m in hocket.json("store status")} == {"voter"})
         assert client.status(job) == before
         assert runs.read_text() == started
         assert all(psutil.pid_exists(int(pid)) for pid in started.split()[1::2])

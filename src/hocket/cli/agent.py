@@ -13,7 +13,7 @@ from hocket.cli.node_logs import start_logging
 from hocket.cli.options import SiteFolder
 from hocket.model.errors import HocketError
 from hocket.model.spec import Name
-from hocket.site.config import Site, find_site
+from hocket.site.config import find_site
 from hocket.site.files import read_toml
 from hocket.site.identity import Identity
 
@@ -59,7 +59,7 @@ def agent(
     found = find_site(site)
     settings = Settings(
         site=found,
-        server=_only_server(found) if server is None else server,
+        server=found.only("server") if server is None else server,
         data_folder=data,
         audit_file=audit or data / "audit.jsonl",
         address=_checked_address(address or socket.gethostname()),
@@ -70,16 +70,6 @@ def agent(
     )
     start_logging(Identity.server(settings.server))
     uvloop.run(serve_until_signalled(settings))
-
-
-def _only_server(site: Site) -> int:
-    files = list(site.credentials_folder.glob("server-*.pem"))
-    if len(files) != 1:
-        raise HocketError(
-            f"{site.credentials_folder} has credentials for {len(files)} servers; "
-            "say which this is with --server"
-        )
-    return Identity.parse(files[0].stem).number
 
 
 def _checked_address(address: str) -> str:

@@ -15,8 +15,13 @@ from hocket.site.identity import Identity
 
 
 def scheduler(
-    replica: Annotated[int, typer.Option(min=0, help="Its place in site.toml's list, from 0.")],
     site: SiteFolder = None,
+    replica: Annotated[
+        int | None,
+        typer.Option(
+            min=0, help="Its place in site.toml. By default the one with credentials here."
+        ),
+    ] = None,
     data: Annotated[Path, typer.Option(help="The folder for its member of the store.")] = Path(
         "/var/lib/hocket/scheduler"
     ),
@@ -33,6 +38,7 @@ def scheduler(
     from hocket.web import mount
 
     found = find_site(site)
+    replica = found.only("replica") if replica is None else replica
     if replica >= len(found.replicas):
         raise HocketError(f"{found.site_file} lists replicas 0 to {len(found.replicas) - 1}")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

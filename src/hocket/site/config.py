@@ -12,7 +12,7 @@ authority/                     the keys that issue credentials; no running part 
 
 import os
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -98,6 +98,16 @@ class Site(Struct, frozen=True):
 
     def store_credentials_file(self, replica: int) -> Path:
         return self.credentials_folder / f"store-{replica}.pem"
+
+    def only(self, role: Literal["replica", "server"]) -> int:
+        """The number of the one replica or server whose credentials are here."""
+        files = list(self.credentials_folder.glob(f"{role}-*.pem"))
+        if len(files) != 1:
+            raise BadFile(
+                f"{self.credentials_folder} has credentials for {len(files)} {role}s; "
+                f"say which this is with --{role}"
+            )
+        return Identity.parse(files[0].stem).number
 
     def person(self, name: str | None = None) -> Identity:
         """Whom a client speaks as: the person named, else $HOCKET_USER, else the first there is."""

@@ -8,7 +8,7 @@ import aiohttp
 import pytest
 
 from hocket.scheduler.store.client import Absent, Delete, Equals, Item, Put, Range
-from hocket.scheduler.store.gateway import OutcomeUnknown, StoreFull
+from hocket.scheduler.store.gateway import NotTaken, OutcomeUnknown, StoreFull
 from hocket.scheduler.store.opening import open_store
 from hocket.site.config import Site
 from hocket.site.identity import Identity
@@ -53,6 +53,9 @@ def test_a_paused_member_is_left_and_a_lone_one_gives_no_read(tmp_path: Path) ->
             for _ in members.all:
                 with pytest.raises(OutcomeUnknown):
                     await members.store.transact([], [Range(b"n/", b"n0")])
+            await members.until_saying(0, "no leader")
+            with pytest.raises(NotTaken, match="no leader"):
+                await members.store.transact([], [Put(b"n/2", b"")])
 
     asyncio.run(story())
 

@@ -91,7 +91,7 @@ class Store:
         return await self._run(guards, operations, otherwise, ordered=True)
 
     async def peek(self, *ranges: Range) -> Outcome:
-        """What one member has, at one revision. It needs no quorum, and may be out of date."""
+        """What one member has, at one revision. It may be out of date."""
         return await self._run([], ranges, [], ordered=False)
 
     async def _run(

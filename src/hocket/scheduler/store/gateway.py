@@ -45,10 +45,12 @@ class Gateway:
     async def call(
         self, endpoint: str, path: str, request: object, answer: type[T], deadline_s: float
     ) -> T:
+        """A member that knows of no leader refuses at once, where by default it would wait."""
         try:
             async with self.session.post(
                 f"{endpoint}/v3/{path}",
                 data=msgspec.json.encode(request),
+                headers={"Grpc-Metadata-Hasleader": "true"},
                 timeout=aiohttp.ClientTimeout(total=deadline_s),
             ) as response:
                 body = await response.read()
@@ -67,6 +69,6 @@ def _error(endpoint: str, message: str) -> OutcomeUnknown:
     sentence = f"the store at {endpoint} says: {message.removeprefix('etcdserver: ')}"
     if "database space exceeded" in message:
         return StoreFull(sentence)
-    if "not supported for learner" in message:
+    if message.endswith(("not supported for learner", "etcdserver: no leader")):
         return NotTaken(sentence)
     return OutcomeUnknown(sentence)

@@ -129,7 +129,7 @@ class Operator:
         return await self._peers.view()
 
     async def _member(self, number: int) -> MemberView:
-        member = MemberView(number, "silent", "its etcd does not answer")
+        member = MemberView(number, "silent", "its etcd does not answer, or knows of no leader")
         with contextlib.suppress(OutcomeUnknown):
             health = await upkeep.ask_health(self._gateway, self._site.store_urls[number])
             note = "; ".join(health.errors)

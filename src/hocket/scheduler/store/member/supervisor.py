@@ -126,8 +126,8 @@ class Supervisor:
             led = False
             with contextlib.suppress(OutcomeUnknown):
                 health = await upkeep.ask_health(self._gateway, self._replica.store_url)
-                if led := bool(health.leader):
-                    await self._janitor.tidy(health)
+                led = True
+                await self._janitor.tidy(health)
             self._become(structs.replace(self.status, led=led))
         with contextlib.suppress(OSError):
             etcd_log = (self._disk.current() or self._disk.folder) / LOG
@@ -212,7 +212,8 @@ class Supervisor:
         settings = await asyncio.to_thread(upkeep.settings, self._site, self._me, self._quota_bytes)
         settings |= self._membership(life, members) | {"initial-cluster-state": "existing"}
         folder = await asyncio.to_thread(self._disk.begin, life, scratch)
-        self._site.new_store_file.unlink(missing_ok=True)
+        if self._site.new_store_file.exists():  # otherwise the folder may be read-only
+            self._site.new_store_file.unlink(missing_ok=True)
         self._enter(Etcd.start(folder, settings), life)
 
     def _membership(self, life: Life, members: str) -> dict[str, object]:

@@ -27,7 +27,6 @@ class _Header(Struct):
 
 class Health(Struct, rename="camel"):
     header: _Header
-    leader: int = 0
     raft_index: int = 0  # the last that it knows to be committed
     db_size: int = 0
     db_size_in_use: int = 0
@@ -72,6 +71,7 @@ def settings(site: Site, me: int, quota_bytes: int) -> dict[str, object]:
 
 
 async def ask_health(gateway: Gateway, endpoint: str) -> Health:
+    """Only a member that knows of a leader answers."""
     return await gateway.call(endpoint, "maintenance/status", {}, Health, DEADLINE_S)
 
 
