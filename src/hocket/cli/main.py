@@ -40,7 +40,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "doctor": ["doctor"],
     },
     "Try it on one machine": {"lab": ["demo", "up", "down"]},
-    "Simulate": {"simulate": ["workload", "simulate", "score"]},
+    "Simulate": {"simulate": ["workload", "simulate", "compare", "score"]},
 }
 ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar, get_args
 
 import typer
 from msgspec import Struct, structs
@@ -60,6 +60,39 @@ def simulate(
         replanned=f"p99 {replanned.p99:.0f} other jobs, most {replanned.max:.0f}",
         took=f"{summary.wall_s:.1f} s, {summary.planner_s:.1f} of them in the planner",
     )
+
+
+def compare(
+    folder: WorkloadFolder,
+    out: Annotated[Path, typer.Option(help="The HTML report.")] = Path("comparison.html"),
+    policies: Annotated[
+        list[str] | None,
+        typer.Option("--policy", help="Repeat it for each policy to run.", show_default="all"),
+    ] = None,
+    seed: Seed = 0,
+    stride: Stride = DEFAULT_STRIDE,
+    as_json: AsJson = False,
+) -> None:
+    """Simulate a workload under every policy, and write a report with plots."""
+    from hocket.sim import comparison
+    from hocket.sim.report import report_html
+    from hocket.sim.workload import load_workload
+
+    known = get_args(SimulatedPolicy)
+    if unknown := set(policies or ()).difference(known):
+        raise typer.BadParameter(f"{min(unknown)} is not a policy; there are {', '.join(known)}")
+    chosen = [policy for policy in known if not policies or policy in policies]
+    loaded = load_workload(folder)
+    out.parent.mkdir(parents=True, exist_ok=True)
+    with _progress("policies") as show:
+        outcomes = comparison.compare(loaded, chosen, seed=seed, stride=stride, on_progress=show)
+    out.write_text(report_html(folder.resolve().name, loaded, outcomes, seed), encoding="utf-8")
+    if as_json:
+        print_json({policy: outcome.summary for policy, outcome in outcomes.items()})
+    else:
+        rows = ([policy, *comparison.headline(outcomes, policy)] for policy in outcomes)
+        print_table(["policy", *comparison.COLUMNS], rows)
+    note(f"Wrote the report to {out}.")
 
 
 def score(

@@ -5,11 +5,13 @@ time limits will have freed enough accelerators, and later jobs may start if the
 """
 
 from abc import abstractmethod
+from bisect import bisect_left, insort
 from itertools import chain, islice
 
+from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.plan import Plan
-from hocket.model.planning import Decision, Start
+from hocket.model.planning import Decision, Fact, JobGone, Start
 from hocket.planner.planner import Job, Planner
 
 BACKFILL_DEPTH = 200
@@ -17,9 +19,18 @@ NO_LIMIT_S = 30 * 86_400.0
 
 
 class InOrder(Planner):
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__(cluster)
+        self._limits: list[tuple[float, int]] = []  # of the running jobs, soonest first
+
     @abstractmethod
     def choose(self, request: Request) -> list[int]:
         """Servers, in rank order, for a job that fits."""
+
+    def tell(self, fact: Fact) -> None:
+        if isinstance(fact, JobGone) and (job := self.running.get(fact.job)):
+            del self._limits[bisect_left(self._limits, _freed_by_limit(job))]
+        super().tell(fact)
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
@@ -33,6 +44,10 @@ class InOrder(Planner):
         placement = self.slots.placement(self.choose(request), request.accelerators)
         self._run(Job(request, placement, now_s, Plan(), request.declared))
         return [Start(request.name, placement, Plan(), request.declared)]
+
+    def _run(self, job: Job) -> None:
+        super()._run(job)
+        insort(self._limits, _freed_by_limit(job))
 
     def _backfill(self, first: Request, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
@@ -50,10 +65,7 @@ class InOrder(Planner):
     def _reservation(self, first: Request, now_s: float) -> tuple[float, int]:
         """When the first job is sure to fit, and the accelerators it leaves over then."""
         moment_s, free = now_s, self.slots.free_accelerators
-        for end_s, accelerators in sorted(
-            (job.started_s + _limit_s(job.request), job.request.accelerators)
-            for job in self.running.values()
-        ):
+        for end_s, accelerators in self._limits:
             if free >= first.accelerators:
                 break
             moment_s, free = max(end_s, now_s), free + accelerators
@@ -85,6 +97,10 @@ def tightest_racks(idle: list[list[int]], wanted: int) -> list[int]:
         racks.remove(rack)
         chosen += rack[:missing]
     return chosen
+
+
+def _freed_by_limit(job: Job) -> tuple[float, int]:
+    return job.started_s + _limit_s(job.request), job.request.accelerators
 
 
 def _limit_s(request: Request) -> float:

@@ -1,0 +1,133 @@
+"""A comparison of policies as one HTML page that needs no other file."""
+
+import base64
+import io
+from collections.abc import Callable, Iterable
+from html import escape
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import PercentFormatter
+
+from hocket.sim.comparison import COLUMNS, Comparison, headline
+from hocket.sim.score import GUARDED, guard_breaches
+from hocket.sim.workload import Workload
+
+HOUR_S = 3600
+POLICY_COLOURS = {
+    "hocket": "#0072b2",
+    "hocket-untimed": "#56b4e9",
+    "cassini": "#cc79a7",
+    "best-fit": "#e69f00",
+    "first-fit": "#d55e00",
+    "ideal": "#777777",
+}
+LOSS_COLOURS = {
+    "idle": "#bbbbbb",
+    "own links": "#aa3377",
+    "collisions": "#ee6677",
+    "padding": "#66ccee",
+    "skips": "#4477aa",
+    "other": "#ccbb44",
+}
+STYLE = """
+body { font: 16px/1.5 system-ui, sans-serif; color: #222; max-width: 56rem; margin: 2rem auto;
+       padding: 0 1rem; }
+h2 { margin: 2.2rem 0 0; font-size: 1.2rem; }
+p, li { color: #555; margin: .3rem 0; }
+img { width: 100%; }
+table { border-collapse: collapse; width: 100%; margin: 1rem 0;
+        font-variant-numeric: tabular-nums; }
+th, td { padding: .35rem .6rem; text-align: right; border-bottom: 1px solid #ddd; }
+th:first-child, td:first-child { text-align: left; }
+"""
+
+
+def report_html(name: str, workload: Workload, comparison: Comparison, seed: int) -> str:
+    cluster = workload.cluster
+    rows = ([policy, *headline(comparison, policy)] for policy in comparison)
+    best_fit = comparison["best-fit"].summary
+    breaches = "".join(
+        f"<li>{policy} breaks the guard for {escape(breach)}.</li>"
+        for policy, outcome in comparison.items()
+        for breach in guard_breaches(outcome.summary, best_fit)
+    )
+    return f"""<!doctype html>
+<html lang="en"><head><meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<title>Hocket: {escape(name)}</title><style>{STYLE}</style></head><body>
+<h1>Policies compared on {escape(name)}</h1>
+<p>{cluster.servers:,} servers in {cluster.racks} racks, with {cluster.routing} routing.
+{len(workload.jobs):,} jobs, measured from hour {workload.from_s / HOUR_S:g} to hour
+{workload.to_s / HOUR_S:g}. One simulated run of each policy, with seed {seed}; another seed can
+move goodput by a point or two.</p>
+{_table(["policy", *COLUMNS], rows)}
+<h2>Where the rest of the time went</h2>
+<p>Goodput is the share of accelerator time that became training. These bars are the remainder.</p>
+{_picture(_plot_losses, comparison, "Lost time by cause, for each policy")}
+<h2>How much jobs were slowed</h2>
+<p>A job's mean loop over its unhindered loop, for the jobs that span servers.</p>
+{_picture(_plot_slowdowns, comparison, "The share of jobs slowed by more than each factor")}
+<h2>The queue</h2>
+{_picture(_plot_queue, comparison, "Jobs waiting, over time")}
+<h2>Waits</h2>
+<p>Mean / 99th percentile, in minutes. Goodput that is won by starving someone does not count, so
+the guard holds each of these close to best-fit's.</p>
+{_table(["jobs", *comparison], _wait_rows(comparison))}
+<ul>{breaches}</ul>
+</body></html>
+"""
+
+
+def _plot_losses(axes: Axes, comparison: Comparison) -> None:
+    left = np.zeros(len(comparison))
+    for cause, colour in LOSS_COLOURS.items():
+        lost = [max(0, each.summary.losses.by_cause()[cause]) for each in comparison.values()]
+        axes.barh(list(comparison), lost, left=left, color=colour, label=cause)
+        left += lost
+    axes.invert_yaxis()
+    axes.set(xlabel="share of accelerator time", xlim=(0, 1.05 * max(0.01, *left)))
+    axes.xaxis.set_major_formatter(PercentFormatter(1))
+
+
+def _plot_slowdowns(axes: Axes, comparison: Comparison) -> None:
+    for policy, outcome in comparison.items():
+        shares = np.linspace(1, 0, len(outcome.slowdowns), endpoint=False)
+        axes.step(outcome.slowdowns, shares, label=policy, color=POLICY_COLOURS[policy])
+    axes.set(xlabel="slowdown", ylabel="jobs slowed this much or more", yscale="log")
+    axes.yaxis.set_major_formatter(lambda share, _: f"{100 * share:g}%")
+
+
+def _plot_queue(axes: Axes, comparison: Comparison) -> None:
+    for policy, outcome in comparison.items():
+        hours = [moment_s / HOUR_S for moment_s in outcome.queued]
+        axes.plot(hours, list(outcome.queued.values()), label=policy, color=POLICY_COLOURS[policy])
+    axes.set(xlabel="hour", ylabel="jobs waiting")
+
+
+def _picture(plot: Callable[[Axes, Comparison], None], comparison: Comparison, alt: str) -> str:
+    figure = Figure(figsize=(9, 3.2), layout="constrained")
+    axes = figure.subplots()
+    plot(axes, comparison)
+    axes.spines[["top", "right"]].set_visible(False)
+    figure.legend(loc="outside right upper", frameon=False)
+    svg = io.BytesIO()
+    figure.savefig(svg, format="svg", metadata={"Date": None})
+    encoded = base64.b64encode(svg.getvalue()).decode()
+    return f'<img alt="{alt}" src="data:image/svg+xml;base64,{encoded}">'
+
+
+def _wait_rows(comparison: Comparison) -> Iterable[list[str]]:
+    for kind in GUARDED:
+        for group in comparison["best-fit"].summary.waits.get(kind, {}):
+            waits = (each.summary.waits.get(kind, {}).get(group) for each in comparison.values())
+            cells = (f"{w.mean_s / 60:.0f} / {w.p99_s / 60:.0f}" if w else "-" for w in waits)
+            yield [f"{kind}: {group}", *cells]
+
+
+def _table(header: list[str], rows: Iterable[list[str]]) -> str:
+    def row(tag: str, cells: list[str]) -> str:
+        return f"<tr>{''.join(f'<{tag}>{escape(cell)}</{tag}>' for cell in cells)}</tr>"
+
+    return f"<table>{row('th', header)}{''.join(row('td', cells) for cells in rows)}</table>"
