@@ -59,10 +59,7 @@ def _run(playback: Playback, until_s: float) -> None:
 
 def _finish_error(playback: Playback, job: int) -> float:
     """A job that was cut short would have done the rest at the speed it had so far."""
-    total = playback.network.totals[job]
-    if not total["worth_ms"]:
-        return 1.0
-    needed_ms = _worth_ms(playback.workload.jobs[job]) * total["elapsed_ms"] / total["worth_ms"]
+    needed_ms = _worth_ms(playback.workload.jobs[job]) * (playback.network.slowdown(job) or 1.0)
     logged_ms = (playback.finished_s[job] - playback.started_s[job]) * 1000
     return float(abs(logged_ms / needed_ms - 1))
 

@@ -52,6 +52,11 @@ class Network:
         """By job, where the time of its finished loops went: `state.TOTAL`, in real time."""
         return (self._state.totals.view(np.float64) * self._stride).view(arrays.TOTAL)
 
+    def slowdown(self, job: int) -> float | None:
+        """Over the loops that a job has finished, if it has finished any."""
+        total = self._state.totals[job]
+        return float(total["elapsed_ms"] / total["worth_ms"]) if total["worth_ms"] else None
+
     def start(self, job: int, servers: Sequence[int]) -> None:
         """The job runs free on hashed spines until it gets a plan."""
         self._servers[job], self._plans[job] = servers, Plan()
