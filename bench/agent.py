@@ -23,21 +23,22 @@ from tests.waiting import eventually
 SLOTS = 8
 MIB = 1 << 20
 
-# Each loop sweeps the processor's caches, as real compute would, so the gate always runs cold.
+# Compute sleeps and then sweeps the processor's caches, so the gate always runs cold.
 LOOPING_JOB = """
 import sys, time
 from hocket.gate import Gate
 gate, memory = Gate(), bytearray(64 << 20)
 for _ in range(int(sys.argv[1])):
+    time.sleep(0.05 if gate.timing.period_ms else 0.09)
     memory.find(1)
     before_s = time.perf_counter()
     with gate.burst(1000):
         pass
-    passage_us = (time.perf_counter() - before_s) * 1e6
+    after_s = time.perf_counter()
     loop = gate.last_loop
-    print(passage_us - loop.hold_ms * 1000, loop.drift_ms * 1000 if loop.hold_ms else 0)
+    print((after_s - before_s) * 1e6 - loop.hold_ms * 1000, loop.drift_ms * 1000)
 """
-PERIOD_MS = 50
+PERIOD_MS = 100
 
 
 def percentile(values: Sequence[float], share: float) -> float:
@@ -59,10 +60,12 @@ def measure_starts(scheduler: Scheduler, jobs: int) -> dict[str, float]:
 
 
 def measure_steady(scheduler: Scheduler, agent: psutil.Process, seconds: int) -> dict[str, float]:
-    """A full server: one timed job on each slot, all reporting."""
+    """A full server: one job on each slot, all reporting, and every other one timed."""
     loops = (seconds + 10) * 1000 // PERIOD_MS
     command = (sys.executable, "-c", LOOPING_JOB, str(loops))
-    plans = [Plan(Turns(PERIOD_MS, slot * PERIOD_MS / SLOTS, 5)) for slot in range(SLOTS)]
+    plans = [
+        Plan(Turns(PERIOD_MS, n * PERIOD_MS / SLOTS, 5) if n % 2 else None) for n in range(SLOTS)
+    ]
     jobs = [launch(f"steady{n}", command=command, slots=(n,), plan=plans[n]) for n in range(SLOTS)]
     scheduler.desire(*jobs)
     eventually(lambda: len({each.job for each in scheduler.measurements}) == SLOTS)
@@ -74,9 +77,10 @@ def measure_steady(scheduler: Scheduler, agent: psutil.Process, seconds: int) ->
         "keeper_mib": round(max(each.memory_full_info().uss for each in agent.children()) / MIB, 1),
     }
     assert all(scheduler.exit_of(job.job).code == 0 for job in jobs)
-    rows = [line.split() for job in jobs for line in scheduler.log(job.job).splitlines()[1:-1]]
-    for column, name in enumerate(("gate", "oversleep")):
-        values_us = [float(row[column]) for row in rows]
+    free, timed = jobs[::2], jobs[1::2]
+    for name, some, column in ("gate", timed, 0), ("gate_free", free, 0), ("oversleep", timed, 1):
+        lines = [line for job in some for line in scheduler.log(job.job).splitlines()[1:]]
+        values_us = [float(line.split()[column]) for line in lines]
         figures[f"{name}_p50_us"] = percentile(values_us, 0.5)
         figures[f"{name}_p99_us"] = percentile(values_us, 0.99)
     return figures

@@ -199,11 +199,18 @@ def test_agents_that_share_a_machine_keep_to_their_own(
     assert all(map(is_alive, processes))
 
 
-def test_a_disk_that_takes_no_record_starts_nothing(
+def test_jobs_wait_for_a_disk_that_takes_no_record(
     agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:
     (agent.data / "held").rmdir()
     (agent.data / "held").touch()
-    scheduler.desire(launch("1", f"touch {tmp_path}/ran"))
-    assert scheduler.exit_of("1").cause == "spawn_failed"
+    first, second = (launch(job, f"echo {job} >>{tmp_path}/ran", slots=(int(job),)) for job in "12")
+    scheduler.desire(first, second)
+    eventually(lambda: '"job":"2"' in (agent.data / "audit.jsonl").read_text())
+    scheduler.desire(first, replace(second, stop=True))
+    assert scheduler.exit_of("2") == Exit("unstarted")
     assert not (tmp_path / "ran").exists()
+
+    (agent.data / "held").unlink()
+    assert scheduler.exit_of("1") == Exit("exited", 0)
+    assert (tmp_path / "ran").read_text() == "1\n"

@@ -78,7 +78,9 @@ def test_it_measures_early_late_and_skipped_loops(channel: Path) -> None:
     assert host.loop() == pytest.approx(Loop(1, 1, 1_000_220, 50, 10, 40, 0, 0, 7), abs=1e-6)
     assert host.loop(70) == pytest.approx(Loop(2, 1, 1_000_330, 70, 0, 40, 10, 0, 7), abs=1e-6)
     assert host.loop(70) == pytest.approx(Loop(3, 1, 1_000_520, 70, 80, 40, 0, 1, 7), abs=1e-6)
-    assert unpack_loop(channel.read_bytes()[loop_offset(3) :][:LOOP_BYTES]) == host.gate.last_loop
+    skipped = host.gate.last_loop
+    host.gate.begin_burst()
+    assert unpack_loop(channel.read_bytes()[loop_offset(3) :][:LOOP_BYTES]) == skipped
 
 
 def test_it_keeps_its_plan_against_older_torn_and_missing_ones(channel: Path) -> None:

@@ -52,7 +52,7 @@ log = logging.getLogger(__name__)
 class Runner(Protocol):
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
         """Takes the inventory. After it returns, calls `tell` from the event loop with each
-        `RankStarted` and `RankGone`, but never from inside `obey`."""
+        event of a rank, but never from inside `obey`."""
 
     def obey(self, instruction: RankInstruction) -> None: ...
 

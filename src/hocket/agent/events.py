@@ -35,6 +35,12 @@ class RankStarted(Struct, frozen=True):
     rank: RankId
 
 
+class RankPutOff(Struct, frozen=True):
+    """The server cannot start anything just now. No process was made, so it may be tried again."""
+
+    rank: RankId
+
+
 class RankGone(Struct, frozen=True):
     """Every process of the rank is proven gone. It may never have started."""
 
@@ -42,7 +48,7 @@ class RankGone(Struct, frozen=True):
     exit: Exit
 
 
-Event = Desired | Pong | Disconnected | RankStarted | RankGone
+Event = Desired | Pong | Disconnected | RankStarted | RankPutOff | RankGone
 
 
 class StartRank(Struct, frozen=True):

@@ -27,7 +27,7 @@ from pathlib import Path
 from typing import NoReturn, TypedDict
 
 from hocket.agent.logs import copy_to_log
-from hocket.agent.marks import bear_mark, channel_path
+from hocket.agent.marks import bear_mark, remove_channel
 
 RECORD, BELL, ERRORS, CHANNEL = range(4)
 STOP = signal.SIGTERM
@@ -200,8 +200,7 @@ def main() -> None:
     os.closerange(CHANNEL + 1, os.sysconf("SC_OPEN_MAX"))
     orders = json.loads(os.pread(RECORD, os.fstat(RECORD).st_size, 0))
     outcome = json.dumps(Keeper(orders).run()).encode() + b"\n"
-    with suppress(OSError):
-        channel_path(mark).unlink()
+    remove_channel(mark)
     os.write(RECORD, outcome)
     _ring()
     with suppress(OSError):

@@ -16,8 +16,9 @@ import msgspec
 import hocket
 from hocket.agent import keeper
 from hocket.agent.keeper import BELL, CHANNEL, ERRORS, RECORD, Orders
-from hocket.agent.marks import channel_path, kill_marked, marks_of, process_ids
+from hocket.agent.marks import channel_path, kill_marked, marks_of, process_ids, remove_channel
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
+from hocket.model.errors import HocketError
 from hocket.model.messages import Exit
 from hocket.site.config import Site
 
@@ -71,6 +72,7 @@ def make_exit(cause: str, detail: str, code: int | None = None) -> Exit:
 
 
 def spawn_keeper(mark: int, orders: Orders, timing: Timing, errors_file: Path) -> KeeperHandle:
+    """An OSError means that no process was made."""
     with ExitStack() as on_failure, ExitStack() as always:
         record = _closed_by(on_failure, os.memfd_create("hocket-record"))
         os.write(record, format_record(orders))
@@ -80,6 +82,7 @@ def spawn_keeper(mark: int, orders: Orders, timing: Timing, errors_file: Path) -
         errors = _closed_by(always, os.open(errors_file, os.O_WRONLY | os.O_CREAT, 0o600))
         channel = os.open(channel_path(mark), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         _closed_by(on_failure, channel)
+        on_failure.callback(remove_channel, mark)
         os.posix_fallocate(channel, 0, CHANNEL_BYTES)
         os.write(channel, pack_timing(timing))
         if account := orders["account"]:
@@ -106,16 +109,19 @@ def _spawn(mark: int, files: dict[int, int]) -> int:
     )
     try:
         return os.pidfd_open(pid)
-    except OSError:
+    except OSError as error:
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
-        raise
+        raise HocketError(f"cannot watch its keeper: {error}") from None
 
 
 def find_keepers(marks: Container[int]) -> Iterator[KeeperHandle]:
     """One that dies while it is looked at is left out, like one that died before."""
     for pid in process_ids():
-        with suppress(FileNotFoundError, ProcessLookupError), ExitStack() as on_failure:
+        with (
+            suppress(FileNotFoundError, ProcessLookupError, PermissionError),
+            ExitStack() as on_failure,
+        ):
             if (mark := _keeper_mark(pid)) not in marks:
                 continue
             process = _closed_by(on_failure, os.pidfd_open(pid))
@@ -130,10 +136,7 @@ def find_keepers(marks: Container[int]) -> Iterator[KeeperHandle]:
 
 def _keeper_mark(pid: int) -> int:
     """0 for any other process, a keeper's fresh fork and another user's imitation included."""
-    try:
-        arguments = Path(f"/proc/{pid}/cmdline").read_bytes().decode("latin-1").split("\0")
-    except PermissionError:
-        return 0
+    arguments = Path(f"/proc/{pid}/cmdline").read_bytes().decode("latin-1").split("\0")
     if arguments[1:-2] != _ARGUMENTS or not arguments[-2].isdecimal() or len(arguments[-2]) > 20:
         return 0
     is_ours = b"\nUid:\t%d\t" % os.getuid() in Path(f"/proc/{pid}/status").read_bytes()

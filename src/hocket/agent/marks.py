@@ -40,11 +40,15 @@ def channel_glob(marks: range) -> Path:
     return SHARED_MEMORY / f"hocket-{marks.start >> _RANK_BITS:x}{'[0-9a-f]' * (_RANK_BITS // 4)}"
 
 
+def remove_channel(mark: int) -> None:
+    with suppress(OSError):
+        channel_path(mark).unlink()
+
+
 def remove_channels(marks: range, spared: Container[int] = ()) -> None:
     for path in SHARED_MEMORY.glob(channel_glob(marks).name):
-        if int(path.name.partition("-")[2], 16) not in spared:
-            with suppress(OSError):
-                path.unlink()
+        if (mark := int(path.name.partition("-")[2], 16)) not in spared:
+            remove_channel(mark)
 
 
 def process_ids() -> set[int]:

@@ -21,6 +21,7 @@ from hocket.agent.events import (
     RankGone,
     RankId,
     RankInstruction,
+    RankPutOff,
     RankStarted,
     StartRank,
     StopRank,
@@ -36,7 +37,7 @@ from hocket.agent.keepers import (
 )
 from hocket.agent.logs import read_log
 from hocket.agent.loops import LoopReader, read_version, summarise, timing_of, write_timing
-from hocket.agent.marks import channel_path, remove_channels
+from hocket.agent.marks import remove_channel, remove_channels
 from hocket.agent.orders import Host
 from hocket.agent.routes import Routes
 from hocket.model.errors import HocketError
@@ -50,6 +51,7 @@ from hocket.model.messages import (
 )
 
 PRUNE_EVERY_S = 300.0
+PUT_OFF_S = 2.0
 
 KEEPER_KILLED = Exit("lost", detail="its keeper process died")
 VANISHED = Exit("lost", detail="its processes vanished while no agent ran")
@@ -145,7 +147,10 @@ class ProcessRunner:
         log.info("Starting %s of user %s on slots %s.", rank.name, launch.user, list(launch.slots))
         try:
             rank.keeper = await asyncio.to_thread(self._spawn, rank, launch)
-        except (OSError, HocketError) as error:
+        except OSError as error:
+            await self._put_off(rank, error)
+            return
+        except HocketError as error:
             await end_marked({rank.mark})
             await self._end(rank, make_exit("spawn_failed", str(error)))
             return
@@ -159,6 +164,14 @@ class ProcessRunner:
         self._host.disk.prepare(rank.name, orders)
         errors_file = self._host.disk.log_folder(rank.name) / "keeper.errors"
         return spawn_keeper(rank.mark, orders, timing_of(launch), errors_file)
+
+    async def _put_off(self, rank: _Rank, error: OSError) -> None:
+        """Failing instead would free the slots, and a full disk would eat the whole queue."""
+        log.error("Cannot start %s yet: %s.", rank.name, error)
+        await asyncio.to_thread(self._host.disk.forget, rank.name, rank.mark)
+        await asyncio.sleep(PUT_OFF_S)
+        del self._ranks[rank.name]
+        self._tell(RankPutOff(rank.name))
 
     async def _watch(self, rank: _Rank) -> None:
         assert rank.keeper
@@ -174,8 +187,7 @@ class ProcessRunner:
     async def _end(self, rank: _Rank, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", rank.name, exit.detail or "it ended well")
         self._routes.drop(rank.name)
-        with suppress(OSError):
-            channel_path(rank.mark).unlink()
+        remove_channel(rank.mark)
         self._tell(RankGone(rank.name, exit))
         await self._retire(rank)
 

@@ -44,24 +44,22 @@ async def serve(settings: Settings) -> None:
     tls = client_context(site, identity)
     marks = server_marks(site, settings.server)
     _check_kernel()
+    _lock_out_other_agents(settings.server, marks)
     if settings.accounts is None:
         accounts = None
         log.warning("Single-user: every job runs under this agent's account, and can act as it.")
     else:
         accounts = Accounts(site.credentials_file(identity), settings.accounts)
     host = Host(Disk(settings.data_folder), accounts, settings.launcher)
-    with _only_agent(settings.server, marks):
-        host.disk.create()
-        audit = AuditFile(settings.audit_file, settings.server)
-        async with asyncio.TaskGroup() as tasks:
-            routes = Routes(settings.route_hook)
-            tasks.create_task(routes.run())
-            runner = ProcessRunner(host, marks, routes, tasks)
-            replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
-            agent = Agent(
-                replicas, tls, settings.address, settings.first_port, runner, audit.append
-            )
-            await agent.run()
+    host.disk.create()
+    audit = AuditFile(settings.audit_file, settings.server)
+    async with asyncio.TaskGroup() as tasks:
+        routes = Routes(settings.route_hook)
+        tasks.create_task(routes.run())
+        runner = ProcessRunner(host, marks, routes, tasks)
+        replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
+        agent = Agent(replicas, tls, settings.address, settings.first_port, runner, audit.append)
+        await agent.run()
 
 
 async def serve_until_signalled(settings: Settings) -> None:
@@ -78,21 +76,21 @@ def _check_kernel() -> None:
         raise HocketError("the agent needs Linux 5.4 or later, built with CONFIG_PROC_CHILDREN")
 
 
-def _only_agent(server: int, marks: range) -> socket.socket:
-    """A lock that needs no disk. A paused agent still holds it, and a dead one does not.
+def _lock_out_other_agents(server: int, marks: range) -> None:
+    """Needs no disk, and lasts as long as any thread of this process could still start a job.
 
     Any account can take its name, and a job that does so must not keep the agent from starting.
     """
-    lock, name = socket.socket(socket.AF_UNIX), f"\0hocket-agent-{marks.start:x}"
-    try:
-        lock.bind(name)
-        lock.listen(socket.SOMAXCONN)
-    except OSError:
-        if _account_holding(name) == os.geteuid():
-            lock.close()
-            raise HocketError(f"an agent of server {server} is already running here") from None
-        log.warning("Going on without the lock against a second agent; another account has it.")
-    return lock
+    name = f"\0hocket-agent-{marks.start:x}"
+    with socket.socket(socket.AF_UNIX) as lock:
+        try:
+            lock.bind(name)
+            lock.listen(socket.SOMAXCONN)
+            lock.detach()
+        except OSError:
+            if _account_holding(name) == os.geteuid():
+                raise HocketError(f"an agent of server {server} is already running here") from None
+            log.warning("Going on without the lock against a second agent; another account has it.")
 
 
 def _account_holding(name: str) -> int | None:

@@ -26,6 +26,7 @@ from hocket.agent.events import (
     Leave,
     RankGone,
     RankId,
+    RankPutOff,
     RankStarted,
     StartRank,
     StopRank,
@@ -83,6 +84,8 @@ class AgentState:
                 self._replaces = self._sent = None
             case RankStarted(name):
                 self._ranks[name].starting, self._ranks[name].listed = False, True
+            case RankPutOff(name):
+                del self._ranks[name]
             case RankGone(name, exit):
                 self._ranks[name].exit, self._ranks[name].listed = exit, True
         if self._desired is not None:

@@ -35,6 +35,8 @@ class Loop(NamedTuple):
     sent_bytes: float
 
 
+LoopFields = tuple[int, int, float, float, float, float, float, int, float]
+
 _TIMING = struct.Struct("<q3d")
 _LOOP = struct.Struct("<2q5dqd")
 _CHECKSUM_BYTES = 4
@@ -53,7 +55,7 @@ def pack_timing(timing: Timing) -> bytes:
     return _sealed(_TIMING.pack(*timing))
 
 
-def pack_loop(loop: Loop) -> bytes:
+def pack_loop(loop: LoopFields) -> bytes:
     return _sealed(_LOOP.pack(*loop))
 
 

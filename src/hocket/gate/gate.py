@@ -5,6 +5,9 @@ clock, so a clock that steps can cost a job one turn and no more.
 
 Hosts of one job never talk about turns. If one takes a turn that another skips, the first waits
 inside the collective, they finish together, and their clocks then give both the same next turn.
+
+Compute leaves the processor's caches cold, so every step here costs microseconds. That is why a
+finished loop is kept as a plain tuple, and written out only in the next hold, where time is free.
 """
 
 import mmap
@@ -20,6 +23,7 @@ from hocket.gate.channel import (
     LOOP_BYTES,
     TIMING_BYTES,
     Loop,
+    LoopFields,
     Timing,
     loop_offset,
     pack_loop,
@@ -43,15 +47,19 @@ class Gate:
 
     def __init__(self, clock: Clock = time) -> None:
         self.timing = Timing()  # in force for the latest burst
-        self.last_loop: Loop | None = None
         self._clock = clock
         self._channel = _open_channel()
         self._speaks_for_server = os.environ.get("LOCAL_RANK", "0") == "0"
         self._timing_record = b""
         self._turn = NO_TURN
-        self._skips = 0
+        self._finished: LoopFields | None = None
+        self._loops = self._skips = 0
         self._drift_ms = self._began_ms = self._sent_bytes = 0.0
         self._arrived_s = self._released_s = self._ended_s = clock.monotonic()
+
+    @property
+    def last_loop(self) -> Loop | None:
+        return Loop(*self._finished) if self._finished else None
 
     def burst(self, sent_bytes: float = 0) -> Self:
         """Wraps a burst in a `with` block. `sent_bytes` is what this whole server sends in it."""
@@ -66,21 +74,22 @@ class Gate:
 
     def begin_burst(self) -> None:
         """Returns when it is this job's turn."""
-        self._arrived_s = self._clock.monotonic()
-        self._read_timing()
+        self._arrived_s = self._released_s = self._clock.monotonic()
         now_ms = self._clock.time() * 1000
+        if self._channel is not None:
+            self._exchange(self._channel)
         self._skips, turn_ms = self._take_turn(now_ms) if self.timing.period_ms else (0, now_ms)
-        self._released_s = self._arrived_s
         if turn_ms > now_ms:
-            self._clock.sleep((turn_ms - now_ms) / 1000)
+            release_s = self._arrived_s + (turn_ms - now_ms) / 1000
+            self._clock.sleep(max(0.0, release_s - self._clock.monotonic()))
             self._released_s = self._clock.monotonic()
         self._began_ms = now_ms + (self._released_s - self._arrived_s) * 1000
-        self._drift_ms = max(0.0, self._began_ms - turn_ms)
+        self._drift_ms = self._began_ms - turn_ms if self._began_ms > turn_ms else 0.0
 
     def end_burst(self, sent_bytes: float = 0) -> None:
         ended_s = self._clock.monotonic()
-        self.last_loop = loop = Loop(
-            0 if self.last_loop is None else self.last_loop.number + 1,
+        self._finished = (
+            self._loops,
             self.timing.version,
             self._began_ms,
             (self._arrived_s - self._ended_s) * 1000,
@@ -90,18 +99,19 @@ class Gate:
             self._skips,
             sent_bytes,
         )
+        self._loops += 1
         self._ended_s = ended_s
-        if self._channel is not None and self._speaks_for_server:
-            offset = loop_offset(loop.number)
-            self._channel[offset : offset + LOOP_BYTES] = pack_loop(loop)
 
-    def _read_timing(self) -> None:
-        if self._channel is None or (record := self._channel[:TIMING_BYTES]) == self._timing_record:
-            return
-        self._timing_record = record
-        timing = unpack_timing(record)
-        if timing is not None and timing.version > self.timing.version:
-            self.timing, self._turn = timing, NO_TURN
+    def _exchange(self, channel: mmap.mmap) -> None:
+        """Writes the last loop for the agent, and takes a newer timing from it."""
+        if self._finished and self._speaks_for_server:
+            offset = loop_offset(self._loops - 1)
+            channel[offset : offset + LOOP_BYTES] = pack_loop(self._finished)
+        if (record := channel[:TIMING_BYTES]) != self._timing_record:
+            self._timing_record = record
+            timing = unpack_timing(record)
+            if timing is not None and timing.version > self.timing.version:
+                self.timing, self._turn = timing, NO_TURN
 
     def _take_turn(self, now_ms: float) -> tuple[int, float]:
         """How many turns were skipped, and the moment of the one taken."""
