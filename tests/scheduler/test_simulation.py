@@ -1,17 +1,21 @@
 """The promises hold in simulation, and the simulation notices when they are broken on purpose."""
 
 from collections.abc import Callable
+from contextlib import closing
 
 import pytest
 
 from hocket.model.messages import Exit, Status
+from hocket.model.planning import JobQueued
 from hocket.scheduler import log
 from hocket.scheduler.core import commands, lifecycle, machine, presence
 from hocket.scheduler.core.records import Rank, Server
 from hocket.scheduler.core.state import State
+from hocket.scheduler.planner_host import PlannerHost
+from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.store.client import Absent
-from tests.scheduler.simulation.world import simulate
+from tests.scheduler.simulation.world import World, simulate
 
 
 @pytest.mark.parametrize("seed", [*range(30), 136])
@@ -21,6 +25,47 @@ def test_promises_hold(seed: int) -> None:
 
 def test_a_seed_replays_its_run() -> None:
     assert simulate(7).fingerprint() == simulate(7).fingerprint() != simulate(8).fingerprint()
+
+
+@pytest.mark.parametrize(
+    ("cuts", "new_epochs"),
+    [
+        ([("leader", "store")], 1),
+        ([("*", "leader")], 1),
+        ([("leader", "one"), ("leader", "other")], 1),
+        ([("leader", "one"), ("one", "leader")], 0),
+        ([("one", "store")], 0),
+    ],
+)
+def test_a_lasting_cut_changes_the_leader_once_if_it_must(
+    cuts: list[tuple[str, str]], new_epochs: int
+) -> None:
+    with closing(World(0)) as world:
+        for host in world.hosts:
+            host.boot()
+        world.timeline.run_until(5.0)
+        ledger = world.checks.truth.ledger
+        assert ledger.leader is not None
+        roles = enumerate(("leader", "one", "other"), ledger.leader)
+        names, epoch = {role: f"replica{number % 3}" for number, role in roles}, ledger.epoch
+        world.network.cuts += [(names.get(a, a), names.get(b, b)) for a, b in cuts]
+        world.timeline.run_until(60.0)
+        assert ledger.epoch == epoch + new_epochs
+        assert all(server.usable for server in world.checks.truth.servers)
+
+
+def test_a_job_that_crashes_the_planner_stops_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
+    honest, plain = PlannerHost.play, set[PlannerHost]()
+
+    def play(host: PlannerHost, round_: Round) -> Outcome:
+        if round_.plainly:
+            plain.add(host)
+        if host not in plain and any(isinstance(fact, JobQueued) for fact in round_.facts):
+            raise PlannerFailed("it died")
+        return honest(host, round_)
+
+    monkeypatch.setattr(PlannerHost, "play", play)
+    assert simulate(1).counts["ranks"] > 0
 
 
 def append_without_a_guard(patch: pytest.MonkeyPatch) -> None:

@@ -55,7 +55,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     timing: bool = True
     priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0
     tenant: Name = DEFAULT_TENANT
-    time_limit_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] | None = None  # of each attempt
+    time_limit_s: Annotated[float, Meta(ge=0.1, le=366 * 86_400)] | None = None  # of each attempt
     restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure
     warning_signal: WarningSignal = "SIGTERM"
     grace_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0

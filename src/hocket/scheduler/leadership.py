@@ -38,6 +38,7 @@ class Leadership:
         self._claimed_epoch = -1  # a replica that restarts must win a new epoch to lead again
         self._inbox: deque[Raw] = deque()
         self._wake = asyncio.Event()
+        self._leader_reached_s = now_s()
         self._full_at: int | None = None
 
     @property
@@ -64,41 +65,40 @@ class Leadership:
             await (self._lead() if self.leading else self._follow())
 
     async def _follow(self) -> None:
-        if self._should_stand():
-            await self._stand()
+        if reason := self._reason_to_stand():
+            await self._stand(reason)
             return
         await timeouts.wait(self._wake, timeouts.HEARTBEAT_S / 2)
         if now_s() - self._mirror.advanced_s > timeouts.POLL_S:
             await self._mirror.barrier()
 
-    def _should_stand(self) -> bool:
+    def _reason_to_stand(self) -> str | None:
         ledger, peers = self._mirror.state.ledger, self._peers
-        if ledger.leader is None or peers.me in (ledger.leader, ledger.successor):
-            return True
+        if ledger.leader is None or ledger.leader == peers.me:
+            return "nobody leads"
+        if ledger.successor == peers.me:
+            return "it was asked to"
+        if not peers.most_have_lost(ledger.leader):
+            self._leader_reached_s = now_s()
         distance = (peers.me - ledger.leader - 1) % peers.replicas
-        patience_s = timeouts.ELECTION_S + distance * timeouts.ELECTION_STAGGER_S
-        return now_s() - self._mirror.advanced_s > patience_s
+        since_s = now_s() - timeouts.ELECTION_S - distance * timeouts.ELECTION_STAGGER_S
+        if self._mirror.advanced_s < since_s:
+            return f"replica {ledger.leader} has gone quiet"
+        if self._leader_reached_s < since_s:
+            return f"most replicas cannot reach replica {ledger.leader}"
+        return None
 
-    async def _stand(self) -> None:
-        state = self._mirror.state
-        restored_s = self._log.restored_s or 0
+    async def _stand(self, reason: str) -> None:
+        state, restored_s = self._mirror.state, self._log.restored_s or 0
         epoch = max(state.ledger.epoch + 1, restored_s)
         if epoch != self._claimed_epoch:
             self._claimed_epoch = epoch
             self._inbox.clear()
-            logger.info("Standing for epoch %d, because %s.", epoch, self._why_stand())
+            logger.info("Standing for epoch %d, because %s.", epoch, reason)
         first: list[Command] = [] if state.servers else [Found(self._cluster)]
         if restored_s != state.ledger.restored_s:
             first.append(Restored(restored_s))
         await self._commit(epoch, [Raw(msgpack.encode(Proposal(0, one))) for one in first])
-
-    def _why_stand(self) -> str:
-        ledger = self._mirror.state.ledger
-        if ledger.successor == self._peers.me:
-            return "an operator asked"
-        if ledger.leader in (None, self._peers.me):
-            return "nobody leads"
-        return f"replica {ledger.leader} has gone quiet"
 
     async def _lead(self) -> None:
         if self._mirror.state.ledger.successor is not None:
@@ -113,7 +113,7 @@ class Leadership:
     async def _step_aside(self) -> None:
         """Append nothing, so that the successor's entry can go in. Stand again if it does not."""
         if not await timeouts.until(lambda: not self.leading, timeouts.ELECTION_S / 2):
-            await self._stand()
+            await self._stand("its successor did not take over")
 
     def _take_batch(self) -> list[Raw]:
         batch: list[Raw] = []

@@ -18,6 +18,7 @@ MAX_PEER_BYTES = 64 * 1024 * 1024
 class Greeting(Struct, frozen=True, tag=True):
     position: int
     hears: tuple[int, ...]
+    reaches: tuple[int, ...]  # those that hear it too
     clock_errors_ms: dict[int, float]  # the worst few of its agents'
 
 
@@ -72,7 +73,9 @@ class Peers:
             self.send(peer, message)
 
     def greet(self, position: int, clock_errors_ms: dict[int, float]) -> None:
-        self.broadcast(Greeting(position, tuple(filter(self._hears, self.others)), clock_errors_ms))
+        hears = tuple(filter(self._hears, self.others))
+        reaches = tuple(filter(self.reaches, hears))
+        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
@@ -82,6 +85,12 @@ class Peers:
         return replica == self.me or (
             self._hears(replica) and self.me in self.greetings[replica].hears
         )
+
+    def most_have_lost(self, replica: int) -> bool:
+        """Whether this one is in a majority that cannot reach that one."""
+        reached = filter(self.reaches, self.others)
+        agreeing = sum(replica not in self.greetings[peer].reaches for peer in reached)
+        return not self.reaches(replica) and 2 * (1 + agreeing) > self.replicas
 
     def _hears(self, peer: int) -> bool:
         return now_s() - self._heard_s.get(peer, -math.inf) < PEER_SILENT_S

@@ -22,7 +22,9 @@ class PlannerHost:
 
     def play(self, round_: Round) -> Outcome:
         if round_.cluster:
-            self._planner = make_planner(self._policy, round_.cluster)
+            self._planner = make_planner(
+                "best-fit" if round_.plainly else self._policy, round_.cluster
+            )
         planner = self._planner
         for fact in round_.facts:
             planner.tell(fact)

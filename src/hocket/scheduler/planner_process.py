@@ -18,6 +18,7 @@ class Round(Struct, frozen=True):
     facts: list[Fact] = []
     decide_at_s: float | None = None
     explain: list[str] = []
+    plainly: bool = False  # with `cluster`: plan by best-fit, whatever the policy
 
 
 class Outcome(Struct, frozen=True):

@@ -8,8 +8,12 @@ in the log, so a planner that dies leaves nothing on its way.
 
 import asyncio
 import logging
+import math
+from collections import deque
 from collections.abc import Awaitable, Callable
 from itertools import islice
+
+from msgspec.structs import replace
 
 from hocket.model.messages import Measurement
 from hocket.model.planning import Decision, Explanation, Fact, JobMeasured
@@ -29,6 +33,9 @@ logger = logging.getLogger(__name__)
 TICK_S = 1.0
 EXPLAIN_S = 2.0
 FACTS_A_ROUND = 2_000
+MOST_PINS = 20_000  # so that a decision fits in an entry; further flows are hashed
+FAILURES_BORNE = 3  # within `PLAIN_S`; after these, jobs are placed by best-fit for that long
+PLAIN_S = 600.0
 
 
 class Planning:
@@ -46,6 +53,8 @@ class Planning:
         self._proposals = proposals
         self._clock = clock
         self._generation: int | None = None  # that the planner has been briefed for
+        self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
+        self.plainly = False
         self._facts: list[Fact] = []
         self._measured: dict[str, Measurement] = {}
         self._questions = Questions[Explanation | None]()
@@ -77,12 +86,13 @@ class Planning:
             except PlannerFailed as failure:
                 logger.error("Starting a new planner, because %s.", failure)
                 self._generation = None
+                self._failed_s.append(timeouts.now_s())
                 await asyncio.sleep(TICK_S)
 
     async def _serve(self) -> None:
         await self._play(Round())  # a follower's planner is loaded and waiting
         while True:
-            if self._is_current():
+            if self._is_current() and self.plainly == self._keeps_failing():
                 await self._plan()
                 continue
             self._facts, self._measured, self._unasked = [], {}, {}
@@ -95,11 +105,18 @@ class Planning:
         generation = self._mirror.state.ledger.generation
         return self._generation == generation and self._leadership.leading
 
+    def _keeps_failing(self) -> bool:
+        """Some job may crash the planner each time, and that must not stop the whole cluster."""
+        return self._failed_s[0] > timeouts.now_s() - PLAIN_S
+
     async def _brief(self) -> None:
         state = self._mirror.state
         self._generation = state.ledger.generation
         facts = briefing(state)
-        await self._play(Round(cluster=state.ledger.cluster))
+        self.plainly = self._keeps_failing()
+        if self.plainly:
+            logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
+        await self._play(Round(cluster=state.ledger.cluster, plainly=self.plainly))
         while self._is_current() and (some := list(islice(facts, FACTS_A_ROUND))):
             await self._play(Round(facts=some))
 
@@ -128,5 +145,11 @@ class Planning:
     async def _commit(self, generation: int, decisions: list[Decision]) -> None:
         if decisions and self._is_current():
             propose = self._proposals.propose
-            results = [propose(Decided(generation, decision), None) for decision in decisions]
+            results = [
+                propose(Decided(generation, _bounded(decision)), None) for decision in decisions
+            ]
             await results[-1]
+
+
+def _bounded(decision: Decision) -> Decision:
+    return replace(decision, plan=replace(decision.plan, pins=decision.plan.pins[:MOST_PINS]))

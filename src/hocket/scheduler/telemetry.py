@@ -89,4 +89,4 @@ class Telemetry:
 def _plausible(measurement: Measurement) -> bool:
     report = measurement.report
     bounded = all(0 <= value < _PLAUSIBLE for value in astuple(report))
-    return bounded and report.loops > 0 and report.loop_ms > 1e-6
+    return bounded and report.loops > 0 and report.compute_ms + report.burst_ms > 1e-6

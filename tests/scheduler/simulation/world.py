@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from unittest.mock import patch
 
@@ -28,12 +28,8 @@ Undo = Callable[[], object]
 
 def simulate(seed: int) -> Checks:
     """Raises AssertionError if a promise is broken."""
-    world = World(seed)
-    try:
-        with patch.object(compaction, "LEAST_LOG_BYTES", 100_000):
-            world.run()
-    finally:
-        world.dismantle()
+    with closing(World(seed)) as world, patch.object(compaction, "LEAST_LOG_BYTES", 100_000):
+        world.run()
     return world.checks
 
 
@@ -71,7 +67,7 @@ class World:
         self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
         self.checks.counts["acknowledged"] = len(self.checks.acknowledged)
 
-    def dismantle(self) -> None:
+    def close(self) -> None:
         self.timeline.failure = None
         for node in self.network.nodes:
             node.crash()

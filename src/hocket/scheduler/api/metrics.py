@@ -40,6 +40,7 @@ class Metrics(Collector):
             ("ready", "Whether it is in touch with the store and the leader", replica.ready),
             ("leader", "Whether it leads", replica.leadership.leading),
             ("store_full", "Whether the store refuses writes", replica.leadership.store_full),
+            ("planner_failing", "Whether it has fallen back on best-fit", replica.planning.plainly),
             ("epoch", "The latest epoch", view.epoch),
             ("position", "The last entry applied", view.position),
             ("proposals", "Commands waiting for the log", len(replica.proposals)),
