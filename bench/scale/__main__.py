@@ -1,0 +1,97 @@
+"""bench/run scale --servers N: docs/scale.md explains every figure."""
+
+import argparse
+import asyncio
+import gc
+import json
+import secrets
+import tempfile
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+import uvloop
+
+from bench.scale import failovers, floods, starts
+from bench.scale.replicas import Replicas
+from bench.scale.rig import Rig, make_site, say, use_all_files
+from bench.scale.soak import soak
+from hocket.lab.teardown import claim_folder
+from hocket.site.create import local_replicas
+
+Figures = dict[str, float]
+
+
+async def _starts(rig: Rig, replicas: Replicas) -> Figures:
+    return await starts.steady_starts(rig) | await starts.burst(rig)
+
+
+async def _acks(rig: Rig, replicas: Replicas) -> Figures:
+    await floods.queue_up(rig, floods.QUEUED)
+    figures = await floods.steady_acks(rig) | await floods.most_acks(rig)
+    await floods.queue_up(rig, floods.MOST_QUEUED)
+    return figures | {"most_queued": (await rig.view()).jobs["queued"]}
+
+
+async def _overload(rig: Rig, replicas: Replicas) -> Figures:
+    await floods.queue_up(rig, floods.QUEUED)
+    return await floods.overload(rig)
+
+
+async def _failovers(rig: Rig, replicas: Replicas) -> Figures:
+    await floods.queue_up(rig, floods.QUEUED)
+    await rig.stale_leader.read_state()
+    first_s = time.time() + 2 * failovers.NOTICE_S
+    figures, _ = await asyncio.gather(
+        failovers.observe(rig, first_s), failovers.inflict(replicas, rig.users, first_s)
+    )
+    return figures
+
+
+PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
+    "starts": _starts,
+    "acks": _acks,
+    "failovers": _failovers,
+    "overload": _overload,
+    "soak": soak,
+}
+
+
+async def measure(part: str, options: argparse.Namespace) -> Figures:
+    """On a new site."""
+    folder = options.keep / part if options.keep else Path(tempfile.mkdtemp(prefix="hocket-scale"))
+    keeper = claim_folder(folder, keep_folder=bool(options.keep))
+    try:
+        site = make_site(folder, options.servers, local_replicas(options.replicas))
+        replicas = Replicas(site, range(options.replicas), folder, keeper)
+        replicas.start()
+        rig = Rig(site, options.servers, folder, keeper, options.seed)
+        figures = await rig.fill()
+        say(f"{part} begins with {figures}")
+        figures |= await PARTS[part](rig, replicas)
+        replicas.note_memory()
+        rig.users.close()
+        return figures | {f"{name}_mib": mib for name, mib in replicas.peak_mib.items()}
+    finally:
+        keeper.stop()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--servers", type=int, default=3000)
+    parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-1])
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
+    parser.add_argument("--keep", type=Path, help="a new folder, to keep the sites and logs in")
+    options = parser.parse_args()
+    use_all_files()
+    gc.disable()  # a pause here would be counted against the scheduler
+    figures: Figures = {"servers": options.servers, "seed": options.seed}
+    for part in options.parts:
+        found = uvloop.run(measure(part, options))
+        say(json.dumps(found))
+        figures |= {name: max(value, figures.get(name, value)) for name, value in found.items()}
+    print(json.dumps(figures))
+
+
+main()

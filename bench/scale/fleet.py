@@ -1,0 +1,56 @@
+"""A process that is many servers: real agents, each with its own certificate and connection."""
+
+import asyncio
+import gc
+import logging
+import random
+import sys
+import time
+from ipaddress import IPv4Address
+from pathlib import Path
+
+import uvloop
+from msgspec import Struct, json
+
+from bench.scale.pretence import PretendRunner
+from bench.scale.records import Audited, Recorder
+from hocket.agent.agent import Agent
+from hocket.model.messages import TELEMETRY_EVERY_S
+from hocket.site.config import load_site
+from hocket.site.identity import Identity
+from hocket.site.tls import client_context
+
+FIRST_PORT = 29_500
+
+
+class Orders(Struct):
+    site: str
+    records: str
+    servers: list[int]
+    replicas: list[tuple[str, int]]
+
+
+async def serve(orders: Orders) -> None:
+    site, recorder = load_site(Path(orders.site)), Recorder(Path(orders.records))
+
+    def make(server: int) -> Agent:
+        return Agent(
+            orders.replicas,
+            client_context(site, Identity.server(server)),
+            str(IPv4Address("127.1.0.0") + server),
+            FIRST_PORT,
+            PretendRunner(server, recorder),
+            lambda audit: recorder.write(Audited(time.time(), server, audit)),
+        )
+
+    async def boot(agent: Agent) -> None:
+        await asyncio.sleep(random.uniform(0, TELEMETRY_EVERY_S))
+        await agent.run()
+
+    await asyncio.gather(recorder.keep_flushed(), *map(boot, map(make, orders.servers)))
+
+
+if __name__ == "__main__":
+    gc.set_threshold(100_000)  # real agents do not all pause at once
+    logging.basicConfig(format="%(created).3f %(message)s")
+    uvloop.run(serve(json.decode(sys.argv[1], type=Orders)))

@@ -1,0 +1,128 @@
+"""The one stand-in: a runner whose ranks are arithmetic and not processes.
+
+A rank loops in real time under the real gate rule, with the jitter of its true profile, and its
+loops are summarised by the agent's own code. Its bursts meet no network, so they never collide.
+"""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct, json
+
+from bench.scale.records import Began, Ended, Planned, Recorder
+from hocket.agent.events import (
+    ApplyPlan,
+    Event,
+    RankGone,
+    RankId,
+    RankInstruction,
+    RankStarted,
+    StartRank,
+    StopRank,
+    Survivor,
+)
+from hocket.agent.loops import summarise, timing_of
+from hocket.gate.channel import Loop
+from hocket.gate.rule import NO_TURN, next_turn
+from hocket.model.job import Profile
+from hocket.model.messages import Exit, Launch, LogChunk, Measurement, ReadLog
+
+TERMINATED = 143
+
+
+class Truth(Struct, frozen=True):
+    """How a job really behaves. It travels as the last word of the job's command."""
+
+    profile: Profile
+    lasts_s: float | None = None
+
+
+class _Rank:
+    def __init__(self, launch: Launch) -> None:
+        self.truth = json.decode(launch.spec.command[-1], type=Truth)
+        self.reports = launch.rank == 0
+        self._timing = timing_of(launch)
+        self._turn = NO_TURN
+        self._loop = self._loop_after(0, time.time() * 1000)
+
+    def replan(self, launch: Launch) -> None:
+        self._timing, self._turn = timing_of(launch), NO_TURN
+
+    def loops_until(self, now_ms: float) -> list[Loop]:
+        loops = []
+        while (ended_ms := self._loop.began_ms + self._loop.burst_ms) <= now_ms:
+            loops.append(self._loop)
+            self._loop = self._loop_after(self._loop.number + 1, ended_ms)
+        return loops
+
+    def _loop_after(self, number: int, ended_ms: float) -> Loop:
+        profile = self.truth.profile
+        version, period_ms, shift_ms, slip_ms = self._timing
+        burst_ms = profile.burst_ms
+        compute_ms = random.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)
+        arrived_ms = began_ms = ended_ms + compute_ms
+        drift_ms, skips = 0.0, 0
+        if period_ms:
+            turn, began_ms = next_turn(arrived_ms, self._turn, period_ms, shift_ms, slip_ms)
+            drift_ms = max(0.0, began_ms - shift_ms - turn * period_ms)
+            skips = 0 if self._turn == NO_TURN else turn - self._turn - 1
+            self._turn = turn
+        hold_ms, sent_bytes = began_ms - arrived_ms, profile.gbps * burst_ms / 8e-6
+        return Loop(
+            number, version, began_ms, compute_ms, hold_ms, burst_ms, drift_ms, skips, sent_bytes
+        )
+
+
+class PretendRunner:
+    def __init__(self, server: int, recorder: Recorder) -> None:
+        self._server = server
+        self._recorder = recorder
+        self._ranks: dict[RankId, _Rank] = {}
+        self._tell: Callable[[Event], None]
+
+    async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
+        self._tell = tell
+        return ()
+
+    def obey(self, instruction: RankInstruction) -> None:
+        match instruction:
+            case StartRank(launch):
+                self._start(launch)
+            case ApplyPlan(launch):
+                self._ranks[RankId(launch.job, launch.attempt)].replan(launch)
+                self._record_plan(launch)
+            case StopRank(name):
+                asyncio.get_running_loop().call_soon(self._end, name, TERMINATED)
+
+    def measure(self) -> Sequence[Measurement]:
+        now_ms = time.time() * 1000
+        return [
+            summarise(name, loops)
+            for name, rank in self._ranks.items()
+            if rank.reports and (loops := rank.loops_until(now_ms))
+        ]
+
+    async def read_log(self, request: ReadLog) -> LogChunk:
+        return LogChunk(request.request, 0, b"", 0)
+
+    def _start(self, launch: Launch) -> None:
+        loop, name = asyncio.get_running_loop(), RankId(launch.job, launch.attempt)
+        rank = self._ranks[name] = _Rank(launch)
+        servers = tuple(peer.server for peer in launch.peers)
+        place = launch.key, launch.user, launch.rank, servers, launch.slots
+        self._recorder.write(Began(time.time(), self._server, name.job, name.attempt, *place))
+        self._record_plan(launch)
+        loop.call_soon(self._tell, RankStarted(name))
+        if rank.truth.lasts_s is not None:
+            loop.call_later(rank.truth.lasts_s, self._end, name, 0)
+
+    def _record_plan(self, launch: Launch) -> None:
+        plan = launch.job, launch.attempt, launch.version, launch.plan
+        self._recorder.write(Planned(time.time(), self._server, *plan))
+
+    def _end(self, name: RankId, code: int) -> None:
+        if self._ranks.pop(name, None):
+            self._recorder.write(Ended(time.time(), self._server, name.job, name.attempt, code))
+            self._tell(RankGone(name, Exit("exited", code)))

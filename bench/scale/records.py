@@ -1,0 +1,126 @@
+"""What the servers write down as they run, and the benchmark's reading of it."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec import Struct, msgpack
+
+from hocket.agent.events import Audit
+from hocket.model.frames import FrameReader, frame
+from hocket.model.plan import Plan
+
+FLUSH_S = 0.05
+
+
+class _Record(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    at_s: float
+    server: int
+
+
+class Audited(_Record, frozen=True):
+    audit: Audit
+
+
+class Began(_Record, frozen=True):
+    job: str
+    attempt: int
+    key: str
+    user: str
+    rank: int
+    servers: tuple[int, ...]
+    slots: tuple[int, ...]
+
+
+class Planned(_Record, frozen=True):
+    job: str
+    attempt: int
+    version: int
+    plan: Plan
+
+
+class Ended(_Record, frozen=True):
+    job: str
+    attempt: int
+    code: int
+
+
+Record = Audited | Began | Planned | Ended
+_DECODER: "msgpack.Decoder[Record]" = msgpack.Decoder(Record)
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self._file = path.open("ab")
+
+    def write(self, record: Record) -> None:
+        self._file.write(frame(record))
+
+    async def keep_flushed(self) -> None:
+        while True:
+            await asyncio.sleep(FLUSH_S)
+            self._file.flush()
+
+
+class Witness:
+    """What has happened on the servers, by their own account and not the scheduler's."""
+
+    def __init__(self, folder: Path) -> None:
+        self.records: list[Record] = []
+        self.started_s: dict[str, float] = {}  # by job, when its last rank began
+        self.running: dict[str, Began] = {}  # by job, one of its ranks
+        self.plans: dict[str, Plan] = {}
+        self.epochs: defaultdict[int, dict[int, float]] = defaultdict(dict)  # then by server
+        self._ranks: defaultdict[str, int] = defaultdict(int)
+        self._folder = folder
+        self._offsets: dict[Path, int] = {}
+        self._readers: dict[Path, FrameReader[Record]] = {}
+
+    def catch_up(self) -> None:
+        for path in self._folder.glob("*.records"):
+            reader = self._readers.setdefault(path, FrameReader(_DECODER, 2**31))
+            with path.open("rb") as file:
+                file.seek(self._offsets.get(path, 0))
+                for record in reader.feed(file.read()):
+                    self._note(record)
+                self._offsets[path] = file.tell()
+
+    async def until(self, holds: Callable[[], object], limit_s: float) -> bool:
+        deadline_s = time.time() + limit_s
+        self.catch_up()
+        while not holds() and time.time() < deadline_s:
+            await asyncio.sleep(FLUSH_S)
+            self.catch_up()
+        return bool(holds())
+
+    def under_epoch_above(self, epoch: int) -> dict[int, float]:
+        """By server, when it first accepted the newest epoch, if that is above this one."""
+        newest = max(self.epochs)
+        return self.epochs[newest] if newest > epoch else {}
+
+    def disturbed(self, from_s: float, to_s: float) -> set[str]:
+        """The jobs that ran at the first moment, and were stopped or replanned by the second."""
+        return {
+            record.job
+            for record in self.records
+            if isinstance(record, Planned | Ended)
+            and self.started_s.get(record.job, to_s) < from_s <= record.at_s <= to_s
+        }
+
+    def _note(self, record: Record) -> None:
+        self.records.append(record)
+        match record:
+            case Audited(at_s, server, Audit(verdict="accept", epoch=epoch)):
+                self.epochs[epoch].setdefault(server, at_s)
+            case Began(job=job):
+                self._ranks[job] += 1
+                latest = self.running.setdefault(job, record)
+                self.running[job] = latest = max(latest, record, key=lambda rank: rank.at_s)
+                if self._ranks[job] == len(record.servers):
+                    self.started_s[job] = latest.at_s
+            case Planned(job=job):
+                self.plans[job] = record.plan
+            case Ended(job=job):
+                self.running.pop(job, None)

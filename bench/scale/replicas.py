@@ -1,0 +1,66 @@
+"""The replicas under test, as processes on this machine, and what they cost."""
+
+import re
+import sys
+from collections import Counter
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from hocket.lab.keeper import Keeper
+from hocket.lab.node import Node
+from hocket.lab.processes import with_descendants
+from hocket.scheduler.store.member.process import Etcd
+from hocket.site.config import Site
+
+
+class Replicas:
+    def __init__(self, site: Site, numbers: Sequence[int], folder: Path, keeper: Keeper) -> None:
+        command = [sys.executable, "-m", "hocket", "scheduler", f"--site={site.folder}"]
+        self.nodes = {
+            number: Node(folder / f"replica{number}", [*command, f"--replica={number}"], keeper)
+            for number in numbers
+        }
+        self.peak_mib: Counter[str] = Counter()
+
+    def start(self) -> None:
+        for node in self.nodes.values():
+            node.start()
+
+    def note_memory(self) -> None:
+        self.peak_mib |= self.memory_mib("VmHWM")
+
+    def memory_mib(self, measure: str) -> Counter[str]:
+        """Of the largest replica, its planner included, and of the largest member of the store."""
+        most: Counter[str] = Counter()
+        for number in self.nodes:
+            replica = sum(_mib(each, measure) for each in self.processes([number], store=False))
+            store = sum(_mib(each, measure) for each in self._member(number))
+            most |= Counter(replica=replica, store=store)
+        return most
+
+    def store_disk_mib(self) -> int:
+        def size_bytes(node: Node) -> int:
+            with suppress(OSError):
+                return sum(file.stat().st_size for file in node.data.rglob("*") if file.is_file())
+            return 0
+
+        return max(map(size_bytes, self.nodes.values())) >> 20
+
+    def processes(self, numbers: Collection[int], store: bool) -> list[psutil.Process]:
+        """Those replicas with their planners and, if `store`, their members of the store."""
+        members = [each for number in numbers for each in self._member(number)]
+        family = with_descendants(filter(None, (self.nodes[number].process for number in numbers)))
+        return [each for each in family if each not in members] + (members if store else [])
+
+    def _member(self, number: int) -> list[psutil.Process]:
+        return [psutil.Process(etcd.pid) for etcd in Etcd.find(self.nodes[number].data / "store")]
+
+
+def _mib(process: psutil.Process, measure: str) -> int:
+    with suppress(OSError, IndexError):
+        status = Path(f"/proc/{process.pid}/status").read_text()
+        return int(re.findall(rf"{measure}:\s+(\d+)", status)[0]) >> 10
+    return 0

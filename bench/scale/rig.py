@@ -1,0 +1,181 @@
+"""A site with its servers and users, and the loads that the rows are made of."""
+
+import asyncio
+import math
+import resource
+import sys
+import time
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psutil
+from msgspec import json
+
+from bench.scale import fleet
+from bench.scale.pests import FLOODER, SLEEPER
+from bench.scale.records import Witness
+from bench.scale.stale_leader import StaleLeader
+from bench.scale.traffic import USERS, Traffic
+from bench.scale.users import Call, Users
+from hocket.lab.keeper import Keeper
+from hocket.model import api, routes
+from hocket.model.cluster import Cluster
+from hocket.model.spec import JobSpec
+from hocket.site.config import Replica, Site
+from hocket.site.create import create_site
+
+T = TypeVar("T")
+
+SERVERS_PER_RACK = 25
+ACCELERATORS = 8
+FULL = 0.9
+WAVES = 9
+AGENTS_A_PROCESS = 1000
+READS_PER_S = 50
+OVERVIEWS_PER_S = 0.5
+PATIENCE_S = 180.0
+
+
+def make_site(folder: Path, servers: int, replicas: Sequence[Replica]) -> Site:
+    cluster = Cluster.regular(servers // SERVERS_PER_RACK, SERVERS_PER_RACK, spines=8)
+    return create_site(folder, cluster, replicas, users=[*USERS, FLOODER, SLEEPER])
+
+
+def use_all_files() -> None:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+
+
+def say(words: str) -> None:
+    print(f"{time.strftime('%T')} {words}", file=sys.stderr)
+
+
+def percentile(values: Iterable[float], share: float) -> float:
+    ordered = sorted(values)
+    return round(ordered[math.ceil(share * len(ordered)) - 1], 1)
+
+
+class Rig:
+    def __init__(self, site: Site, servers: int, folder: Path, keeper: Keeper, seed: int) -> None:
+        self.site = site
+        self.servers = servers
+        self.traffic = Traffic(seed)
+        self.users = Users(site)
+        self.witness = Witness(folder)
+        self._folder = folder
+        self._keeper = keeper
+        self.stale_leader = StaleLeader(site, folder / "stale", keeper)
+        self.fleets: list[psutil.Process] = []
+
+    async def fill(self) -> dict[str, float]:
+        """Servers join in thin waves, each with just enough wide jobs to fill it.
+
+        Those jobs then lie across racks and share links, as they would after weeks of churn.
+        """
+        absent = self.traffic.random.sample(range(self.servers), self.servers)
+        jobs, held = [], 0
+        while held < FULL * self.servers * ACCELERATORS:
+            jobs.append(self.traffic.job())
+            held += jobs[-1][1].accelerators
+        wide = [job for job in jobs if job[1].accelerators > ACCELERATORS]
+        await self.view()
+        await in_bulk(lambda user: self.users.call(routes.WHOAMI, user), USERS)
+        for wave in (wide[number::WAVES] for number in range(WAVES)):
+            self._start_agents(
+                [absent.pop() for _, spec in wave for _ in range(spec.accelerators // ACCELERATORS)]
+            )
+            await self.until_up(self.servers - len(absent))
+            await self.run_all(wave)
+        self._start_agents(absent)
+        await self.until_up(self.servers)
+        await self.run_all([job for job in jobs if job[1].accelerators <= ACCELERATORS])
+        await self.until_quiet()
+        plans = [self.witness.plans[job] for job in self.witness.running]
+        return {"running_jobs": len(plans), "timed_jobs": sum(bool(plan.turns) for plan in plans)}
+
+    def short_job(self) -> tuple[str, JobSpec]:
+        """A stream of these leaves the cluster about as full as it was."""
+        return self.traffic.job(lasts_s=self.servers / 1200)
+
+    async def run_all(self, jobs: Sequence[tuple[str, JobSpec]]) -> None:
+        calls = await in_bulk(lambda job: self.users.submit(*job), jobs)
+        if not await self.until_started(calls):
+            raise TimeoutError("jobs for which there was room did not start")
+
+    async def until_started(self, calls: Iterable[Call[api.Acknowledgement]]) -> bool:
+        jobs = {call.result.job for call in calls}
+        return await self.witness.until(lambda: jobs <= self.witness.started_s.keys(), PATIENCE_S)
+
+    async def until_quiet(self, quiet_s: float = 5.0, limit_s: float = 60.0) -> None:
+        """Until no job has been started or replanned for a while."""
+        deadline_s = time.time() + limit_s
+        self.witness.catch_up()
+        while time.time() < deadline_s:
+            seen = len(self.witness.records)
+            await asyncio.sleep(quiet_s)
+            self.witness.catch_up()
+            if len(self.witness.records) == seen:
+                return
+
+    async def view(self) -> api.ClusterView:
+        return (await self.users.call(routes.CLUSTER)).result
+
+    async def until_up(self, servers: int) -> None:
+        async with asyncio.timeout(PATIENCE_S):
+            while (await self.view()).servers.get("up", 0) < servers:  # noqa: ASYNC110
+                await asyncio.sleep(0.2)
+
+    async def submissions(
+        self, per_s: float, for_s: float, job: Callable[[], tuple[str, JobSpec]] | None = None
+    ) -> list[Call[api.Acknowledgement]]:
+        """Meanwhile, users look at their jobs and operators at the whole cluster."""
+        users, draw = self.users, job or self.traffic.job
+
+        def look(at_s: float) -> Awaitable[Call[Any]]:
+            job, user = self.traffic.popular(users.jobs)
+            return users.call(routes.STATUS, user, job=job, intended_s=at_s)
+
+        def submit(at_s: float) -> Awaitable[Call[api.Acknowledgement]]:
+            return users.submit(*draw(), at_s)
+
+        looking = asyncio.gather(
+            self.paced(READS_PER_S, for_s, look),
+            self.paced(OVERVIEWS_PER_S, for_s, lambda at_s: users.call(routes.CLUSTER)),
+        )
+        calls = await self.paced(per_s, for_s, submit)
+        await looking
+        return calls
+
+    async def paced(
+        self, per_s: float, for_s: float, act: Callable[[float], Awaitable[T]]
+    ) -> list[T]:
+        """Each act begins at its own moment, whether or not earlier ones have ended."""
+        arrivals_s, began_s, acts = self.traffic.arrivals_s(per_s, for_s), time.time(), []
+        for after_s in arrivals_s:
+            await asyncio.sleep(max(0.0, began_s + after_s - time.time()))
+            acts.append(asyncio.ensure_future(act(min(time.time(), began_s + after_s))))
+        return [await each for each in acts]
+
+    def _start_agents(self, servers: list[int]) -> None:
+        addresses = [(replica.host, replica.agent_port) for replica in self.site.replicas]
+        addresses.append(self.stale_leader.address)
+        for first in range(0, len(servers), AGENTS_A_PROCESS):
+            some = servers[first : first + AGENTS_A_PROCESS]
+            records = self._folder / f"fleet{some[0]}.records"
+            orders = fleet.Orders(str(self.site.folder), str(records), some, addresses)
+            command = [sys.executable, "-m", fleet.__name__, json.encode(orders).decode()]
+            self.fleets.append(self._keeper.spawn(command, records.with_suffix(".log")))
+
+
+async def in_bulk(
+    act: Callable[[T], Awaitable[Call[Any]]], items: Iterable[T], at_once: int = 128
+) -> list[Call[Any]]:
+    remaining, calls = iter(items), []
+
+    async def work() -> None:
+        for item in remaining:
+            calls.append(await act(item))
+
+    await asyncio.gather(*(work() for _ in range(at_once)))
+    return calls

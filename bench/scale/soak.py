@@ -1,0 +1,50 @@
+"""Churn for long enough that the history of finished jobs fills up and starts to be forgotten."""
+
+import asyncio
+
+from bench.scale.replicas import Replicas
+from bench.scale.rig import Rig, percentile, say
+from hocket.model import api, routes
+
+ARRIVALS_PER_S = 100
+REPLACEMENTS_PER_S = 2
+MINUTES = 30
+MINUTE_S = 60
+
+
+async def soak(rig: Rig, replicas: Replicas) -> dict[str, float]:
+    """Short jobs come and go, and long ones are cancelled and submitted again."""
+    traffic, witness, users = rig.traffic, rig.witness, rig.users
+    witness.catch_up()
+    lasting = [call for call in users.calls if call.route is routes.SUBMIT]
+
+    async def replace(at_s: float) -> None:
+        old = lasting.pop(traffic.random.randrange(len(lasting)))
+        await users.call(routes.CANCEL, old.user, job=old.result.job, intended_s=at_s)
+        assert isinstance(old.given, api.Submission)
+        lasting.append(await users.submit(old.user, old.given.spec))
+
+    samples = []
+    for minute in range(1, MINUTES + 1):
+        calls, _ = await asyncio.gather(
+            rig.submissions(ARRIVALS_PER_S, MINUTE_S, rig.short_job),
+            rig.paced(REPLACEMENTS_PER_S, MINUTE_S, replace),
+        )
+        witness.catch_up()
+        jobs, memory_mib = (await rig.view()).jobs, replicas.memory_mib("VmRSS")
+        sample: dict[str, float] = {
+            "replica_mib": memory_mib["replica"],
+            "store_mib": memory_mib["store"],
+            "store_disk_mib": replicas.store_disk_mib(),
+            "jobs_remembered": sum(jobs.values()),
+            "queued": jobs["queued"],
+            "ack_p99_ms": percentile((call.latency_ms for call in calls), 0.99),
+        }
+        samples.append(sample)
+        say(f"minute {minute}: {sample}")
+    spans = {"middle": samples[15:20], "end": samples[-5:]}
+    return {
+        f"soak_{when}_{name}": max(sample[name] for sample in span)
+        for name in samples[0]
+        for when, span in spans.items()
+    }

@@ -1,0 +1,95 @@
+"""A deposed leader that never learns it: the worst that a pause or a partition could make.
+
+It reads the state once. From the moment that the file `go` exists, it offers the store the next
+entry again and again, and tells every agent that calls what that old state wants of it.
+"""
+
+import asyncio
+import math
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from hocket.lab.keeper import Keeper
+from hocket.lab.processes import is_alive
+from hocket.model.frames import frame
+from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.state import State
+from hocket.scheduler.log import Log, encode_entry
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.service import BACKLOG
+from hocket.scheduler.store.client import Store
+from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
+from hocket.scheduler.timeouts import RETRY_S, until
+from hocket.site.config import Site, load_site
+from hocket.site.create import local_replicas
+from hocket.site.identity import identity_of
+from hocket.site.tls import server_context, store_context
+
+HOST = "127.0.0.1"
+LOADING_S = 120.0
+
+
+async def _read_state(log: Log) -> State:
+    mirror = Mirror(log, lambda changes: None)
+    serving = asyncio.create_task(mirror.serve_barriers())
+    await mirror.barrier()
+    serving.cancel()
+    return mirror.state
+
+
+async def push(site: Site, port: int, folder: Path) -> None:
+    gateway = Gateway(store_context(site, 0))
+    log = Log(Store(gateway, [replica.store_url for replica in site.replicas]))
+    state = await _read_state(log)
+    ledger = state.ledger
+    (folder / "loaded").touch()
+    await until((folder / "go").exists, math.inf)
+
+    async def tell(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if identity := identity_of(writer.get_extra_info("peercert")):
+            writer.write(frame(desired(state, identity.number)))
+        with suppress(OSError):
+            await reader.read()
+        writer.close()
+
+    await asyncio.start_server(tell, HOST, port, ssl=server_context(site, 0), backlog=BACKLOG)
+    entry = encode_entry(ledger.epoch, ledger.position + 1, ledger.leader or 0, time.time(), [])
+    while True:
+        with suppress(OutcomeUnknown):
+            if await log.append((ledger.epoch, ledger.position), ledger.epoch, entry):
+                sys.exit("The store took an entry from a deposed leader.")
+        await asyncio.sleep(RETRY_S)
+
+
+class StaleLeader:
+    """Its address is in every agent's list from the start, and refuses until it is unleashed."""
+
+    def __init__(self, site: Site, folder: Path, keeper: Keeper) -> None:
+        self.address = HOST, local_replicas(1)[0].agent_port
+        self._site = site
+        self._folder = folder
+        self._keeper = keeper
+        self._process: psutil.Process | None = None
+
+    @property
+    def always_refused(self) -> bool:
+        return self._process is not None and is_alive(self._process)
+
+    async def read_state(self) -> None:
+        self._folder.mkdir()
+        arguments = map(str, (self._site.folder, self.address[1], self._folder))
+        command = [sys.executable, "-m", __name__, *arguments]
+        self._process = self._keeper.spawn(command, self._folder / "log")
+        await until((self._folder / "loaded").exists, LOADING_S)
+
+    def unleash(self) -> None:
+        (self._folder / "go").touch()
+
+
+if __name__ == "__main__":
+    uvloop.run(push(load_site(Path(sys.argv[1])), int(sys.argv[2]), Path(sys.argv[3])))
