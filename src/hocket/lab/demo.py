@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hocket.lab.lab import Lab, lab_cluster
-from hocket.lab.trial import GBPS, Emulation, Loops, Trial
+from hocket.lab.trial import GBPS, Emulation, Loops, Trial, at_least
 from hocket.model.job import Profile
 
 # A job of five servers leaves one idle in a rack. So a job of two must take two of those, and
@@ -21,6 +21,7 @@ JOBS = (
     Emulation("vision-b", 2, Profile(307, 0.44, GBPS), seed=5),
     Emulation("speech-b", 2, Profile(512, 0.44, GBPS), seed=6),
 )
+SETTLING_LOOPS = 3  # in which each job moves to its turn, once; too few loops follow to outweigh it
 
 
 class Demo(NamedTuple):
@@ -40,7 +41,10 @@ def run_demo(phase_s: float, loopback: bool, tell: Callable[[str], None]) -> Dem
             tell(f"  {first.name} and {second.name} share links.")
         tell(f"Timing is off. The jobs run free for {phase_s:g} s.")
         free = trial.run(timing=False, until=_after(phase_s))
-        tell(f"Timing is on. The same jobs, on the same servers, run for another {phase_s:g} s.")
+        tell(
+            f"Timing is on. The same jobs move to their turns, then run for another {phase_s:g} s."
+        )
+        trial.run(timing=True, until=at_least(SETTLING_LOOPS))
         return Demo(free, trial.run(timing=True, until=_after(phase_s)), neighbours)
 
 

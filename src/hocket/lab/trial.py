@@ -87,13 +87,17 @@ class Trial:
                 time.sleep(0.05)
 
     def run(self, *, timing: bool, until: Callable[[Loops], bool]) -> Loops:
-        """Switch timing on or off. Gives every loop from then on, those that settle included."""
+        """Switch timing on or off, and give the loops from then on.
+
+        Moving to a turn counts against timing. A hold left over from an old plan does not count
+        against running free.
+        """
         self._client.set_timing(timing)
         since_ms = time.time() * 1000
         while True:
             time.sleep(POLL_S)
             self._require_running()
-            loops = {job: self._loops(job, since_ms) for job in self.ids}
+            loops = {job: self._loops(job, since_ms, timing) for job in self.ids}
             if all(loops.values()) and until(loops):
                 return loops
 
@@ -112,9 +116,11 @@ class Trial:
         links = {job: link_shares(self._cluster, self.servers(job), "ring") for job in self.ids}
         return ((a, b) for a, b in combinations(links, 2) if links[a].keys() & links[b].keys())
 
-    def _loops(self, job: Emulation, since_ms: float) -> list[Looped]:
-        record = self.record(job)
-        return [loop for loop in record.loops if loop.began_ms > since_ms] if record else []
+    def _loops(self, job: Emulation, since_ms: float, timing: bool) -> list[Looped]:
+        loops = record.loops if (record := self.record(job)) else []
+        return [
+            loop for loop in loops if loop.began_ms > since_ms and (timing or not loop.period_ms)
+        ]
 
     def _require_running(self) -> None:
         for job in self._client.jobs().jobs:
