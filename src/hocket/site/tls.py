@@ -6,6 +6,7 @@ its own, so that no agent's or person's certificate means anything there.
 """
 
 import ssl
+from contextlib import suppress
 from pathlib import Path
 
 from hocket.site.config import Site
@@ -43,7 +44,8 @@ def supervisor_context(site: Site, replica: int) -> ssl.SSLContext:
 def _context(protocol: int, authority: Path, credentials: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
-    context.set_ecdh_curve("X25519")
+    with suppress(ssl.SSLError):  # Debian 12's Python cannot name it, but prefers it anyway
+        context.set_ecdh_curve("X25519")
     try:
         context.load_verify_locations(authority)
     except OSError as error:
