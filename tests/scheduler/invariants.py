@@ -1,8 +1,10 @@
 """What must hold of the scheduler's state after every entry."""
 
 from collections import Counter
+from collections.abc import Iterable
 from copy import deepcopy
 
+from hocket.scheduler.core.snapshot import Loader
 from hocket.scheduler.core.state import State
 
 
@@ -41,3 +43,10 @@ def contents(state: State) -> object:
         dict(state.jobs),
         [*state.servers, *state.finished],
     )
+
+
+def loaded(chunks: Iterable[bytes]) -> State:
+    loader = Loader()
+    for chunk in chunks:
+        loader.feed(chunk)
+    return loader.finish()

@@ -1,7 +1,7 @@
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands, snapshot
 from tests.scheduler.core.driver import Driver
-from tests.scheduler.invariants import contents, validate
+from tests.scheduler.invariants import contents, loaded, validate
 
 
 def test_a_snapshot_is_of_the_moment_it_was_begun(site: Driver) -> None:
@@ -13,6 +13,6 @@ def test_a_snapshot_is_of_the_moment_it_was_begun(site: Driver) -> None:
     site.do(commands.Cancel(running, "alice"), commands.SetQuota("vision", 16))
     chunks = list(stream)
     assert len(chunks) > 1 and max(map(len, chunks)) <= snapshot.CHUNK_BYTES
-    loaded = snapshot.decode(chunks)
-    validate(loaded)
-    assert contents(loaded) == then != contents(site.state)
+    copy = loaded(chunks)
+    validate(copy)
+    assert contents(copy) == then != contents(site.state)

@@ -12,7 +12,7 @@ from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
 from hocket.scheduler.log import decode_entry
 from hocket.scheduler.store.client import Put
-from tests.scheduler.invariants import contents, validate
+from tests.scheduler.invariants import contents, loaded, validate
 
 ORDER = {"queued": 0, "starting": 1, "running": 2, "stopping": 3}
 
@@ -102,7 +102,7 @@ class Checks:
             ran = all((key, job.attempt, rank) in self._started for rank in range(ranks))
             assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
         assert self.refused.isdisjoint(job.key for job in self.truth.jobs.values()), "P8"
-        for state in (*states, snapshot.decode(snapshot.encode(self.truth))):
+        for state in (*states, loaded(snapshot.encode(self.truth))):
             assert contents(state) == contents(self.truth), "P9: a replica's state differs"
             validate(state)
 

@@ -1,6 +1,6 @@
 """The whole state as a stream of bytes, made and read a little at a time."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from msgspec import Struct, msgpack
 
@@ -61,10 +61,3 @@ class Loader:
         for job_id in self._finished:
             self._state.finished.move_to_end(job_id)
         return self._state
-
-
-def decode(chunks: Iterable[bytes]) -> State:
-    loader = Loader()
-    for chunk in chunks:
-        loader.feed(chunk)
-    return loader.finish()

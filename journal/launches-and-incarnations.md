@@ -1,0 +1,49 @@
+# How the scheduler knows what a server is running
+
+## The problem
+
+An agent can come back with an old disk or none, and an old disk looks like any other. Its reports
+can be held up for any length of time, in a network or in a paused replica. Yet a rank must never
+start twice, and a slot must never be freed under a live process.
+
+## The first design, and why it was wrong
+
+On paper, each boot said hello with a list of its surviving ranks. The replica registered it under
+the next number, and launches missing from the list were failed.
+
+But let boot 1's hello wait in a paused replica. Boot 2 registers elsewhere and starts a job. The
+replica wakes and registers boot 1, whose list lacks that job, and its slots are freed while it runs.
+Having the replica name the incarnation that it expects to replace does not help, since it looks that
+up after it wakes.
+
+## The design
+
+The agent names it. The replica speaks first, and the agent's status says "I am this random name,
+replacing the one you just told me". The log accepts that only while the replaced one is current. A
+dead boot can only have heard of incarnations from before its successor, so its late report fails.
+A fence carries the incarnation for the same reason, and sets one that no agent has.
+
+The agent obeys only a desired state that bears its own name. Any such message is newer than its
+registration, and so newer than everything that its earlier boots accepted. That restores its floors
+of epoch and version with no help from its disk.
+
+The simulation keeps the first design as a planted bug, `register_any_boot`, and catches it.
+
+## Presence is in the log
+
+Which replica holds which agent could have been gossip. It is in the log because the applier must
+refuse a placement on a silent server in the same way on every replica, and because any replica must
+find the agent that has a job's output. It costs one small command for each connection.
+
+## Half-finished jobs
+
+The planner frees a job's servers all at once. But one silent server must not keep the rest of a
+large job's servers idle. Telling the planner of each rank as it ends would show it a dribble of
+small holes at the end of every job. So a job is left whole for a second after its first rank is
+gone. After that it is *disbanded*: the planner forgets it, and the servers where it lingers count as
+unusable until their ranks are gone.
+
+## What it costs
+
+A launch that is committed while its agent restarts fails, though it never ran. With a disk that may
+be old, "I never heard of it" proves nothing.
