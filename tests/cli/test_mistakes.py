@@ -41,6 +41,12 @@ def test_a_bad_job_file_is_named_with_its_line_and_field(offline: Shell) -> None
     assert "job.toml:2: accelerators: " in offline.refused("submit --file job.toml")
 
 
+@pytest.mark.parametrize("line", ["status \udcff", "link degraded rack0:spine0 --gbps nan"])
+def test_what_json_cannot_say_is_not_sent(offline: Shell, line: str) -> None:
+    create_site(Path("site"), Cluster.regular(1, 1), local_replicas(1))
+    assert "cannot be written" in offline.refused(line)
+
+
 def test_with_no_scheduler_a_submission_is_plainly_not_made(
     offline: Shell, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -78,3 +78,20 @@ def test_leadership_is_handed_over_under_a_running_job(hocket: Shell) -> None:
 
 def test_only_a_held_job_is_released(hocket: Shell) -> None:
     assert "not held" in hocket.refused(f"release {hocket.running('')}")
+
+
+def test_a_server_is_added_used_and_removed(hocket: Shell, lab: Lab) -> None:
+    assert "the cluster has 16" in hocket.refused("submit -n 24 -- true")
+    hocket.run("server add gpu-new --rack 0")
+    hocket.run("issue server 2")
+    agent = lab.agent_for(2)
+    agent.start()
+    job = hocket.running("-n 24")
+    assert servers(hocket)["gpu-new"]["jobs"] == [job]
+    assert "still holds jobs" in hocket.refused("server remove gpu-new")
+
+    hocket.run(f"cancel {job}")
+    hocket.await_state(job, "cancelled")
+    hocket.run("server remove gpu-new")
+    agent.kill()
+    assert list(servers(hocket)) == ["server0", "server1"]

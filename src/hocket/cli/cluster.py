@@ -58,7 +58,7 @@ def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
         print_json(used)
         return
     print_table(
-        ["tenant", "user", "accelerator-hours", "lost-to-network", "holds-now"],
+        ["tenant", "user", "accelerator-hours", "lost-to-network", "in-use"],
         [
             [
                 row.tenant,
@@ -110,8 +110,9 @@ def token(
     as_json: AsJson = False,
 ) -> None:
     """Print a token that acts as you, for `Authorization: Bearer` in curl or Prometheus."""
+    request = TokenRequest() if lifetime is None else TokenRequest(lifetime)
     with Client.for_site(site) as client:
-        answer = client.call(routes.TOKEN, TokenRequest(lifetime) if lifetime else TokenRequest())
+        answer = client.call(routes.TOKEN, request)
     if as_json:
         print_json(answer)
     else:

@@ -67,7 +67,7 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
     for name, module, panel in asked_for or commands:
         command = getattr(import_module(f"hocket.cli.{module}"), name.replace("-", "_"))
         if isinstance(command, typer.Typer):
-            app.add_typer(command, name=name, rich_help_panel=panel)
+            app.add_typer(command, name=name, no_args_is_help=True, rich_help_panel=panel)
         else:
             settings = {"allow_interspersed_args": name not in ENDS_WITH_A_COMMAND}
             app.command(name, rich_help_panel=panel, context_settings=settings)(command)

@@ -6,6 +6,7 @@ ends as unknown, never as refused.
 """
 
 import itertools
+import json
 import random
 import time
 from collections.abc import Iterator, Sequence
@@ -89,14 +90,15 @@ class Caller:
 def _encode(
     route: Route[Takes, Gives], given: Takes, parts: dict[str, object]
 ) -> tuple[str, bytes | None]:
-    path = route.path.format_map({name: quote(str(part), safe="") for name, part in parts.items()})
-    if route.method == "GET":
-        query = urlencode(msgspec.to_builtins(given))
-        return f"{path}?{query}" if query else path, None
+    fields = msgspec.to_builtins(given)
     try:
-        body = msgspec.json.encode(given)
-    except UnicodeEncodeError:
-        raise Refused("malformed", "the request holds text that is not valid UTF-8") from None
+        path = route.path.format_map({name: quote(str(part), "") for name, part in parts.items()})
+        if route.method == "GET":
+            return f"{path}?{urlencode(fields)}", None
+        # msgspec would write NaN as null, and null has a meaning.
+        body = json.dumps(fields, allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode()
+    except ValueError as error:
+        raise Refused("malformed", f"the request cannot be written: {error}") from None
     if len(body) > MAX_BODY_BYTES:
         raise Refused("too_large", f"the request is over the limit of {MAX_BODY_BYTES} bytes")
     return path, body

@@ -78,7 +78,7 @@ class Lab:
             self.site = create_site(folder, cluster, local_replicas(replicas), users=users)
             self.fabric = None if loopback else Fabric(cluster, self._keeper, folder / "fabric.log")
             self.replicas = [self._replica(number, policy) for number in range(replicas)]
-            self.agents = [self._agent(server) for server in range(cluster.servers)]
+            self.agents = [self.agent_for(server) for server in range(cluster.servers)]
         except BaseException:
             self.stop()
             raise
@@ -141,21 +141,8 @@ class Lab:
         ]:
             power_off(with_descendants(theirs))
 
-    def _missing(self, client: Client) -> str | None:
-        try:
-            view = client.cluster()
-        except (Refused, OutcomeUnknown) as error:
-            return str(error)
-        if not all(replica.reachable for replica in view.replicas):
-            return "a replica has not joined"
-        if view.servers.get("silent") or view.servers.get("unregistered"):
-            return "an agent has not joined"
-        return None
-
-    def _replica(self, number: int, policy: Policy) -> Node:
-        return self._node(f"replica{number}", "scheduler", replica=number, policy=policy)
-
-    def _agent(self, server: int) -> Node:
+    def agent_for(self, server: int) -> Node:
+        """Not yet started. On loopback it may be for a server that was added later."""
         if self.fabric is None:
             network = {"address": self._loopback_address(server)}
         else:
@@ -170,6 +157,20 @@ class Lab:
         node.command.append("--single-user")
         node.environment[_SERVER_VARIABLE] = str(server)
         return node
+
+    def _missing(self, client: Client) -> str | None:
+        try:
+            view = client.cluster()
+        except (Refused, OutcomeUnknown) as error:
+            return str(error)
+        if not all(replica.reachable for replica in view.replicas):
+            return "a replica has not joined"
+        if view.servers.get("silent") or view.servers.get("unregistered"):
+            return "an agent has not joined"
+        return None
+
+    def _replica(self, number: int, policy: Policy) -> Node:
+        return self._node(f"replica{number}", "scheduler", replica=number, policy=policy)
 
     def _loopback_address(self, server: int) -> str:
         """Its own, and unlike any other lab's, so that jobs can use the same ports everywhere."""

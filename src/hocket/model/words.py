@@ -20,7 +20,7 @@ def percent(share: float) -> str:
 
 
 def rate(gbps: float) -> str:
-    return f"{gbps * 1000:.4g} Mbit/s" if 0 < gbps < 1 else f"{round(gbps, 1):g} Gbit/s"
+    return f"{gbps * 1000:.3g} Mbit/s" if 0 < gbps < 0.9995 else f"{round(gbps, 1):g} Gbit/s"
 
 
 def ms(milliseconds: float) -> str:

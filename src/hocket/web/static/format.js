@@ -10,7 +10,7 @@ export const percent = (share, digits = 1) => `${(100 * share).toFixed(digits)}%
 export const ms = (value) => `${number(value, Math.abs(value) < 10 ? 1 : 0)} ms`;
 
 export const rate = (gbps) =>
-  gbps > 0 && gbps < 1 ? `${+(gbps * 1000).toPrecision(4)} Mbit/s` : `${+gbps.toFixed(1)} Gbit/s`;
+  gbps > 0 && gbps < 1 ? `${+(gbps * 1000).toPrecision(3)} Mbit/s` : `${+gbps.toFixed(1)} Gbit/s`;
 
 export const clock = (momentS) => new Date(momentS * 1000).toLocaleTimeString("en-GB");
 

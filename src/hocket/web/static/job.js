@@ -21,7 +21,7 @@ export async function jobPage({ id, rank = "0" }) {
     h("div", { class: links.length > 0 && "columns" },
       card("Why", null, why.words.map((paragraph) => h("p", paragraph))),
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),
-    samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(samples)),
+    samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(job, samples)),
     log,
     h("div.columns", card("Details", null, jobFacts(job)), card("History", null, history(job))),
   ];
@@ -63,8 +63,9 @@ function loopCard({ profile }, samples) {
     overTime("Loop times", samples, Object.keys(LOOP_PARTS), rule));
 }
 
-function driftCard(samples) {
-  return card("Drift", "how long after its turn a burst began", overTime("Drift", samples, ["drift"]));
+function driftCard({ plan }, samples) {
+  return card("Drift", "how long after its turn a burst began",
+    plan.turns ? overTime("Drift", samples, ["drift"]) : empty("A job that runs free has no turns."));
 }
 
 async function logCard(job, rank) {

@@ -63,7 +63,7 @@ export async function usagePage() {
     "Accelerator-hours#": (row) => format.number(row.accelerator_hours, 2),
     "Lost to the network#": (row) =>
       `${format.number(row.lost_accelerator_hours, 2)} (${format.percent(lostShare(row))})`,
-    "Holds now#": (row) => format.number(row.held_accelerators),
+    "Accelerators in use#": (row) => format.number(row.held_accelerators),
     "Tenant's quota#": (row) => (Object.hasOwn(quotas, row.tenant) ? quotas[row.tenant] : null),
   }, rows));
 }

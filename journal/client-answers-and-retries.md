@@ -1,0 +1,56 @@
+# What the client may say, and how long it waits
+
+## The problem
+
+A submission must end as acknowledged, refused or unknown, and a refused one must never run. The client
+also retries across replicas by itself. These two pull against each other.
+
+Say the first try reaches a replica, which commits the job and dies before it answers. The second try
+gets "the store is full" from another replica. That refusal is true of the second try. If the client
+passes it on, the user is told that a job was refused, and the job runs.
+
+## What a try can know
+
+| what happened | what is known |
+| --- | --- |
+| no connection, or no TLS handshake | nothing was sent |
+| a reply with any code but `unknown` | this try changed nothing |
+| sent, then a timeout, a dropped connection or `unknown` | it may take effect, at any later time |
+
+After one try of the third kind, only an acknowledgement settles the call. Every other ending is
+reported as unknown, with the key.
+
+Two other rules were considered.
+
+- **Trust some refusals after a doubt**, such as "this job could never fit". But a server can be added
+  before the first try lands. Telling safe refusals from unsafe ones needs a proof for each code, again
+  whenever a code is added. The gain is a better word in a rare case, so every refusal is distrusted.
+- **Look the key up, and say "refused" if no job has it.** The first try may still be on its way to the
+  store. A read cannot rule that out.
+
+A connection kept from an earlier call may have been closed since. Sending on it would turn a plain
+"nothing is listening" into "unknown". So the client first checks that the other end has not hung up.
+
+A handover is the one call that is not repeated after a doubt, since a second would move the lead again.
+
+## How long to wait for one replica
+
+A replica answers within 5 s, so the plain choice is to wait 6 s. But a paused replica keeps its
+connections open, and then the user waits all 6 s although the others are well.
+
+Seconds from `submit` to its acknowledgement, when the replica that the client is connected to has just
+been paused. Three replicas in the lab, three runs each:
+
+| first wait | a follower paused | the leader paused |
+| --- | --- | --- |
+| 6 s | 6.02, 6.02, 6.03 | 6.02, 6.02, 6.03 |
+| 1.5 s, doubling each round up to 6 s (chosen) | 1.52, 1.52, 1.52 | 1.52, 1.52, 1.52 |
+
+The cost: when every replica takes over 1.5 s, clients send each request up to three times in the first
+round, and some answers that would have been refusals become unknown. The doubling ends that by the
+third round. With two of three replicas paused, `hocket submit` gave up after 15.7 and 15.9 s.
+
+## A mistake found by hand
+
+`hocket link degraded rack0:spine0 --gbps nan` put the link back to full capacity. msgspec writes NaN as
+`null`, and `null` there means "as built". The client now refuses any number that JSON cannot hold.

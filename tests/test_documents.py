@@ -1,0 +1,71 @@
+"""The documents' commands run, the options they name exist, and their links lead somewhere."""
+
+import os
+import re
+import subprocess
+import sysconfig
+from pathlib import Path
+
+import pytest
+from typer.core import TyperGroup
+from typer.main import get_command
+
+from hocket.cli.main import build_app
+
+ROOT = Path(__file__).parent.parent
+DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+
+# These tests are themselves run by `make test`, so make only says what it would do.
+PRELUDE = f"""
+set -eu
+make() {{ command make --directory '{ROOT}' --dry-run "$@"; }}
+source() {{ :; }}
+trap 'hocket down' EXIT
+"""
+
+
+def follow(document: str, folder: Path) -> str:
+    """Run a document's `sh` blocks in one shell, as a reader with a new home folder would."""
+    blocks = re.findall(r"^```sh\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
+    script = PRELUDE + "".join(blocks).replace("/tmp/", f"{folder}/")
+    (folder / "examples").symlink_to(ROOT / "examples")
+    path = os.pathsep.join([sysconfig.get_path("scripts"), os.environ["PATH"]])
+    environment = {"PATH": path, "HOME": str(folder), "LANG": "C.UTF-8"}
+    result = subprocess.run(
+        ["bash", "-c", script], cwd=folder, env=environment, capture_output=True, text=True
+    )
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def test_the_readmes_commands_lead_to_the_demo_and_the_tests(tmp_path: Path) -> None:
+    printed = follow("README.md", tmp_path)
+    assert "hocket demo" in printed
+    assert "pytest" in printed
+
+
+@pytest.mark.usefixtures("namespaces")
+def test_the_tutorial_can_be_followed(tmp_path: Path) -> None:
+    printed = " ".join(follow("docs/tutorial.md", tmp_path).split())
+    for expected in ("hello from rank 1 of 2", "Job 4 succeeded", "drained 0 - new fans"):
+        assert expected in printed
+
+
+@pytest.mark.parametrize("document", DOCUMENTS, ids=lambda document: document.name)
+def test_every_command_and_option_that_is_named_exists(document: Path) -> None:
+    hocket = get_command(build_app([]))
+    lines = re.findall(r"(?:`|^(?:\$ )?)hocket ([a-z][^`\n|&;#]*)", document.read_text(), re.M)
+    for line in lines:
+        command, words = hocket, line.partition(" -- ")[0].split()
+        while words and isinstance(command, TyperGroup) and not words[0].startswith("-"):
+            assert words[0] in command.commands, f"hocket {line}"
+            command = command.commands[words.pop(0)]
+        known = {"--help", *(name for each in command.params for name in each.opts)}
+        named = {word.partition("=")[0] for word in words if word.startswith("--")}
+        assert named <= known, f"hocket {line}"
+
+
+@pytest.mark.parametrize("document", DOCUMENTS, ids=lambda document: document.name)
+def test_every_link_leads_somewhere(document: Path) -> None:
+    for target in re.findall(r"\]\((?!https?:)([^)#]+)", document.read_text()):
+        assert (document.parent / target).exists(), target
