@@ -96,7 +96,9 @@ def _encode(
         if route.method == "GET":
             return f"{path}?{urlencode(fields)}", None
         # msgspec would write NaN as null, and null has a meaning.
-        body = json.dumps(fields, allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode()
+        body = json.dumps(
+            fields, allow_nan=False, ensure_ascii=False, separators=(",", ":")
+        ).encode()
     except ValueError as error:
         raise Refused("malformed", f"the request cannot be written: {error}") from None
     if len(body) > MAX_BODY_BYTES:
