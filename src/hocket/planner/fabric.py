@@ -21,6 +21,7 @@ _DEAD_GBPS = 1e-3
 class Fabric(NamedTuple):
     steering: int
     spines: int
+    blind: float
     width: int  # lanes out of a rack
     rack_of: Ints
     rack_size: Ints
@@ -31,7 +32,7 @@ class Fabric(NamedTuple):
     digits: Ints
 
 
-def fabric_of(cluster: Cluster) -> Fabric:
+def fabric_of(cluster: Cluster, blind: float = 0.5) -> Fabric:
     if cluster.spines == 1 or cluster.routing == "sprayed":
         steering = SINGLE
     elif cluster.routing == "pinned":
@@ -44,6 +45,7 @@ def fabric_of(cluster: Cluster) -> Fabric:
     return Fabric(
         steering=steering,
         spines=cluster.spines,
+        blind=blind,
         width=cluster.spines if steering in (HASHED, PINNED) else 1,
         rack_of=rack_of,
         rack_size=np.bincount(rack_of, minlength=cluster.racks),

@@ -35,6 +35,7 @@ class Line:
         self._placer, self._prices = placer, prices
         self._entries: dict[str, Entry] = {}
         self._reserved: Entry | None = None
+        self._passed: tuple[Entry | None, int] = (None, 0)
 
     def forget(self, name: str) -> None:
         self._entries.pop(name, None)
@@ -44,7 +45,7 @@ class Line:
             entry.job = self._placer.applicant(entry.request, entry.request.declared)
             entry.cost = entry.candidate = None
 
-    def next(self, waiting: Iterable[Request], now_s: float) -> tuple[Request, Candidate] | None:
+    def next(self, waiting: Iterable[Request], now_s: float) -> tuple[Request, Candidate] | None:  # noqa: C901
         placer, slots = self._placer, self._placer.slots
         self._reserved = None
         if slots.free_accelerators == 0:
@@ -52,7 +53,7 @@ class Line:
         window = [self._entry(request, now_s) for request in islice(waiting, WINDOW)]
         if not window:
             return None
-        if placer.survey(now_s):
+        if placer.survey(now_s, [entry.job.servers for entry in window]):
             for entry in self._entries.values():
                 entry.cost = entry.candidate = None
         for entry in window:
@@ -65,13 +66,20 @@ class Line:
             takewhile(lambda e: e.request.priority == window[0].request.priority, window)
         )
         first = min(foremost, key=lambda entry: entry.due_s)
-        if not crowded and first.due_s <= now_s + placer.next_departure_s:
-            return first.request, self._place(first)
+        if not crowded:
+            loss = self._place(first).lost / first.job.servers
+            first.patience_s += min(1500, self._prices.rent * loss * first.job.lifetime_s)
+            if first.due_s <= now_s + placer.next_departure_s:
+                return first.request, self._place(first)
         allowed = [entry for entry in window if entry.job.servers <= slots.idle_servers]
         if first.due_s <= now_s or len(foremost) < len(window):
             self._reserved = first
+            if self._passed[0] is not first:
+                self._passed = (first, 0)
             allowed = self._harmless(first, allowed, now_s)
         chosen = self._choose(allowed[: max(4, ESTIMATES // len(placer.holes.rack))], window, now_s)
+        if chosen and self._reserved:
+            self._passed = (first, self._passed[1] + chosen.job.servers)
         return (chosen.request, self._place(chosen)) if chosen else None
 
     def why(self, request: Request) -> Waiting | None:
@@ -94,9 +102,13 @@ class Line:
         wanted = sum(entry.job.servers for entry in window)
         work = sum(entry.job.servers * entry.job.lifetime_s for entry in window)
         backlog_s = work * max(0, 1 - slots.idle_servers / wanted) / slots.usable_servers
-        typical = self._placer.typical_servers
         for entry in window:
-            bulk = 1 + (entry.job.servers / (3 * typical)) ** prices.patience_size
+            size = entry.request.accelerators / 8
+            bulk = (
+                1
+                + (size / prices.bulk) ** prices.patience_size
+                + (prices.small / min(size, 1e9)) ** 3 * 3
+            )
             entry.patience_s = min(prices.base_s, 0.05 * entry.job.lifetime_s)
             entry.patience_s += prices.patience * backlog_s / bulk
         return wanted > slots.idle_servers
@@ -104,18 +116,23 @@ class Line:
     def _harmless(self, first: Entry, entries: list[Entry], now_s: float) -> list[Entry]:
         """Those that cannot delay `first`: they leave it room, or their limits end in time."""
         idle = self._placer.slots.idle_servers
+        passed = self._passed[1]
         sure_s = self._placer.sure_to_fit_s(first.job.servers)
         return [
             entry
             for entry in entries
             if entry is first
             or idle - entry.job.servers >= 2 * first.job.servers
+            or (
+                entry.request.priority == first.request.priority
+                and passed + entry.job.servers <= 1 + self._prices.passing * (idle + passed)
+            )
             or now_s + (entry.request.time_limit_s or math.inf) < sure_s
         ]
 
     def _choose(self, entries: list[Entry], window: list[Entry], now_s: float) -> Entry | None:
         slots, prices = self._placer.slots, self._prices
-        bar = prices.bar + prices.bar_idle * slots.idle_servers / slots.usable_servers
+        bar = prices.bar_flat + prices.bar_idle * slots.idle_servers / slots.usable_servers
         typical_s = sum(entry.job.lifetime_s for entry in window) / len(window)
         typical = self._placer.typical_servers
 
@@ -124,12 +141,18 @@ class Line:
                 entry.cost = self._placer.estimate(entry.job)
             servers = entry.job.servers
             age = (now_s - entry.seen_s) / entry.patience_s
-            surplus = bar + prices.bar_age * (age + 3 * max(0, age - 1) ** 2) - entry.cost / servers
+            surplus = (
+                bar
+                + prices.bar * entry.job.need
+                + prices.bar_age * min(age, 1)
+                + prices.overdue * max(0, age - 1)
+                - entry.cost / servers
+            )
             surplus += prices.size_bonus * math.log(servers / typical)
             surplus += prices.short_bonus * math.log(typical_s / entry.job.lifetime_s)
             surplus -= prices.part * (1 - entry.request.accelerators / servers / 8)
             weight = math.pow(servers, prices.size_power) * math.exp(prices.age_order * min(age, 2))
-            urgency = 2 * entry.request.priority + (entry is self._reserved)
+            urgency = 3 * entry.request.priority + (entry is self._reserved) + (age >= 1)
             return surplus >= 0, urgency, surplus * weight
 
         merits = {entry: merit(entry) for entry in entries}

@@ -9,11 +9,13 @@ from hocket.model.cluster import Cluster
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.planner import affinity, traffic
 from hocket.planner.affinity import Node
+from hocket.planner.circle import in_step
 from hocket.planner.compiled import Floats, Ints
 from hocket.planner.fabric import PINNED, UNKNOWN, fabric_of, lane_capacities
 from hocket.planner.ranks import Flows, Route, route
 from hocket.planner.traffic import MOMENTS, Applicant, Cost
 
+GRAZE = 0.1  # the share of their bursts by which jobs in step may be planned to overlap
 LEAST_CLASH = 0.01  # a smaller overload makes no edge
 
 
@@ -28,8 +30,8 @@ class Sender:
 
 
 class Network:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
-        self.fabric = fabric_of(cluster)
+    def __init__(self, cluster: Cluster, seed: int, blind: float) -> None:
+        self.fabric = fabric_of(cluster, blind)
         self._cluster = cluster
         self._link_gbps = list(cluster.link_gbps)
         rows = cluster.servers // 2
@@ -122,6 +124,19 @@ class Network:
             (np.unique(lanes // per_rack)[:, None] * per_rack + range(per_rack)).ravel()
         )
 
+    def hindrance(self, name: str) -> float:
+        """The most by which the network can lengthen a job's bursts."""
+        if (sender := self.senders.get(name)) is None:
+            return 1.0
+        if self.fabric.steering == UNKNOWN:
+            return np.inf
+        node = sender.node
+        collisions = sum(
+            clash * (GRAZE if in_step(node.period_ms, rival.period_ms) else 1)
+            for rival, clash in node.rivals.items()
+        )
+        return node.burst_ms / sender.job.burst_ms * (1 + collisions)
+
     def neighbours(self, sender: Sender) -> dict[int, tuple[str, ...]]:
         """By link, the other jobs on each one that the job shares and that can be overloaded."""
         shared = {}
@@ -141,7 +156,7 @@ class Network:
             sender.route.spines[crossing].tolist(),
             strict=True,
         )
-        return Plan(sender.node.turns, tuple(Pin(*pin) for pin in dict.fromkeys(pins)))
+        return Plan(sender.node.turns, tuple(Pin(*pin) for pin in pins))
 
     def spines(self, flows: Flows, servers: Ints, plan: Plan) -> Ints:
         """The spine that each flow takes under a plan."""

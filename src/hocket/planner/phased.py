@@ -4,6 +4,8 @@ The line picks a job, the placer finds it servers, the network records its arcs,
 it and its neighbours their spines and turns. This module only passes the facts between them.
 """
 
+from collections import defaultdict
+
 import numpy as np
 
 from hocket.model.cluster import Cluster
@@ -38,12 +40,12 @@ class Phased(Planner):
     def __init__(self, cluster: Cluster, seed: int, may_time: bool, prices: Prices) -> None:
         super().__init__(cluster)
         self._may_time = may_time
-        self._network = Network(cluster, seed)
+        self._network = Network(cluster, seed, prices.blind)
         self._placer = Placer(cluster, self.slots, self._network, prices, seed)
         self._placer.may_time = may_time
         self._line = Line(self._placer, prices)
         self._upkeep = Upkeep(self._network)
-        self._learners: dict[str, Learner] = {}
+        self._learners = defaultdict[str, Learner](lambda: Learner(usual_profile(cluster).gbps))
         self._relearned: list[str] = []
 
     def tell(self, fact: Fact) -> None:
@@ -58,6 +60,7 @@ class Phased(Planner):
             case LinkChanged(link, gbps):
                 for sender in self._network.set_link(link, gbps):
                     self._redraw(sender.node.name)
+                    self._upkeep.reroute([sender.node])
             case TimingSwitched(str(name)):
                 self._redraw(name)
             case TimingSwitched():
@@ -130,12 +133,14 @@ class Phased(Planner):
 
     def _learn(self, job: Job, report: Report) -> None:
         name = job.request.name
-        if len(job.placement.servers) > 1:
-            learner = self._learners.setdefault(name, Learner())
-            if profile := learner.learn(report, job.profile, usual_profile(self.cluster).gbps):
-                job.profile = profile
-                self._relearned.append(name)
-                self._redraw(name)
+        if len(job.placement.servers) == 1:
+            return
+        if profile := self._learners[name].learn(
+            report, job.profile, self._network.hindrance(name)
+        ):
+            job.profile = profile
+            self._relearned.append(name)
+            self._redraw(name)
 
     def _redraw(self, name: str) -> None:
         if sender := self._network.senders.get(name):

@@ -28,6 +28,7 @@ class Candidate(NamedTuple):
     cost: float  # in servers: lost to the network, and by the jobs to come
     servers: Ints
     route: Route | None = None  # none within one rack
+    lost: float = 0.0  # the part of the cost that is lost to the network
     collisions: float = 0.0  # the part of the cost that timing might save
     timed_share: float = 1.0
 
@@ -44,6 +45,7 @@ class Placer:
         self.typical_servers = 8.0
         self._cluster, self._network, self._prices = cluster, network, prices
         self._random = np.random.default_rng(seed)
+        self._share_gbps = sum(cluster.link_gbps) / 2 / cluster.servers
         self._surveyed = (-1, -1, -1)
 
     def applicant(self, request: Request, profile: Profile | None) -> Applicant:
@@ -59,10 +61,12 @@ class Placer:
             jitter=max(LEAST_JITTER, profile.jitter),
             may_time=may_time,
             lifetime_s=self.lifetimes.expected_s(request),
+            need=self._prices.frag
+            * max(0.03, 1 - self._share_gbps / max(1e-9, profile.gbps)) ** self._prices.need_power,
             confidence=self.lifetimes.confidence(request),
         )
 
-    def survey(self, now_s: float) -> bool:
+    def survey(self, now_s: float, sizes: list[int]) -> bool:
         """Look at the holes and their neighbours again if they have changed, and say whether."""
         state = (self.slots.changes, self._network.changes, int(now_s // SURVEY_S))
         if state == self._surveyed:
@@ -75,10 +79,21 @@ class Placer:
         rack_left_s = np.exp(np.bincount(fabric.rack_of, np.log(left_s) * slots.held) / held)
         with_room = np.flatnonzero(slots.idle_counts)
         self.holes = Holes(
-            with_room, slots.idle_counts[with_room], rack_left_s[with_room], self.typical_servers
+            with_room,
+            slots.idle_counts[with_room],
+            rack_left_s[with_room],
+            self.typical_servers,
+            self._unfilled(sizes),
         )
         self.next_departure_s = float(left_s[slots.held].min(initial=np.inf))
         return True
+
+    def _unfilled(self, sizes: list[int]) -> Floats:
+        most = int(self._network.fabric.rack_size.max())
+        sums = 1
+        for size in sizes:
+            sums = (sums | sums << size) & ((2 << most) - 1)
+        return np.array([h - (sums & ((2 << h) - 1)).bit_length() + 1.0 for h in range(most + 1)])
 
     def sure_to_fit_s(self, servers: int) -> float:
         """When time limits will have freed this many servers; never mind, if they are free now."""
@@ -107,8 +122,7 @@ class Placer:
             pieces = racks.cheapest_pieces(costs, idle, job.servers, most)
             if pieces.any() and pieces.tobytes() not in candidates:
                 candidate = candidates[pieces.tobytes()] = self._realize(request, job, pieces)
-                lost = candidate.cost - self._fragments(job, pieces)
-                if attempt == 0 and lost < _NEGLIGIBLE * job.servers:
+                if attempt == 0 and candidate.lost < _NEGLIGIBLE * job.servers:
                     return candidate
             if job.pattern == ALL_TO_ALL and attempt % 2 == 0:
                 most = max(1, int(pieces.max() * 0.75))  # thinner pieces load their racks less
@@ -140,7 +154,7 @@ class Placer:
         cost = network.cost(job, route)
         collisions = cost.suffered + cost.inflicted
         lost = self._prices.own_weight * cost.own + collisions
-        return Candidate(fragments + lost, servers, route, collisions, cost.timed_share)
+        return Candidate(fragments + lost, servers, route, lost, collisions, cost.timed_share)
 
     def _fragments(self, job: Applicant, pieces: Ints) -> float:
         fabric, traffic = self._network.fabric, self._network.traffic
@@ -150,4 +164,5 @@ class Placer:
         if candidate.route is None or candidate.timed_share >= 1:
             return candidate
         saved = self._network.timing_saves(job, candidate.route)
-        return candidate._replace(cost=candidate.cost - candidate.collisions * saved)
+        saved *= candidate.collisions
+        return candidate._replace(cost=candidate.cost - saved, lost=candidate.lost - saved)

@@ -27,3 +27,15 @@ class Prices(NamedTuple):
     age_order: float = 0.0
     part: float = 0.0
     cross: float = 0.0
+    unfilled: float = 0.0
+    blind: float = 0.5
+    blind_weight: float = 1.0
+    timed_weight: float = 1.0
+    frag: float = 1.3
+    need_power: float = 1.0
+    passing: float = 0.2
+    small: float = 1.5
+    rent: float = 0.5
+    bar_flat: float = 0.0
+    bulk: float = 24.0
+    overdue: float = 0.2

@@ -1,25 +1,33 @@
 """A job's real profile, learned from what its hosts report.
 
-Compute is measured directly. A burst is not: collisions lengthen it, so the fastest one seen
-stands for it. Medians of the last few stretches of loops keep a checkpoint from passing for a new
-loop, and a profile changes only when the difference is more than chance would explain.
+Compute is measured directly, in stretches of loops. A stretch far from the rest is a stall and is
+left out, and several in a row mean that the loop has changed. A burst is not measured directly,
+because the network lengthens it: the fastest one seen is a bound from above, and the worst that
+the network could have done gives a bound from below. The profile changes only when it is further
+from the evidence than chance would explain, so a steady job is never planned again.
 """
 
 import math
 from collections import deque
+from collections.abc import Sequence
 from statistics import median
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Report
 
 LOOPS_PER_STRETCH = 12
-STRETCHES = 5
+STRETCHES = 24  # remembered
+RECENT = 3  # stretches that must agree that the loop has changed
 LEAST_JITTER = 0.003
-_LOOP_TOLERANCE = 0.004
-_BURST_TOLERANCE = 0.03
+BYTES_PER_GBIT_MS = 125_000
+
+_LEAST_BURST_MS = 0.001
+_DEVIATIONS = 4.5  # beyond which a difference is not chance
+_LOOP_TOLERANCE = 0.003
+_BURST_TOLERANCE = 0.015  # of the loop
 _RATE_TOLERANCE = 0.05
-_JITTER_TOLERANCE = 1.4  # a ratio
-_UNHINDERED = 1.06  # a mean burst this close to the fastest met no collisions
+_JITTER_TOLERANCE = 1.35  # a ratio
+_UNHINDERED = 1.1  # a mean burst this close to the fastest met no collisions
 
 
 def usual_profile(cluster: Cluster) -> Profile:
@@ -28,58 +36,91 @@ def usual_profile(cluster: Cluster) -> Profile:
 
 
 class Learner:
-    def __init__(self) -> None:
+    def __init__(self, usual_gbps: float) -> None:
+        self._usual_gbps = usual_gbps
         self._pending: list[Report] = []
-        self._stretches: deque[Report] = deque(maxlen=STRETCHES)
+        self._steady: deque[Report] = deque(maxlen=STRETCHES)
+        self._whole: Report  # all of the steady stretches as one
+        self._wander_ms = 0.0  # jitter as it adds up over many loops, which may be correlated
+        self._odd: list[Report] = []  # the latest stretches, if they are unlike the steady ones
+        self._bursts_ms: deque[tuple[float, float]] = deque(maxlen=RECENT)  # least and most
 
-    def learn(self, report: Report, known: Profile | None, guess_gbps: float) -> Profile | None:
-        """A new profile, if the reports so far show that the known one is wrong."""
+    def learn(self, report: Report, known: Profile | None, hindrance: float) -> Profile | None:
+        """A new profile, if the known one is now shown to be wrong.
+
+        `hindrance` is the most by which the network can have lengthened these bursts.
+        """
         self._pending.append(report)
         if sum(pending.loops for pending in self._pending) < LOOPS_PER_STRETCH:
             return None
-        self._stretches.append(_joined(self._pending))
-        self._pending.clear()
-        return self._judge(known, guess_gbps)
+        stretch, self._pending = _joined(self._pending), []
+        unhindered = stretch.burst_ms <= _UNHINDERED * stretch.fastest_burst_ms
+        most_ms = stretch.burst_ms if unhindered else stretch.fastest_burst_ms
+        self._bursts_ms.append((most_ms / hindrance, most_ms))
+        self._file(stretch)
+        return None if self._odd else self._judge(known)
 
-    def _judge(self, known: Profile | None, guess_gbps: float) -> Profile | None:
-        stretches = self._stretches
-        loops = sum(stretch.loops for stretch in stretches)
-        compute_ms = median(stretch.compute_ms for stretch in stretches)
-        deviation_ms = median(stretch.compute_sd_ms for stretch in stretches)
-        sent_bytes = median(stretch.sent_bytes for stretch in stretches)
-        burst_ms = min(map(_unhindered_ms, stretches))
-        if burst_ms <= 0:
+    def _file(self, stretch: Report) -> None:
+        if self._steady and _unlike(stretch, self._whole, self._wander_ms):
+            self._odd.append(stretch)
+            calmer = 3 * stretch.compute_sd_ms < self._whole.compute_sd_ms
+            if len(self._odd) < RECENT and not calmer:
+                return
+            self._steady.clear()
+            stretch = min(self._odd, key=lambda odd: odd.compute_sd_ms)
+        self._odd.clear()
+        self._steady.append(stretch)
+        self._whole = whole = _joined(self._steady)
+        squares = sum(s.loops * (s.compute_ms - whole.compute_ms) ** 2 for s in self._steady)
+        wander_ms = math.sqrt((squares + 3 * whole.compute_sd_ms**2) / (len(self._steady) + 2))
+        self._wander_ms = max(wander_ms, whole.compute_sd_ms)
+
+    def _judge(self, known: Profile | None) -> Profile | None:
+        whole, wander_ms = self._whole, self._wander_ms
+        sent_bytes = median(stretch.sent_bytes for stretch in list(self._steady)[-RECENT:])
+        least_ms, burst_ms = map(min, zip(*self._bursts_ms, strict=True))
+        if known and (sent_bytes == 0 or _close(_bytes(known), sent_bytes)):
+            burst_ms = min(burst_ms, max(least_ms, known.burst_ms))
+        if burst_ms < _LEAST_BURST_MS:
             return None
-        if known and burst_ms > known.burst_ms and _sends(known, sent_bytes):
-            burst_ms = known.burst_ms  # the same bytes, slowed by the network
-        loop_ms = compute_ms + burst_ms
-        chance_ms = 1.25 * deviation_ms / math.sqrt(loops)
-        gbps = sent_bytes * 8e-6 / burst_ms if sent_bytes else known.gbps if known else guess_gbps
-        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, max(LEAST_JITTER, deviation_ms / loop_ms))
-        return None if known and _agree(known, seen, chance_ms, loops) else seen
+        loop_ms = whole.compute_ms + burst_ms
+        gbps = sent_bytes / BYTES_PER_GBIT_MS / burst_ms or (
+            known.gbps if known else self._usual_gbps
+        )
+        jitter = max(LEAST_JITTER, math.sqrt(whole.compute_sd_ms * wander_ms) / loop_ms)
+        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, jitter)
+        return None if known and _agree(known, seen, wander_ms, whole.loops) else seen
 
 
-def _agree(known: Profile, seen: Profile, chance_ms: float, loops: int) -> bool:
-    loop_ms = known.iteration_ms
-    jitter_ratio = _JITTER_TOLERANCE + 2 / math.sqrt(loops)
+def _agree(known: Profile, seen: Profile, wander_ms: float, loops: int) -> bool:
+    loop_ms, chance = known.iteration_ms, _DEVIATIONS / math.sqrt(loops)
+    wander_ms = max(wander_ms, known.jitter * loop_ms)
+    jitter_ratio = _JITTER_TOLERANCE * math.exp(chance)
     return (
-        abs(seen.iteration_ms - loop_ms) <= max(_LOOP_TOLERANCE * loop_ms, 3 * chance_ms)
+        abs(seen.compute_ms - known.compute_ms) <= _LOOP_TOLERANCE * loop_ms + chance * wander_ms
         and abs(seen.burst_ms - known.burst_ms) <= _BURST_TOLERANCE * loop_ms
-        and abs(seen.gbps - known.gbps) <= _RATE_TOLERANCE * known.gbps
-        and known.jitter / jitter_ratio <= seen.jitter <= known.jitter * jitter_ratio
+        and _close(known.gbps, seen.gbps)
+        and 1 / jitter_ratio <= seen.jitter / max(LEAST_JITTER, known.jitter) <= jitter_ratio
     )
 
 
-def _sends(profile: Profile, sent_bytes: float) -> bool:
-    return abs(profile.gbps * profile.burst_ms / 8e-6 - sent_bytes) <= _RATE_TOLERANCE * sent_bytes
+def _unlike(stretch: Report, steady: Report, wander_ms: float) -> bool:
+    chance_ms = _DEVIATIONS * wander_ms * math.sqrt(1 / stretch.loops + 1 / steady.loops)
+    apart_ms = abs(stretch.compute_ms - steady.compute_ms)
+    calm_ms, rough_ms = sorted((stretch.compute_sd_ms, steady.compute_sd_ms))
+    stalled = rough_ms > 4 * calm_ms + 0.02 * steady.loop_ms
+    return stalled or apart_ms > chance_ms + _LOOP_TOLERANCE * steady.loop_ms
 
 
-def _unhindered_ms(report: Report) -> float:
-    unhindered = report.burst_ms <= _UNHINDERED * report.fastest_burst_ms
-    return report.burst_ms if unhindered else report.fastest_burst_ms
+def _close(known: float, seen: float) -> bool:
+    return abs(seen - known) <= _RATE_TOLERANCE * known
 
 
-def _joined(reports: list[Report]) -> Report:
+def _bytes(profile: Profile) -> float:
+    return profile.gbps * profile.burst_ms * BYTES_PER_GBIT_MS
+
+
+def _joined(reports: Sequence[Report]) -> Report:
     loops = sum(report.loops for report in reports)
     compute_ms = sum(report.loops * report.compute_ms for report in reports) / loops
     squares = sum(

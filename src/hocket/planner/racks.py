@@ -23,6 +23,7 @@ class Holes(NamedTuple):
     idle: Ints
     left_s: Floats  # how much longer the jobs of the rack are expected to run
     typical_servers: float
+    unfilled: Floats
 
 
 @compiled
@@ -119,6 +120,9 @@ def _fragment_cost(
     roomy = size / holes.typical_servers
     scale = prices.hole_scale * size / roomy**prices.hole_power
     cost = _waste(prices, scale, idle - taken, after) - _waste(prices, scale, idle, before)
+    cost += prices.unfilled * (
+        holes.unfilled[idle - taken] * after**2 - holes.unfilled[idle] * before**2
+    )
     if taken < job.servers:
         cost += prices.piece * roomy**prices.piece_power + prices.link * (after - before) * (
             size - taken
@@ -133,7 +137,7 @@ def _fragment_cost(
             * taken
             * (min(apart, 2.0) - prices.align_zero)
         )
-    return float(cost)
+    return float(cost * job.need)
 
 
 @compiled
@@ -187,16 +191,19 @@ def _lay_piece(
             for _ in range(chunks):
                 _add_to_cheapest(traffic, job, lanes, gbps, direction, total_gbps / chunks)
     elif fabric.steering in (HASHED, UNKNOWN):
-        gbps[:] = total_gbps / width * unevenness(flows, fabric.spines)
+        gbps[:] = total_gbps / width * unevenness(flows, fabric)
     else:
         gbps[:] = total_gbps
     return 2 * width
 
 
 @compiled
-def unevenness(flows: float, spines: int) -> float:
+def unevenness(flows: float, fabric: Fabric) -> float:
     """About how far above the mean a hash loads the fullest spine."""
-    return min(spines / 2, 1 + 1.2 * math.sqrt(spines / flows))
+    return min(
+        fabric.spines * max(0.5, fabric.blind),
+        1 + 2.4 * fabric.blind * math.sqrt(fabric.spines / flows),
+    )
 
 
 @compiled

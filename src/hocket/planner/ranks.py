@@ -108,7 +108,7 @@ def route(
     gbps = lane_gbps[lanes]
     if fabric.steering == UNKNOWN:
         for index in range(used):
-            gbps[index] *= unevenness(gbps[index] / job.gbps / flows.share[0], fabric.spines)
+            gbps[index] *= unevenness(gbps[index] / job.gbps / flows.share[0], fabric)
     return Route(spines, lanes, gbps)
 
 

@@ -31,6 +31,7 @@ class Applicant(NamedTuple):
     jitter: float
     may_time: bool
     lifetime_s: float
+    need: float  # how much scattering it would matter to the network, from 0 to 1
     confidence: float  # in that lifetime, from 0 to 1
 
 

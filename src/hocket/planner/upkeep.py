@@ -32,12 +32,12 @@ class Upkeep:
 
     def arrived(self, sender: Sender) -> None:
         self._retime([sender.node])
-        self._reroute(islice(sender.node.rivals, MOST_REROUTED))
+        self.reroute(islice(sender.node.rivals, MOST_REROUTED))
 
     def left(self, sender: Sender) -> None:
         self._retime(sender.node.rivals)
         near = (other.node for other in self._network.in_racks_of(sender.route.lanes))
-        self._reroute(islice((node for node in near if node.rivals), MOST_REROUTED))
+        self.reroute(islice((node for node in near if node.rivals), MOST_REROUTED))
 
     def changed(self, old: Sender, job: Applicant) -> None:
         """Draw a job's arcs again, from a new profile or on links of a new size."""
@@ -46,7 +46,6 @@ class Upkeep:
         route = network.route(job, old.flows, old.servers, old.route.spines)
         new = network.add(old.node.name, job, old.flows, old.servers, route, old.node.turns)
         self._retime([new.node, *old.node.rivals])
-        self._reroute([new.node])
 
     def settle(self) -> list[str]:
         """Do a round of what is waiting, and return the jobs whose plans it changed."""
@@ -56,6 +55,8 @@ class Upkeep:
             if self._move_flows(sender)
         ]
         for _ in range(MOST_PARTS):
+            if not self._to_time:
+                break
             changed = [sender.node for sender in self._take(self._to_time, CHANGES_PER_PART)]
             nodes = affinity.affected(changed)
             self._retime(node for node in changed if node.timeable)
@@ -67,7 +68,7 @@ class Upkeep:
     def _retime(self, nodes: Iterable[Node]) -> None:
         self._to_time.update((node.name, None) for node in nodes)
 
-    def _reroute(self, nodes: Iterable[Node]) -> None:
+    def reroute(self, nodes: Iterable[Node]) -> None:
         if self._network.fabric.steering == PINNED:
             self._to_route.update((node.name, None) for node in nodes)
 

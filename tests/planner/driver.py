@@ -1,0 +1,78 @@
+"""Runs a planner by hand, and checks what every decision must satisfy."""
+
+from collections.abc import Iterable
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile, Request
+from hocket.model.plan import Placement, Plan, Turns
+from hocket.model.planning import Decision, Fact, JobAdopted, JobGone, Policy, Start
+from hocket.planner.policies import make_planner
+
+LINK_GBPS = 400.0
+
+
+def one_spine(racks: int, servers_per_rack: int) -> Cluster:
+    """A cluster whose links carry just one server's flow."""
+    return Cluster.regular(racks, servers_per_rack, oversubscription=servers_per_rack)
+
+
+def loop(iteration_ms: float, comm_fraction: float = 0.45, jitter: float = 0.02) -> Profile:
+    return Profile(iteration_ms, comm_fraction, LINK_GBPS, jitter)
+
+
+class Driver:
+    def __init__(self, cluster: Cluster, policy: Policy = "hocket") -> None:
+        self.cluster = cluster
+        self.planner = make_planner(policy, cluster)
+        self.now_s = 0.0
+        self.placements: dict[str, Placement] = {}
+        self.plans: dict[str, Plan] = {}
+
+    def tell(self, *facts: Fact, after_s: float = 0.0) -> list[Decision]:
+        self.now_s += after_s
+        for fact in facts:
+            self.planner.tell(fact)
+            if isinstance(fact, JobGone):
+                self.placements.pop(fact.job, None)
+                self.plans.pop(fact.job, None)
+            if isinstance(fact, JobAdopted):
+                self._place(fact.request.name, fact.placement)
+                self.plans[fact.request.name] = fact.plan
+        decisions = self.planner.decide(self.now_s)
+        for _ in range(1000):
+            if self.planner.busy:
+                decisions += self.planner.decide(self.now_s)
+        assert not self.planner.busy
+        for decision in decisions:
+            if isinstance(decision, Start):
+                self._place(decision.job, decision.placement)
+            assert decision.job in self.placements
+            self.plans[decision.job] = decision.plan
+        return decisions
+
+    def adopt(
+        self,
+        name: str,
+        servers: Iterable[int],
+        profile: Profile | None,
+        limit_s: float | None = None,
+    ) -> None:
+        """A job that is already running free on whole servers."""
+        placement = Placement(tuple(servers), tuple(range(8)))
+        request = Request(name, 8 * len(placement.servers), declared=profile, time_limit_s=limit_s)
+        self.tell(JobAdopted(request, placement, self.now_s, Plan(), profile))
+
+    def end(self, name: str, after_s: float = 0.0) -> list[Decision]:
+        return self.tell(JobGone(name, self.now_s + after_s), after_s=after_s)
+
+    def turns(self, name: str) -> Turns:
+        turns = self.plans[name].turns
+        assert turns, f"{name} runs free"
+        return turns
+
+    def _place(self, name: str, placement: Placement) -> None:
+        assert name not in self.placements
+        for other in self.placements.values():
+            shared_servers = set(other.servers) & set(placement.servers)
+            assert not (shared_servers and set(other.slots) & set(placement.slots))
+        self.placements[name] = placement

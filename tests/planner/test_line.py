@@ -1,0 +1,90 @@
+"""Who goes next, and why the others wait."""
+
+from hocket.model.job import Request
+from hocket.model.planning import JobQueued, QuotaSet, ServerChanged, Waiting
+from tests.planner.driver import Driver, loop, one_spine
+
+HOUR_S = 3600.0
+
+
+def full_of_single_servers(racks: int, servers_per_rack: int) -> Driver:
+    driver = Driver(one_spine(racks, servers_per_rack))
+    for server in range(driver.cluster.servers):
+        driver.adopt(f"old{server}", (server,), None)
+    return driver
+
+
+def test_small_jobs_share_a_server() -> None:
+    driver = Driver(one_spine(2, 2))
+    driver.tell(*(JobQueued(Request(f"small{size}", size)) for size in (4, 3, 1)))
+    assert len({placement.servers for placement in driver.placements.values()}) == 1
+    assert sorted(len(placement.slots) for placement in driver.placements.values()) == [1, 3, 4]
+
+
+def test_a_lower_priority_does_not_take_what_a_higher_one_is_gathering() -> None:
+    driver = full_of_single_servers(1, 4)
+    driver.tell(JobQueued(Request("low", 8)), JobQueued(Request("high", 16, priority=1)))
+    assert driver.end("old0") == []
+    assert driver.planner.explain("high") == Waiting("slots")
+    assert driver.planner.explain("low") == Waiting("behind", behind="high")
+    assert [decision.job for decision in driver.end("old1")] == ["high"]
+
+
+def test_a_job_that_will_be_gone_in_time_may_fill_the_gap() -> None:
+    driver = Driver(one_spine(1, 2))
+    driver.adopt("old", (0,), None, limit_s=10 * HOUR_S)
+    driver.tell(
+        JobQueued(Request("high", 16, priority=1)),
+        JobQueued(Request("long", 8, time_limit_s=20 * HOUR_S)),
+        JobQueued(Request("short", 8, time_limit_s=HOUR_S)),
+    )
+    assert set(driver.placements) == {"old", "short"}
+
+
+def test_a_stream_of_small_jobs_overtakes_a_large_one_but_cannot_starve_it() -> None:
+    driver = full_of_single_servers(4, 4)
+    driver.tell(JobQueued(Request("large", 96, declared=loop(500))))
+    overtakers = 0
+    while "large" not in driver.placements:
+        driver.tell(JobQueued(Request(f"small{driver.now_s}", 8, driver.now_s)))
+        overtakers += len(driver.end(next(iter(driver.placements)), after_s=200))
+        assert driver.now_s < 8 * HOUR_S
+    assert overtakers > 2
+
+
+def test_a_job_waits_for_a_better_hole_and_says_so_but_not_for_ever() -> None:
+    driver = Driver(one_spine(2, 3))
+    driver.adopt("stranger", (0, 3), loop(1300, 0.6), limit_s=90 * HOUR_S)
+    driver.adopt("ending", (1,), None, limit_s=300)
+    driver.adopt("staying", (4,), None, limit_s=90 * HOUR_S)
+    driver.tell(JobQueued(Request("new", 16, declared=loop(300, 0.6), time_limit_s=9 * HOUR_S)))
+    why = driver.planner.explain("new")
+    assert isinstance(why, Waiting) and why.reason == "fit"
+    assert why.loss and why.loss > 0.2 and why.until_s
+    assert [decision.job for decision in driver.tell(after_s=why.until_s + 1)] == ["new"]
+
+
+def test_a_job_does_not_wait_when_there_is_nothing_to_wait_for() -> None:
+    driver = Driver(one_spine(2, 2))
+    driver.adopt("stranger", (0, 2), loop(1300, 0.6))
+    assert driver.tell(JobQueued(Request("new", 16, declared=loop(300, 0.6))))
+
+
+def test_a_tenant_at_its_quota_holds_up_nobody_else() -> None:
+    driver = Driver(one_spine(1, 4))
+    driver.tell(
+        QuotaSet("greedy", 8),
+        *(JobQueued(Request(name, 8, tenant="greedy")) for name in ("first", "second")),
+        JobQueued(Request("other", 8)),
+    )
+    assert set(driver.placements) == {"first", "other"}
+    assert driver.planner.explain("second") == Waiting("quota")
+    assert [decision.job for decision in driver.end("first")] == ["second"]
+
+
+def test_a_job_too_large_for_the_servers_that_are_up_holds_up_nobody() -> None:
+    driver = Driver(one_spine(1, 4))
+    driver.tell(ServerChanged(0, usable=False), JobQueued(Request("whole", 32)))
+    driver.tell(JobQueued(Request("small", 8, 9 * HOUR_S)), after_s=9 * HOUR_S)
+    assert set(driver.placements) == {"small"}
+    assert driver.placements["small"].servers != (0,)

@@ -1,0 +1,84 @@
+"""The planner's picture of the links, held against the model that the simulator uses."""
+
+import numpy as np
+import pytest
+
+from hocket.model.cluster import Cluster, Routing
+from hocket.model.flows import link_shares
+from hocket.model.job import Pattern, Profile, Request
+from hocket.model.planning import JobQueued, LinkChanged, Running, ServerChanged
+from hocket.planner.fabric import fabric_of, hashed_spine
+from tests.planner.driver import Driver, loop, one_spine
+
+
+def test_the_compiled_hash_is_the_fabrics() -> None:
+    cluster = Cluster.regular(480, 25, spines=8)
+    fabric = fabric_of(cluster)
+    random = np.random.default_rng(0)
+    for source, destination in (12_000 ** random.random((500, 2))).astype(int).tolist():
+        assert hashed_spine(fabric, source, destination) == cluster.hashed_spine(
+            source, destination
+        )
+
+
+def loads(driver: Driver, pattern: Pattern, stages: int = 1) -> dict[int, float]:
+    total: dict[int, float] = {}
+    for name, placement in driver.placements.items():
+        pins = driver.plans[name].pins
+        shares = link_shares(driver.cluster, placement.servers, pattern, stages, pins)
+        for link, share in shares.items():
+            total[link] = total.get(link, 0.0) + share
+    return total
+
+
+def open_servers(driver: Driver, usable: set[int]) -> None:
+    driver.tell(*(ServerChanged(s, s in usable) for s in range(driver.cluster.servers)))
+
+
+@pytest.mark.parametrize("routing", ["hashed", "pinned"])
+def test_rings_through_the_same_racks_find_spines_of_their_own(routing: Routing) -> None:
+    driver = Driver(Cluster.regular(2, 24, spines=6, oversubscription=4, routing=routing))
+    for job in range(4):
+        open_servers(driver, {rack * 24 + job * 6 + n for rack in range(2) for n in range(6)})
+        driver.tell(JobQueued(Request(f"ring{job}", 96, declared=loop(300 * 1.4**job))))
+    assert len(driver.placements) == 4
+    assert max(loads(driver, "ring").values()) == 1
+
+
+def test_a_grid_is_cut_between_its_columns() -> None:
+    driver = Driver(Cluster.regular(2, 8))
+    driver.tell(JobQueued(Request("grid", 128, pattern="grid", stages=2, declared=loop(500))))
+    assert max(loads(driver, "grid", stages=2).values()) == 1  # between its rows it would be 4
+
+
+def test_an_all_to_all_job_is_spread_where_packing_would_overload_its_links() -> None:
+    driver = Driver(Cluster.regular(12, 16, spines=4, routing="sprayed"))
+    profile = Profile(500, 0.6, 300)
+    driver.tell(JobQueued(Request("experts", 256, pattern="all_to_all", declared=profile)))
+    packed = link_shares(driver.cluster, range(32), "all_to_all")
+    assert max(loads(driver, "all_to_all").values()) < 0.7 * max(packed.values())
+
+
+def test_pinned_flows_leave_a_link_that_goes_down() -> None:
+    driver = Driver(Cluster.regular(2, 4, spines=2, oversubscription=2, routing="pinned"))
+    driver.tell(JobQueued(Request("ring", 64, declared=loop(500))))
+    link = min(loads(driver, "ring"))
+    driver.tell(LinkChanged(link, 0.0))
+    assert link not in loads(driver, "ring")
+
+
+def test_a_rack_behind_a_dead_link_gets_only_jobs_that_stay_inside_it() -> None:
+    driver = Driver(one_spine(3, 2))
+    driver.tell(LinkChanged(driver.cluster.uplink(0, 0), 0.0))
+    driver.tell(JobQueued(Request("wide", 32, declared=loop(500))))
+    assert set(driver.placements["wide"].servers) == {2, 3, 4, 5}
+
+
+def test_two_free_jobs_are_expected_to_lose_f_squared() -> None:
+    driver = Driver(one_spine(2, 2))
+    driver.adopt("one", (0, 2), loop(500))
+    driver.adopt("other", (1, 3), loop(1300))
+    why = driver.planner.explain("one")
+    assert isinstance(why, Running)
+    assert 1 / (1 - why.free_loss) == pytest.approx(1 + 0.45**2)
+    assert why.neighbours == dict.fromkeys(range(4), ("other",))

@@ -1,0 +1,121 @@
+"""Who is timed with whom, and whether it does what was promised when the bursts are simulated."""
+
+import pytest
+
+from hocket.model.job import Profile, Request
+from hocket.model.planning import JobAdopted, JobQueued, Policy, Replan, Running, TimingSwitched
+from hocket.sim.network.network import Network
+from hocket.sim.workload import JobSpec
+from tests.planner.driver import Driver, loop, one_spine
+
+
+def chain(*profiles: Profile, policy: Policy = "hocket") -> Driver:
+    """Job n has a server in racks n and n + 1, so it meets the jobs before and after it."""
+    driver = Driver(one_spine(len(profiles) + 1, 2), policy)
+    for index, profile in enumerate(profiles):
+        driver.adopt(str(index), (2 * index + 1, 2 * index + 2), profile)
+    driver.tell(TimingSwitched(None, on=True))
+    return driver
+
+
+def simulated_losses(driver: Driver, profiles: tuple[Profile, ...]) -> list[float]:
+    specs = [
+        JobSpec("", 0, 16, 10**9, p.iteration_ms, p.comm_fraction, p.gbps, jitter=p.jitter)
+        for p in profiles
+    ]
+    network = Network(driver.cluster, specs)
+    for index in range(len(profiles)):
+        network.start(index, driver.placements[str(index)].servers)
+        network.replan(index, driver.plans[str(index)])
+    network.run(20 * max(profile.iteration_ms for profile in profiles))
+    return list(1 - network.totals["worth_ms"] / network.totals["elapsed_ms"])
+
+
+@pytest.mark.parametrize(
+    ("profiles", "most_loss"),
+    [
+        ((loop(500), loop(500)), 0.02),
+        ((loop(400), loop(440)), 0.06),
+        ((loop(500, 0.55), loop(500, 0.55)), 0.11),
+        ((loop(500, 0.3, jitter=0.06), loop(490, 0.3, jitter=0.06)), 0.04),
+        ((loop(40, 1 / 4, 0.003), loop(60, 1 / 6, 0.003)), 0.01),  # the paper's example
+        ((loop(286), loop(298), loop(310)), 0.06),
+    ],
+)
+def test_timed_jobs_lose_little_and_about_what_the_planner_expects(
+    profiles: tuple[Profile, ...], most_loss: float
+) -> None:
+    driver = chain(*profiles)
+    losses = simulated_losses(driver, profiles)
+    assert sum(losses) / len(losses) < most_loss
+    for index, loss in enumerate(losses):
+        why = driver.planner.explain(str(index))
+        assert driver.turns(str(index))
+        assert isinstance(why, Running)
+        assert why.planned_loss == pytest.approx(loss, abs=0.015)
+
+
+def test_jobs_run_free_when_padding_would_cost_more_than_collisions() -> None:
+    driver = chain(loop(500), loop(830))
+    assert not any(plan.turns for plan in driver.plans.values())
+
+
+def test_the_untimed_policy_times_nothing() -> None:
+    driver = chain(loop(500), loop(500), policy="hocket-untimed")
+    assert not any(plan.turns for plan in driver.plans.values())
+
+
+def test_part_of_a_component_is_timed_beside_a_mild_stranger() -> None:
+    driver = chain(loop(500), loop(500), Profile(1234, 0.3, gbps=30))
+    assert driver.turns("0").period_ms == driver.turns("1").period_ms
+    assert driver.plans["2"].turns is None
+
+
+def test_a_departure_frees_its_partner_and_touches_nobody_else() -> None:
+    driver = Driver(one_spine(20, 2))
+    for pair in range(10):
+        for half in range(2):
+            driver.adopt(f"{pair}.{half}", (4 * pair + half, 4 * pair + half + 2), loop(500))
+    assert len(driver.tell(TimingSwitched(None, on=True))) == 20
+    assert [(each.job, each.plan.turns) for each in driver.end("3.0")] == [("3.1", None)]
+
+
+def test_a_newcomer_fits_in_without_moving_the_jobs_already_in_step() -> None:
+    driver = chain(loop(500, 0.35), loop(500, 0.35), loop(490, 0.35))
+    driver.end("2")
+    driver.adopt("filler", (0,), None)
+    driver.adopt("other filler", (7,), None)
+    before = driver.turns("0"), driver.turns("1")
+    driver.tell(JobQueued(Request("new", 16, declared=loop(490, 0.35))))
+    assert driver.turns("new").period_ms == before[0].period_ms
+    for old, new in zip(before, (driver.turns("0"), driver.turns("1")), strict=True):
+        assert (new.period_ms, new.shift_ms) == (old.period_ms, old.shift_ms)
+
+
+def test_a_new_planner_adopts_the_plans_and_their_groups_without_changing_any() -> None:
+    old = chain(loop(500), loop(505), loop(495))
+    new = Driver(old.cluster)
+    adopted = [
+        JobAdopted(job.request, job.placement, job.started_s, job.plan, job.profile)
+        for job in old.planner.running.values()
+    ]
+    assert new.tell(*adopted) == []
+    assert new.planner.explain("1") == old.planner.explain("1")
+
+
+def test_timing_can_be_switched_off_for_one_job_and_on_again() -> None:
+    driver = chain(loop(500), loop(500))
+    decisions = driver.tell(TimingSwitched("0", on=False))
+    assert all(isinstance(each, Replan) and not each.plan.turns for each in decisions)
+    assert len(decisions) == 2
+    driver.tell(TimingSwitched("0", on=True))
+    assert driver.turns("0").period_ms == driver.turns("1").period_ms
+
+
+def test_a_job_goes_beside_the_neighbour_whose_loop_is_like_its_own() -> None:
+    driver = Driver(one_spine(4, 2))
+    driver.adopt("unlike", (0, 2), loop(830))
+    driver.adopt("alike", (4, 6), loop(505))
+    driver.tell(JobQueued(Request("new", 16, declared=loop(500))))
+    assert set(driver.placements["new"].servers) == {5, 7}
+    assert driver.turns("new").period_ms == driver.turns("alike").period_ms
