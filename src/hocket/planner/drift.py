@@ -17,7 +17,6 @@ from hocket.planner.compiled import Floats, compiled
 
 COLLISION_SPREAD = 1.5  # jitter from a free rival per ms of mean delay; it comes in runs of loops
 OVERSHOOT = 1.17  # deviations by which a walk in whole steps passes its two barriers
-SKIP_COST = 1.6  # in periods: one is lost, the rivals were disturbed, and it shows in the tail
 SLIP_DEVIATIONS = 3.0
 MOST_SLIP = 0.4  # of the period
 
@@ -71,7 +70,7 @@ def outlook(part: Part, period_ms: Floats, shift_ms: Floats, job: int) -> tuple[
     absorbed_ms = max(0.0, pad_ms) / next_clash  # the overlap whose delay the padding wins back
     skips = _skip_rate(pad_ms, deviation_ms, gap_ms + absorbed_ms / 2)
     slip_ms = gap_ms + absorbed_ms + SLIP_DEVIATIONS * deviation_ms
-    return max(busy_ms, own_period_ms * (1 + SKIP_COST * skips)), min(slip_ms, MOST_SLIP * own_period_ms)
+    return max(busy_ms, own_period_ms * (1 + skips)), min(slip_ms, MOST_SLIP * own_period_ms)
 
 
 @compiled

@@ -15,7 +15,7 @@ from hocket.planner.compiled import Floats, compiled
 from hocket.planner.drift import Part, lost_servers
 from hocket.planner.shifts import solve_shifts
 
-PADDINGS = (0.002, 0.005, 0.01, 0.018, 0.03, 0.045, 0.065, 0.09, 0.12, 0.16, 0.21, 0.27, 0.35, 0.5)
+PADDINGS = (0.002, 0.005, *(0.01 * 1.32**step for step in range(15)))  # up to half a loop
 TIGHTEST = 0.8  # a beat is tried if it holds this much of any two rivals' bursts
 NUDGES = (1 / 8, 1 / 16, 1 / 32, 1 / 64, 1 / 128)  # of a period
 
