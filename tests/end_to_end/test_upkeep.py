@@ -1,14 +1,17 @@
 """The runbook's procedures, on a running cluster with jobs on it."""
 
+import re
 import signal
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.request import urlopen
 
 import psutil
 import pytest
 
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
+from hocket.site.tls import client_context
 from tests.end_to_end.terminal import Terminal
 from tests.waiting import eventually
 
@@ -82,3 +85,11 @@ def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
         assert runs.read_text().split()[::2].count("ran") == 1
         hocket.run(f"release {ran}")
         assert client.wait(ran).state == "succeeded"
+
+
+def test_the_example_alerts_use_metrics_that_exist(lab: Lab) -> None:
+    alerts = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+    context = client_context(lab.site, lab.site.person())
+    with urlopen(f"{lab.site.replicas[0].api_url}/metrics", context=context) as answer:
+        served = set(re.findall(r"^hocket_\w+", answer.read().decode(), re.MULTILINE))
+    assert set(re.findall(r"hocket_\w+", alerts)) <= served

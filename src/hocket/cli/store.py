@@ -63,7 +63,7 @@ def restore(
 ) -> None:
     """Go back to a backup. All that has happened since is forgotten."""
     absent = _run(site, lambda operator: operator.absent(), replica)
-    _confirm("Jobs submitted since the backup will be forgotten and stopped.", absent, yes)
+    _confirm("Jobs submitted since the backup will be forgotten.", absent, yes)
     _run(site, lambda operator: operator.restore(file, absent), replica)
     typer.echo(f"The store is restored. {HELD}")
 

@@ -156,3 +156,19 @@ def test_empty_disks_wait_for_a_backup_and_old_clients_are_shut_out(tmp_path: Pa
             assert await members.written() == [1, 4]
 
     asyncio.run(story())
+
+
+def test_only_the_operator_makes_an_empty_store_a_second_time(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            await members.write(1)
+            with pytest.raises(HocketError, match="has a store already"):
+                await operator.create()
+            await members.kill(A)
+            members.swap_disk(A, None)
+            await members.start(A)
+            await members.until_saying(A, "hocket store create")
+            await operator.create()
+            assert await members.written() == []
+
+    asyncio.run(story())

@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 from hocket.model.api import ServerState
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Services
+from hocket.scheduler.store import metrics as store_metrics
 
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 5.0)
 
@@ -20,6 +21,7 @@ class Metrics(Collector):
         self._services = services
         self._registry = CollectorRegistry()
         self._registry.register(self)
+        self._registry.register(store_metrics.REGISTRY)
         ProcessCollector(registry=self._registry)
         self.request_s = Histogram(
             "hocket_request_seconds",

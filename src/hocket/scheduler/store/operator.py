@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec import Struct
 
 from hocket.model.errors import HocketError
-from hocket.scheduler.store.client import Store
+from hocket.scheduler.store.client import Store, StoreReplaced
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member import upkeep
 from hocket.scheduler.store.member.disk import sync
@@ -87,7 +87,7 @@ class Operator:
                 raise HocketError(f"replica {member} does not answer; start every replica first")
             if not isinstance(status, Stopped) or status.stop.disk:
                 raise HocketError(f"replica {member} has a store already, so nothing was done")
-        await self._carry_out(Order("create"), after_restore_s=-1)
+        await self._carry_out(Order("create"))
 
     async def recover(self, without: frozenset[int]) -> None:
         view = await self._view()
@@ -95,13 +95,12 @@ class Operator:
             raise HocketError("the store has a leader, so there is nothing to recover from")
         if all(s is None or (isinstance(s, Stopped) and not s.stop.disk) for s in view):
             raise HocketError("no member that answers has any data; restore a backup instead")
-        await self._carry_out(Order("recover", without), after_restore_s=-1)
+        await self._carry_out(Order("recover", without))
 
     async def restore(self, backup: Path, without: frozenset[int]) -> None:
         backup = await asyncio.to_thread(backup.resolve, strict=True)
         await _check_backup(backup)
-        before_s = await self._restored_s()
-        await self._carry_out(Order("restore", without, str(backup)), before_s or 0)
+        await self._carry_out(Order("restore", without, str(backup)), int(time.time()))
 
     async def back_up(self, target: Path) -> None:
         """The backup holds all that was acknowledged before this call."""
@@ -163,25 +162,18 @@ class Operator:
                 return endpoint
         raise HocketError("the store has no leader; see `hocket store status`")
 
-    async def _restored_s(self) -> int | None:
-        store = Store(self._gateway, self._site.store_urls)
-        for _ in self._site.store_urls * 2:
-            with contextlib.suppress(OutcomeUnknown):
-                await store.transact([], [])
-                break
-        return store.restored_s
-
-    async def _carry_out(self, order: Order, after_restore_s: int) -> None:
+    async def _carry_out(self, order: Order, restored_since_s: int = 0) -> None:
         await self._peers.give(self._me, order)
-        try:
-            async with asyncio.timeout(FOUNDING_S):
-                while True:
-                    restored_s = await self._restored_s()
-                    if restored_s is not None and restored_s > after_restore_s:
+        deadline_s = time.monotonic() + FOUNDING_S
+        while time.monotonic() < deadline_s:
+            for endpoint in self._site.store_urls:
+                with contextlib.suppress(OutcomeUnknown, StoreReplaced):
+                    store = Store(self._gateway, [endpoint])
+                    await store.transact([], [])
+                    if (store.restored_s or 0) >= restored_since_s:
                         return
-                    await asyncio.sleep(0.1)
-        except TimeoutError:
-            raise HocketError("it is not done yet; see `hocket store status`") from None
+            await asyncio.sleep(0.1)
+        raise HocketError("it has not been done; see `hocket store status` and the replicas' logs")
 
 
 async def _check_backup(backup: Path) -> None:

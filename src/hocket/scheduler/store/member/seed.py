@@ -6,6 +6,7 @@ socket in a private folder, so that no client can see it or write to it.
 
 import asyncio
 import shutil
+import time
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -28,8 +29,8 @@ _LONE = {
 _DEADLINE = "300s"
 
 
-async def make_seed(scratch: Path, source: Path | None, restored_s: int | None) -> None:
-    """From a member's folder, a backup file or nothing. `restored_s` marks a restore."""
+async def make_seed(scratch: Path, source: Path | None, is_restore: bool) -> None:
+    """From a member's folder, a backup file or nothing."""
     folder = scratch / "lone"
     folder.mkdir()
     from_member = source is not None and await asyncio.to_thread(source.is_dir)
@@ -38,7 +39,7 @@ async def make_seed(scratch: Path, source: Path | None, restored_s: int | None) 
     elif source:
         await unpack(source, folder, {})
     lone = Etcd.start(folder, _LONE | {"force-new-cluster": from_member})
-    saving = asyncio.create_task(_save(folder, scratch / SEED, restored_s))
+    saving = asyncio.create_task(_save(folder, scratch / SEED, is_restore))
     try:
         while not saving.done():
             if not lone.is_alive():
@@ -62,7 +63,7 @@ def _copy_member(source: Path, target: Path) -> None:
     wal.copy_committed(source / "wal", target / "wal")
 
 
-async def _save(folder: Path, seed: Path, restored_s: int | None) -> None:
+async def _save(folder: Path, seed: Path, is_restore: bool) -> None:
     async def etcdctl(*arguments: object) -> None:
         patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"
         endpoint = f"--endpoints=unix://{_SOCKET}"
@@ -71,7 +72,8 @@ async def _save(folder: Path, seed: Path, restored_s: int | None) -> None:
     while not (folder / _SOCKET).exists():  # noqa: ASYNC110 (nothing else tells us)
         await asyncio.sleep(0.01)
     # etcd answers only once it has applied its whole log.
-    if restored_s:
+    if is_restore:
         await etcdctl("alarm", "disarm")
-        await etcdctl("put", RESTORED_KEY.decode(), restored_s)
+        await etcdctl("put", RESTORED_KEY.decode(), int(time.time()))
+        await asyncio.sleep(1)  # so that the stamp is earlier than all that follows
     await etcdctl("snapshot", "save", seed)

@@ -13,6 +13,7 @@ from aiohttp import web
 from msgspec import structs
 
 from hocket.model.errors import HocketError
+from hocket.scheduler.store import metrics
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member import rules, upkeep
 from hocket.scheduler.store.member.disk import SEED, Disk, Life
@@ -127,6 +128,7 @@ class Supervisor:
             with contextlib.suppress(OutcomeUnknown):
                 health = await upkeep.ask_health(self._gateway, self._replica.store_url)
                 led = True
+                metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / self._quota_bytes)
                 await self._janitor.tidy(health)
             self._become(structs.replace(self.status, led=led))
         with contextlib.suppress(OSError):
@@ -197,7 +199,7 @@ class Supervisor:
                 order = roll.present[self._me].order
                 backup = Path(order.backup) if order else None
                 source = {"disk": self._disk.current(), "backup": backup}.get(how.source)
-                await make_seed(scratch, source, roll.generation if how.may_have_lost else None)
+                await make_seed(scratch, source, how.may_have_lost)
             replicas = enumerate(self._site.replicas)
             members = ",".join(f"replica-{n}={replica.store_peer_url}" for n, replica in replicas)
             life = Life(roll.generation, self._replica.store_peer_url, roll.name)
@@ -230,6 +232,7 @@ class Supervisor:
     def _become(self, status: rules.Status) -> None:
         if status != self.status:
             self.status, self._changed_s = status, time.monotonic()
+            metrics.VOTES.labels(self._me).set(isinstance(status, Running) and status.led)
 
     def _say(self, note: str) -> None:
         if note != self.note:

@@ -1,0 +1,81 @@
+# Each "runbook" names a heading in docs/runbook.md.
+groups:
+  - name: hocket
+    rules:
+      - alert: HocketIsDown
+        expr: absent(hocket_ready == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No replica takes submissions. Running jobs carry on.
+          runbook: Nothing can be submitted
+      - alert: HocketStoreIsFull
+        expr: max(hocket_store_full) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The store refuses every change.
+          runbook: The store or its disk is full
+      - alert: HocketReplicaIsDown
+        expr: up{job="hocket"} == 0 or hocket_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or cut off."
+          runbook: A replica is down
+      - alert: HocketStoreMemberIsOut
+        expr: hocket_store_member_votes == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Store member {{ $labels.member }} does not vote.
+          runbook: A replica is down
+      - alert: HocketStoreIsFilling
+        expr: hocket_store_member_quota_ratio > 0.75
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Store member {{ $labels.member }} is near its quota.
+          runbook: The store or its disk is full
+      - alert: HocketLeaderKeepsChanging
+        expr: max(changes(hocket_epoch[15m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: Leadership has changed {{ $value }} times in 15 minutes.
+          runbook: The leader keeps changing
+      - alert: HocketAnswersSlowly
+        expr: >-
+          histogram_quantile(0.99,
+          sum by (le) (rate(hocket_request_seconds_bucket{route="POST /v1/jobs"}[5m]))) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Submissions take more than a second.
+          runbook: The leader keeps changing
+      - alert: HocketServersAreSilent
+        expr: max(hocket_servers{state="silent"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} servers are silent, and their slots stay reserved."
+          runbook: A server is silent
+      - alert: HocketJobsAreHeld
+        expr: max(hocket_jobs{state="held"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} jobs wait for an operator after a restore."
+          runbook: After a restore or a recovery
+      - alert: HocketClockIsOff
+        expr: max(hocket_clock_error_seconds) > 0.005
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: A server's clock is {{ $value | humanizeDuration }} off.
+          runbook: Bursts collide
+      - alert: HocketBurstsCollide
+        expr: avg(hocket_accelerator_time_ratio{use="collisions"}) > 0.05
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Collisions cost {{ $value | humanizePercentage }} of the cluster.
+          runbook: Bursts collide
