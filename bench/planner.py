@@ -1,6 +1,7 @@
 """How long the planner takes over a job, how many others it disturbs, and what a simulation costs.
 
-Each run has a process to itself, and they go one after another.
+Each run has a process to itself, and they go one after another. The planner's times are processor
+time, which on an idle core is the same as real time.
 """
 
 import argparse
@@ -14,10 +15,12 @@ from hocket.cli.output import print_table
 from hocket.model.planning import Policy, TimingSwitched
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
+from hocket.planner.warm import warm_up
 from hocket.sim.simulation import simulate
 
 
 def measure(name: str, policy: Policy, seed: int) -> dict[str, float]:
+    warm_up()
     workload = workload_for(name, seed)
     planner = make_planner(policy, workload.cluster, seed)
     summary = simulate(workload, planner, seed=seed).summary
@@ -39,12 +42,12 @@ def measure(name: str, policy: Policy, seed: int) -> dict[str, float]:
 
 def switch_timing(planner: Planner, now_s: float, *, on: bool) -> tuple[float, int]:
     """Every running job is solved again. Returns the time in ms, and the jobs given a new plan."""
-    began_s = time.perf_counter()
+    began_s = time.thread_time()
     planner.tell(TimingSwitched(None, on))
     decisions = planner.decide(now_s)
     while planner.busy:
         decisions += planner.decide(now_s)
-    return (time.perf_counter() - began_s) * 1000, len({decision.job for decision in decisions})
+    return (time.thread_time() - began_s) * 1000, len({decision.job for decision in decisions})
 
 
 def main() -> None:

@@ -101,7 +101,7 @@ def test_holds_are_split_into_padding_and_skips() -> None:
     assert network.totals[0]["padding_ms"] == pytest.approx(97 * 100)
 
 
-def test_hosts_report_what_they_measured_soon_after_a_change_and_seldom_otherwise() -> None:
+def test_hosts_report_what_they_measured_under_one_plan() -> None:
     network = on_one_link([replace(JOB, jitter=0.05)])
     network.run(20)
     assert not list(network.reports())
@@ -112,8 +112,12 @@ def test_hosts_report_what_they_measured_soon_after_a_change_and_seldom_otherwis
     assert report.compute_sd_ms == pytest.approx(50, abs=15)
     assert report.burst_ms == pytest.approx(450)
     assert report.sent_bytes == pytest.approx(400e9 / 8 * 0.45)
-    network.run(120)
-    assert not list(network.reports())
+    network.run(100)
+    network.replan(0, Plan(Turns(1500, 0, 0)))
+    network.run(160)
+    [(_, report)] = network.reports()
+    assert (report.loops, report.skips) == (40, 0)
+    assert report.loop_ms == pytest.approx(1500, abs=30)
 
 
 def test_a_new_neighbour_shows_in_the_next_report() -> None:

@@ -13,6 +13,7 @@ from hocket.model.plan import Placement
 from hocket.model.planning import Decision, Fact, JobGone, JobMeasured, JobQueued, Start
 from hocket.planner.planner import TICK_S, Planner
 from hocket.planner.policies import make_planner
+from hocket.planner.warm import warm_up
 from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
 from hocket.sim.json_lines import write_lines
 from hocket.sim.playback import BadDecision, Playback
@@ -23,6 +24,8 @@ MOST_DECIDES_AT_ONCE = 1_000_000
 
 
 class Summary(Score, frozen=True):
+    """The planner's times are processor time, so that a busy machine does not change them."""
+
     decision_ms: Spread  # to place and time one job: a call of `decide`, over the jobs it starts
     call_ms: Spread  # every call of `decide`, with the facts told before it
     replanned: Spread  # other jobs given a new plan at a moment when jobs start or finish
@@ -53,6 +56,8 @@ def simulate(
     """Run to the end of the window. `hocket.sim.network.network` explains the stride."""
     if isinstance(planner, Planner):
         return _Simulation(workload, planner, seed, stride).run(on_progress)
+    if planner.startswith("hocket"):
+        warm_up()
     made = make_planner("best-fit" if planner == "ideal" else planner, workload.cluster, seed)
     if planner == "ideal":
         workload = without_limits(workload)
@@ -118,18 +123,18 @@ class _Simulation:
 
     def _consult(self, facts: list[Fact]) -> list[Decision]:
         decisions: list[Decision] = []
-        began_s = time.perf_counter()
+        began_s = time.thread_time()
         for fact in facts:
             self._planner.tell(fact)
         for _ in range(MOST_DECIDES_AT_ONCE):
             batch = self._planner.decide(self._playback.now_s)
-            self._call_ms.append((time.perf_counter() - began_s) * 1000)
+            self._call_ms.append((time.thread_time() - began_s) * 1000)
             if starts := sum(isinstance(decision, Start) for decision in batch):
                 self._decision_ms += [self._call_ms[-1] / starts] * starts
             decisions += batch
             if not self._planner.busy:
                 return decisions
-            began_s = time.perf_counter()
+            began_s = time.thread_time()
         raise BadDecision(f"at {self._playback.now_s:.3f} s, the planner is busy for ever")
 
     def _start(self, job: int, placement: Placement) -> None:

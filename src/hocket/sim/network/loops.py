@@ -6,18 +6,11 @@ from hocket.gate import rule
 from hocket.sim.network.agenda import ROOT, schedule
 from hocket.sim.network.compiled import compiled, entry_point
 from hocket.sim.network.sharing import begin_burst, end_burst
-from hocket.sim.network.state import (
-    ABSENT,
-    BURSTING,
-    COMPUTING,
-    EARLY_REPORT_LOOPS,
-    ENDING,
-    HOLDING,
-    State,
-)
+from hocket.sim.network.state import ABSENT, BURSTING, COMPUTING, ENDING, HOLDING, State
 
 NOBODY = -1
-NORMALS = 1 << 16
+NORMALS = 1 << 16  # evenly spaced quantiles, of which each loop draws one
+_MULTIPLIER, _INCREMENT = 6364136223846793005, 1442695040888963407  # Knuth's, modulo 2^64
 
 _next_turn = compiled(rule.next_turn)
 
@@ -44,7 +37,6 @@ def advance(state: State, until_ms: float) -> tuple[int, float]:
 @entry_point
 def launch(state: State, job: int, now_ms: float) -> None:
     state.loops[job].started_ms = now_ms
-    listen(state, job)
     _begin_loop(state, job, now_ms)
 
 
@@ -53,13 +45,6 @@ def halt(state: State, job: int) -> None:
     state.bursts[job].phase = ABSENT
     state.tallies[job].loops = 0
     schedule(state, job, math.inf)
-
-
-@compiled
-def listen(state: State, job: int) -> None:
-    """Something changed, so the job's hosts measure afresh and report early."""
-    tally = state.tallies[job]
-    tally.loops, tally.due = 0, EARLY_REPORT_LOOPS
 
 
 @compiled
@@ -74,8 +59,7 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
         return
     if loop.done == loop.change_at:
         loop.compute_ms, loop.burst_ms = loop.later_compute_ms, loop.later_burst_ms
-        listen(state, job)
-    loop.random = loop.random * 6364136223846793005 + 1442695040888963407
+    loop.random = loop.random * _MULTIPLIER + _INCREMENT
     normal = state.normals[(loop.random >> 48) & (NORMALS - 1)]
     loop.noise = loop.correlation * loop.noise + math.sqrt(1 - loop.correlation**2) * normal
     jitter_ms = loop.jitter * (loop.compute_ms + loop.burst_ms)
@@ -119,15 +103,12 @@ def _account_loop(state: State, job: int, now_ms: float) -> None:
     total.skip_ms += hold_ms if loop.skipped else 0.0
     total.padding_ms += 0.0 if loop.skipped else hold_ms
 
-    if tally.loops == 0:
-        tally.compute_ms = tally.compute_squares = tally.burst_ms = tally.work_ms = 0.0
-        tally.hold_ms = tally.drift_ms = 0.0
-        tally.fastest_burst_ms, tally.skips = burst_ms, 0
     tally.loops += 1
     tally.compute_ms += compute_ms
     tally.compute_squares += compute_ms**2
     tally.burst_ms += burst_ms
-    tally.fastest_burst_ms = min(tally.fastest_burst_ms, burst_ms)
+    if tally.loops == 1 or burst_ms < tally.fastest_burst_ms:
+        tally.fastest_burst_ms = burst_ms
     tally.work_ms += loop.burst_ms
     tally.hold_ms += hold_ms
     tally.skips += loop.skipped

@@ -19,10 +19,11 @@ from hocket.model.job import Report
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.sim.network import state as arrays
 from hocket.sim.network.loops import NOBODY, NORMALS, advance, halt, launch
-from hocket.sim.network.state import EARLY_REPORT_LOOPS, STEADY_REPORT_LOOPS, Records, State
+from hocket.sim.network.state import Records, State
 from hocket.sim.network.wiring import rewire
 from hocket.sim.workload import JobSpec
 
+LOOPS_PER_REPORT = 32
 BYTES_PER_GBIT_MS = 125_000
 _NORMALS = np.array([NormalDist().inv_cdf((i + 0.5) / NORMALS) for i in range(NORMALS)])
 
@@ -73,8 +74,7 @@ class Network:
             self._route(job, plan.pins)
         if plan.turns != old.turns:
             self._time(job, plan.turns)
-        tally = self._state.tallies[job]
-        tally["loops"], tally["due"] = 0, EARLY_REPORT_LOOPS
+        self._state.tallies[job] = 0
 
     def stop(self, job: int) -> None:
         if self._plans.pop(job, None) is None:
@@ -99,11 +99,11 @@ class Network:
         return job
 
     def reports(self) -> Iterator[tuple[int, Report]]:
-        """What hosts have to say: soon after a change, and now and then otherwise."""
+        """What hosts have measured, for each job that has done enough loops under one plan."""
         tallies = self._state.tallies
-        due = np.flatnonzero(tallies["loops"] >= tallies["due"])
+        due = np.flatnonzero(tallies["loops"] >= LOOPS_PER_REPORT)
         measured = tallies[due].tolist()
-        tallies["loops"][due], tallies["due"][due] = 0, STEADY_REPORT_LOOPS
+        tallies[due] = 0
         for job, tally in zip(due.tolist(), measured, strict=True):
             if len(self._servers[job]) > 1:
                 yield job, _report(tally, self._jobs[job].gbps)
@@ -141,8 +141,6 @@ class Network:
 
 def _empty_state(jobs: int, links: int) -> State:
     nodes = 2 << jobs.bit_length()
-    tallies = np.zeros(jobs, arrays.TALLY)
-    tallies["due"] = EARLY_REPORT_LOOPS
     return State(
         loops=np.zeros(jobs, arrays.LOOP),
         bursts=np.zeros(jobs, arrays.BURST),
@@ -150,7 +148,7 @@ def _empty_state(jobs: int, links: int) -> State:
         by_job=np.zeros(0, arrays.EDGE),
         by_link=np.zeros(0, arrays.EDGE),
         totals=np.zeros(jobs, arrays.TOTAL),
-        tallies=tallies,
+        tallies=np.zeros(jobs, arrays.TALLY),
         due_ms=np.full(nodes, math.inf),
         due_job=np.zeros(nodes, np.int64),
         stale=np.full(1, arrays.NO_LINK, arrays.STALE),
@@ -159,7 +157,7 @@ def _empty_state(jobs: int, links: int) -> State:
 
 
 def _report(tally: Sequence[float], gbps: float) -> Report:
-    compute_ms, squares, burst_ms, fastest_ms, work_ms, hold_ms, drift_ms, loops, skips, _ = tally
+    compute_ms, squares, burst_ms, fastest_ms, work_ms, hold_ms, drift_ms, loops, skips = tally
     variance = (squares - compute_ms**2 / loops) / (loops - 1)
     return Report(
         loops=int(loops),

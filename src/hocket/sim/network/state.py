@@ -10,8 +10,6 @@ Records = NDArray[Any]
 ABSENT, COMPUTING, HOLDING, BURSTING, ENDING = range(5)
 NO_LINK = -1
 
-EARLY_REPORT_LOOPS = 32
-STEADY_REPORT_LOOPS = 256
 
 
 def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
@@ -29,7 +27,7 @@ LOOP = _record(
 # A job's burst. Its edges are by_job[first:stop], and top_speed is the most it can reach alone.
 BURST = _record(
     "top_speed speed left_ms as_of_ms",
-    "phase first stop bottleneck neighbours",
+    "phase first stop bottleneck",
 )
 
 # Its users are by_link[first:stop]. Demand is theirs at top speed, as a share of capacity.
@@ -47,7 +45,7 @@ TOTAL = _record("elapsed_ms worth_ms own_ms collision_ms padding_ms skip_ms")
 # What a job's hosts have measured since they last reported.
 TALLY = _record(
     "compute_ms compute_squares burst_ms fastest_burst_ms work_ms hold_ms drift_ms",
-    "loops skips due",
+    "loops skips",
 )
 
 

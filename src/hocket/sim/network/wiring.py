@@ -9,7 +9,6 @@ import math
 import numpy as np
 
 from hocket.sim.network.compiled import compiled, entry_point
-from hocket.sim.network.loops import listen
 from hocket.sim.network.sharing import FULL, join, settle
 from hocket.sim.network.state import BURSTING, Records, State
 
@@ -36,11 +35,9 @@ def _rewire(state: State, edges: Records, now_ms: float) -> None:
         link.demand, link.level = 0.0, math.inf
     last = -1
     for edge in edges:
-        if edge.job != last:
-            last = edge.job
-            _notice_neighbours(state, last)
-            if state.bursts[last].phase == BURSTING:
-                join(state, last, now_ms)
+        if edge.job != last and state.bursts[edge.job].phase == BURSTING:
+            join(state, edge.job, now_ms)
+        last = edge.job
     settle(state, now_ms)
 
 
@@ -92,16 +89,3 @@ def _covers(state: State, heavier: int, lighter: int) -> bool:
         if matched < light.stop and user.job == state.by_link[matched].job:
             matched += user.load >= state.by_link[matched].load
     return bool(matched == light.stop)
-
-
-@compiled
-def _notice_neighbours(state: State, job: int) -> None:
-    burst = state.bursts[job]
-    checksum = 0
-    for edge in state.by_job[burst.first : burst.stop]:
-        link = state.links[edge.link]
-        for user in state.by_link[link.first : link.stop]:
-            checksum += (user.job + 1) ** 2
-    if checksum != burst.neighbours:
-        burst.neighbours = checksum
-        listen(state, job)
