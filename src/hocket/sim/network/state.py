@@ -11,7 +11,6 @@ ABSENT, COMPUTING, HOLDING, BURSTING, ENDING = range(5)
 NO_LINK = -1
 
 
-
 def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
     fields = [(name, "f8") for name in floats.split()] + [(name, "i8") for name in integers.split()]
     return np.dtype(fields)
