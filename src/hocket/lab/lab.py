@@ -26,6 +26,7 @@ from hocket.lab.teardown import claim_folder
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
+from hocket.site.config import Replica
 from hocket.site.create import create_site, local_replicas
 
 READY_TIMEOUT_S = 180.0
@@ -67,7 +68,7 @@ class Lab:
         *,
         policy: Policy = "hocket",
         loopback: bool = False,
-        replicas: int = 3,
+        replicas: int | Sequence[Replica] = 3,
         users: Sequence[str] = (),
         keep_folder: bool = False,
     ) -> None:
@@ -75,9 +76,10 @@ class Lab:
         self.folder = folder = folder.absolute()
         self._keeper = claim_folder(folder, keep_folder)
         try:
-            self.site = create_site(folder, cluster, local_replicas(replicas), users=users)
+            addresses = local_replicas(replicas) if isinstance(replicas, int) else replicas
+            self.site = create_site(folder, cluster, addresses, users=users)
             self.fabric = None if loopback else Fabric(cluster, self._keeper, folder / "fabric.log")
-            self.replicas = [self._replica(number, policy) for number in range(replicas)]
+            self.replicas = [self._replica(number, policy) for number in range(len(addresses))]
             self.agents = [self.agent_for(server) for server in range(cluster.servers)]
         except BaseException:
             self.stop()

@@ -1,0 +1,78 @@
+"""The promises under faults: several real clusters side by side, each judged by every checker.
+
+docs/fault-testing.md has the method. It exits with 1 on a violation, or if a schedule never brought
+about its situation, and then keeps the records and the nodes' logs.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.faults.campaign import Campaign, launch
+from tests.faults.checkers import judge
+from tests.faults.history import read_history
+from tests.faults.schedules import SCHEDULES
+from tests.faults.tally import tally
+
+SHOWN = 40
+
+
+def plan(seed: int, clusters: int, minutes: float) -> list[Campaign]:
+    """The named schedules are dealt out twice. One cluster has five replicas, and one a crowd."""
+    named = [name for name in SCHEDULES if name not in ("16", "random")] * 2
+    random.Random(seed).shuffle(named)
+    return [
+        *(Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)),
+        Campaign(["1", "3", "14", "15"], seed + clusters, 60 * minutes, replicas=5),
+        Campaign(["16"], seed + clusters + 1, crowd=3000, jobs_per_s=2.0),
+    ]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--seed", type=int, default=random.SystemRandom().randrange(10**6))
+    add("--minutes", type=float, default=10.0, help="random schedules fill the time that is left")
+    add("--clusters", type=int, default=3, help="of three replicas, beside the two special ones")
+    add("--only", nargs="+", choices=SCHEDULES, help="play just these, on one cluster")
+    add("--replicas", type=int, default=3, help="with --only")
+    add("--keep", action="store_true", help="keep the records even if all is well")
+    options = parser.parse_args()
+    campaigns = plan(options.seed, options.clusters, options.minutes)
+    if options.only:
+        crowd = 3000 * ("16" in options.only)
+        campaigns = [Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)]
+    folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
+    print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
+    result = run(campaigns, folder)
+    failed = bool(result["violations"] or result["unfinished"])
+    if not (failed or options.keep):
+        shutil.rmtree(folder)
+    print(json.dumps(result | {"seed": options.seed}))
+    return failed
+
+
+def run(campaigns: list[Campaign], folder: Path) -> dict[str, object]:
+    folders = [folder / str(number) for number in range(len(campaigns))]
+    running = [launch(*pair) for pair in zip(campaigns, folders, strict=True)]
+    try:
+        codes = [process.wait() for process in running]
+    finally:
+        for process in running:
+            process.kill()
+    histories = [read_history(each / "records") for each in folders]
+    violations = [f"cluster {n}: {what}" for n, one in enumerate(histories) for what in judge(one)]
+    print(*violations[:SHOWN], sep="\n", file=sys.stderr)
+    unfinished = [f"cluster {number} broke off" for number, code in enumerate(codes) if code]
+    for campaign, history in zip(campaigns, histories, strict=True):
+        played = {episode.name for episode in history.episodes if not episode.missed}
+        unfinished += (f"schedule {name}" for name in campaign.schedules if name not in played)
+    return {"violations": len(violations), "unfinished": unfinished} | tally(histories)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,111 @@
+"""One cluster under load, put through a list of schedules. `launch` runs it in a sandbox."""
+
+import os
+import random
+import subprocess
+import sys
+import time
+import traceback
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from hocket.lab.lab import READY_TIMEOUT_S, lab_cluster
+from tests.faults.checkers.deadlines import RECOVERY_S
+from tests.faults.clients import PYTHON_PATH
+from tests.faults.load import Load
+from tests.faults.records import Episode
+from tests.faults.rig import Missed, Rig, expect
+from tests.faults.saboteur import Saboteur
+from tests.faults.schedules import SCHEDULES
+from tests.faults.schedules.scene import BRIEF, UNTIL_CANCELLED_S, Scene
+
+SERVERS_A_RACK = 2
+SLOTS = 4
+TRIES = 3  # at a schedule whose situation does not arise; every try is judged
+
+# Its own users, network, mounts and process ids. When its first process ends, all of it is gone.
+SANDBOX = [
+    *("unshare", "--user", "--map-root-user", "--net", "--mount"),
+    *("--pid", "--fork", "--mount-proc", "--kill-child"),
+    *("sh", "-ec", 'mount -t tmpfs run /run; mount -t tmpfs shm /dev/shm; "$@"', "sandbox"),
+]
+
+
+class Campaign(Struct, frozen=True):
+    schedules: Sequence[str]
+    seed: int
+    random_for_s: float = 0.0  # after those, random ones until it has run this long
+    replicas: int = 3
+    servers: int = 20
+    crowd: int = 0  # further servers, whose agents schedule 16 brings
+    jobs_per_s: float = 8.0
+    gangs: int = 4
+    bug: str = "none"
+
+
+def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
+    """It leaves its records in `folder/records`, and its nodes' logs in `folder/site/nodes`."""
+    folder.mkdir(parents=True)
+    command = [sys.executable, "-m", __name__, str(folder), msgspec.json.encode(campaign).decode()]
+    with (folder / "log").open("wb") as log:
+        return subprocess.Popen(
+            [*SANDBOX, "env", f"PYTHONPATH={PYTHON_PATH}", *command], stdout=log, stderr=log
+        )
+
+
+def _run(campaign: Campaign, folder: Path) -> None:
+    end_s = time.monotonic() + campaign.random_for_s
+    racks = (campaign.servers + campaign.crowd) // SERVERS_A_RACK
+    cluster = lab_cluster(racks, SERVERS_A_RACK, accelerators_per_server=SLOTS)
+    rig = Rig(folder, cluster, campaign.replicas, campaign.servers, campaign.bug)
+    load = Load(rig.clients, campaign.seed, campaign.jobs_per_s, campaign.gangs)
+    scene = Scene(rig, load, Saboteur(rig), random.Random(campaign.seed))
+    scene.faults.restart(*rig.lab.nodes)
+    expect("the cluster to come up", lambda: not rig.ailing(), READY_TIMEOUT_S)
+    expect("the planner to load", lambda: scene.until_finished(scene.submit(BRIEF)))
+    for node in rig.lab.nodes:
+        scene.faults.remember_disk(node)
+    load.start()
+    whole = True
+    for name in campaign.schedules:
+        for _ in range(TRIES if whole else 0):
+            whole = not (episode := _play(scene, name)).ailing
+            if not (episode.missed and whole):
+                break
+    while whole and time.monotonic() < end_s:
+        whole = not _play(scene, "random").ailing
+    rig.journal.append(load.end())
+
+
+def _play(scene: Scene, name: str) -> Episode:
+    rig, began_s, missed = scene.rig, time.monotonic(), ""
+    try:
+        SCHEDULES[name](scene)
+    except Missed as error:
+        missed = str(error)
+    crashed = scene.faults.heal()
+    healed_s = time.monotonic()
+    while (ailing := rig.ailing()) and time.monotonic() < healed_s + RECOVERY_S:
+        time.sleep(0.2)
+    episode = Episode(name, began_s, healed_s, time.monotonic(), ailing, crashed, missed)
+    with suppress(Missed):  # the checkers say so, if nothing runs
+        for job in list(scene.load.unfinished.values()):
+            if job.order.life_s == UNTIL_CANCELLED_S:
+                scene.cancel(job)
+        scene.starts(scene.submit(BRIEF).key)
+    scene.faults.write_down()
+    rig.journal.append(episode)
+    print(episode, flush=True)
+    return episode
+
+
+if __name__ == "__main__":
+    try:
+        _run(msgspec.json.decode(sys.argv[2], type=Campaign), Path(sys.argv[1]))
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)  # without waiting for the load's threads

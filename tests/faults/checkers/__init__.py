@@ -1,0 +1,25 @@
+"""One checker for each promise. It takes a history, and yields a sentence for each violation."""
+
+from collections.abc import Callable, Iterator
+
+from tests.faults.checkers import answers, jobs, plans, progress
+from tests.faults.history import History
+
+CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
+    "P1": jobs.never_lost,
+    "P2": jobs.never_twice,
+    "P3": jobs.one_job_a_slot,
+    "P4": plans.no_older_epoch,
+    "P5": plans.one_plan_a_version,
+    "P6": plans.versions_in_order,
+    "P7": plans.cut_off_jobs_loop_on,
+    "P8": answers.refused_never_runs,
+    "P9": answers.linearizable,
+    "P10": answers.caught_up_first,
+    "P11": progress.work_proceeds,
+    "P12": progress.others_undisturbed,
+}
+
+
+def judge(history: History) -> list[str]:
+    return [f"{name}: {what}" for name, check in CHECKERS.items() for what in check(history)]

@@ -1,0 +1,93 @@
+"""P1 to P3: a job is never lost, never started twice, and never shares a slot."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from hocket.model.api import FINISHED
+from tests.faults.history import History, Process, grouped
+from tests.faults.records import Call, FaultKind, Seen
+
+DESTROYING: frozenset[FaultKind] = frozenset({"power cut", "kill job"})
+SILENCING: frozenset[FaultKind] = frozenset({"kill", "pause", "partition", "full disk"})
+
+
+def never_lost(history: History) -> Iterator[str]:
+    """P1. An acknowledged job can be asked for, and runs unless cancelled or its host is lost."""
+    for key, acknowledged in history.acknowledged.items():
+        calls, job = history.calls_of[key], acknowledged.job
+        if any(c.code == "not_found" and c.sent_s > acknowledged.answered_s for c in calls):
+            yield f"job {job} was acknowledged, and later not found"
+            continue
+        for ending in history.windows("ending"):
+            last = [call.seen for call in calls if call.seen and call.sent_s >= ending.began_s]
+            if not last:
+                yield f"job {job} could not be asked for at the end"
+            elif complaint := _judge_end(history, acknowledged, last[-1]):
+                yield f"job {job} {complaint}"
+
+
+def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
+    key, order = acknowledged.key, acknowledged.order
+    assert order
+    last_attempt = [p for p in history.processes_of[key] if p.started.attempt == end.attempt]
+    codes = [process.exited.code for process in last_attempt if process.exited]
+    match end.state:
+        case "succeeded" if codes != [0] * (order.servers * order.processes):
+            return f"is said to have succeeded, but its processes ended with {codes}"
+        case "cancelled" if not any(call.verb == "cancel" for call in history.calls_of[key]):
+            return "is said to be cancelled, but nobody asked"
+        case "failed" if end.attempt <= order.restarts:
+            return f"failed with restarts left: {end.reason}"
+        case "failed" if 1 not in codes and not _lost_a_host(history, acknowledged, end):
+            return f"failed on servers {end.servers}, though none was lost: {end.reason}"
+    return None if end.state in FINISHED else f"is still {end.state} at the end"
+
+
+def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
+    """Silence may end a job that is starting. Once it runs, only its processes' death may."""
+    calls = history.calls_of[acknowledged.key]
+    views = [(call.answered_s, call.seen) for call in calls if call.seen]
+    ran = any((seen.attempt, seen.state) == (end.attempt, "running") for _, seen in views)
+    from_s = min(call.sent_s for call in calls)
+    to_s = min(at_s for at_s, seen in views if seen.state in FINISHED)
+    return history.struck(end.servers, from_s, to_s, DESTROYING if ran else DESTROYING | SILENCING)
+
+
+def never_twice(history: History) -> Iterator[str]:
+    """P2. A rank starts once, an attempt has one placement, and attempts never overlap."""
+    for key, processes in history.processes_of.items():
+        if len(jobs := {process.started.job for process in processes}) > 1:
+            yield f"the key {key} ran as jobs {sorted(jobs)}"
+        allowed = 1 + max((c.order.restarts for c in history.calls_of[key] if c.order), default=0)
+        attempts = grouped(processes, lambda process: process.started.attempt)
+        for attempt, gang in attempts.items():
+            name = f"job {gang[0].started.job}, attempt {attempt},"
+            if attempt > allowed:
+                yield f"{name} ran, though its user allowed {allowed}"
+            for rank, starts in Counter(process.started.rank for process in gang).items():
+                if starts > 1:
+                    yield f"{name} started its rank {rank} {starts} times"
+            if not _share_a_placement(gang):
+                yield f"{name} ran under more than one placement"
+            earlier_s = [p.last_sign_s for p in processes if p.started.attempt < attempt]
+            began_s = gang[0].started.at_s + history.setup.slack_s
+            if began_s < max(earlier_s, default=0) or any(p.started.survivors for p in gang):
+                yield f"{name} began while an earlier attempt still ran"
+
+
+def _share_a_placement(gang: list[Process]) -> bool:
+    servers = gang[0].started.servers
+    return all(p.started.servers == servers and p.started.server in servers for p in gang)
+
+
+def one_job_a_slot(history: History) -> Iterator[str]:
+    """P3. A paused process writes nothing, so the kernel's word on each slot's lock counts too."""
+    holders: dict[tuple[int, int], Process] = {}
+    for process in history.processes:
+        started = process.started
+        for slot in started.slots:
+            holder = holders.get((started.server, slot))
+            if slot in started.occupied or (holder and holder.last_sign_s > started.at_s):
+                yield f"{process} started on slot {slot} while {holder} held it"
+            if holder is None or holder.last_sign_s < process.last_sign_s:
+                holders[started.server, slot] = process

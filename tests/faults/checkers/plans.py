@@ -1,0 +1,147 @@
+"""P4 to P7: what agents accept, and the plans that jobs then loop on."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from hocket.model.plan import Turns
+from tests.faults.checkers.deadlines import STALL_S
+from tests.faults.checkers.jobs import DESTROYING
+from tests.faults.history import History, Process
+from tests.faults.records import Verdict
+
+OFF_GRID_MS = 0.5
+TAKING_UP_S = 2.0  # from an agent's accepting a plan until the job's gate has it
+
+
+def accepts_on(history: History, server: int) -> list[Verdict]:
+    return [verdict for verdict in history.verdicts_on[server] if verdict.verdict == "accept"]
+
+
+class Accepted:
+    """For each rank, by server, job and attempt: when its agent first accepted what."""
+
+    def __init__(self, history: History) -> None:
+        self._versions: dict[tuple[int, str, int], dict[int, float]] = defaultdict(dict)
+        self._start_s: dict[tuple[int, str, int], float] = {}
+        self._stop_s: dict[tuple[int, str, int], float] = {}
+        for server in list(history.verdicts_on):
+            before: set[tuple[int, str, int]] = set()
+            for verdict in accepts_on(history, server):
+                if verdict.position is not None:
+                    before = self._take(verdict, before)
+
+    def _take(
+        self, verdict: Verdict, before: set[tuple[int, str, int]]
+    ) -> set[tuple[int, str, int]]:
+        wanted = set()
+        for launch in verdict.launches:
+            rank = verdict.server, launch.job, launch.attempt
+            self._versions[rank].setdefault(launch.version, verdict.at_s)
+            if not launch.stop:
+                wanted.add(rank)
+                self._start_s.setdefault(rank, verdict.at_s)
+        for rank in before - wanted:
+            self._stop_s.setdefault(rank, verdict.at_s)
+        return wanted
+
+    def versions(self, process: Process) -> dict[int, float]:
+        return self._versions[_rank(process)]
+
+    def start_s(self, process: Process) -> float:
+        return self._start_s.get(_rank(process), math.inf)
+
+    def stop_s(self, process: Process) -> float:
+        return self._stop_s.get(_rank(process), math.inf)
+
+
+def _rank(process: Process) -> tuple[int, str, int]:
+    return process.started.server, process.started.job, process.started.attempt
+
+
+def no_older_epoch(history: History) -> Iterator[str]:
+    """P4. No server accepts an epoch below one that it has, and only what it accepts is done."""
+    for server in list(history.verdicts_on):
+        for earlier, later in pairwise(accepts_on(history, server)):
+            if later.epoch < earlier.epoch:
+                yield f"server {server} accepted epoch {later.epoch} after {earlier.epoch}"
+    accepted = Accepted(history)
+    for process in history.processes:
+        if accepted.start_s(process) > process.started.at_s:
+            yield f"{process} started, though its agent had accepted no such order"
+        for version in {loop.version for loop in process.loops} - set(accepted.versions(process)):
+            yield f"{process} looped on version {version}, which its agent never accepted"
+
+
+def one_plan_a_version(history: History) -> Iterator[str]:
+    """P5. Processes, agents and clients all know a version as the same turns, from time 0."""
+    contents: dict[tuple[str, int], set[Turns | None]] = defaultdict(set)
+    for process in history.processes:
+        for loop in process.loops:
+            contents[process.started.job, loop.version].add(loop.turns)
+        if any(loop.turns and _is_off_grid(loop.turn_ms, loop.turns) for loop in process.loops):
+            yield f"{process} counted its turns from another origin"
+    for verdicts in history.verdicts_on.values():
+        for launch in (launch for verdict in verdicts for launch in verdict.launches):
+            contents[launch.job, launch.version].add(launch.turns)
+    for call in history.calls:
+        if call.seen and call.seen.version and call.seen.state in ("starting", "running"):
+            contents[call.job, call.seen.version].add(call.seen.turns)
+    for (job, version), plans in contents.items():
+        if len(plans) > 1:
+            yield f"version {version} of job {job} was known as each of {plans}"
+
+
+def _is_off_grid(turn_ms: float, turns: Turns) -> bool:
+    return abs(math.remainder(turn_ms - turns.shift_ms, turns.period_ms)) > OFF_GRID_MS
+
+
+def versions_in_order(history: History) -> Iterator[str]:
+    """P6. On no server does a job's version go down."""
+    for process in history.processes:
+        for earlier, later in pairwise(process.loops):
+            if later.version < earlier.version:
+                yield f"{process} went from version {earlier.version} to {later.version}"
+    for server in list(history.verdicts_on):
+        latest: dict[str, int] = {}
+        for launch in (one for verdict in accepts_on(history, server) for one in verdict.launches):
+            if launch.version < latest.get(launch.job, 0):
+                yield f"server {server} went back to version {launch.version} of job {launch.job}"
+            latest[launch.job] = launch.version
+
+
+def cut_off_jobs_loop_on(history: History) -> Iterator[str]:
+    """P7. Until it is told to stop, a job loops on the last plan that its agent accepted."""
+    accepted = Accepted(history)
+    for process in history.processes:
+        server = [process.started.server]
+        for from_s, to_s in stalls(history, process):
+            if history.struck(server, from_s, to_s, {"partition", "kill", "pause"}):
+                yield f"{process} stood still for {to_s - from_s:.1f} s while it was cut off"
+        for version, at_s in accepted.versions(process).items():
+            late = (loop for loop in process.loops if loop.at_s > at_s + TAKING_UP_S)
+            interrupted = history.struck(server, at_s, at_s + TAKING_UP_S, {"kill", "pause"})
+            if any(loop.version < version for loop in late) and not interrupted:
+                yield f"{process} looped on an older plan after version {version} was accepted"
+        if history.windows("ending") and _was_cut_short(history, accepted, process):
+            yield f"{process} was ended, though nobody had told its agent to end it"
+
+
+def stalls(history: History, process: Process) -> Iterator[tuple[float, float]]:
+    """Long times between loops, other than those for which the process itself was paused."""
+    signs_s = [process.started.at_s, *(loop.at_s for loop in process.loops)]
+    for from_s, to_s in pairwise(signs_s + ([process.exited.at_s] if process.exited else [])):
+        if to_s - from_s > STALL_S and not history.struck(
+            [process.started.server], from_s, to_s, {"pause job"}
+        ):
+            yield from_s, to_s
+
+
+def _was_cut_short(history: History, accepted: Accepted, process: Process) -> bool:
+    if process.exited and process.exited.code < 128:
+        return False
+    server, last_s = [process.started.server], process.last_sign_s
+    by_s = process.exited.at_s if process.exited else last_s + STALL_S
+    struck = history.struck(server, last_s, by_s, DESTROYING | {"pause job"})
+    return accepted.stop_s(process) > by_s and not struck

@@ -1,0 +1,69 @@
+"""P11 and P12: work goes on, within the declared deadlines, and bystanders are left alone."""
+
+import math
+from collections.abc import Iterator
+
+from tests.faults.checkers.deadlines import FAILOVER_S, PROGRESS_S, RECOVERY_S, TOLERATING_S
+from tests.faults.checkers.plans import stalls
+from tests.faults.history import History, grouped
+from tests.faults.records import Window
+
+
+def work_proceeds(history: History) -> Iterator[str]:
+    """P11. New jobs run soon after each healing, and in spite of every tolerable fault."""
+    for episode in history.episodes:
+        after = f"after `{episode.name}` at {episode.healed_s:.0f}"
+        if (wait_s := until_a_new_job_runs_s(history, episode.healed_s)) > PROGRESS_S:
+            yield f"no new job ran for {wait_s:.0f} s {after}"
+        if episode.ailing or episode.recovered_s - episode.healed_s > RECOVERY_S:
+            yield f"the cluster was not whole in time {after}: {episode.ailing}"
+        for node in episode.crashed:
+            yield f"{node} was found to have crashed by itself {after}"
+    for window in history.windows("tolerable"):
+        wait_s = until_a_new_job_runs_s(history, window.began_s)
+        if wait_s > min(TOLERATING_S, window.ended_s - window.began_s):
+            yield f"no new job ran for {wait_s:.0f} s from {window.began_s:.0f}, with a quorum"
+
+
+def until_a_new_job_runs_s(history: History, from_s: float) -> float:
+    for process in history.processes:
+        calls = history.calls_of[process.started.key]
+        if process.started.at_s > from_s and calls and min(c.sent_s for c in calls) > from_s:
+            return process.started.at_s - from_s
+    return math.inf
+
+
+def others_undisturbed(history: History) -> Iterator[str]:
+    """P12. No job stalls or is replanned for another's sake, and a failover is quick."""
+    for process in history.processes:
+        for from_s, to_s in stalls(history, process):
+            yield f"{process} stood still for {to_s - from_s:.1f} s"
+        racks = {history.setup.rack_of[server] for server in process.started.servers}
+        if len(racks) == 1 and len({loop.version for loop in process.loops}) > 1:
+            yield f"{process} was replanned, though it uses no link"
+    for window in history.windows("calm"):
+        yield from _replanned_in(history, window)
+    for window in history.windows("failover"):
+        if (took_s := failover_s(history, window)) > FAILOVER_S:
+            yield f"the failover at {window.began_s:.0f} took {took_s:.1f} s"
+
+
+def _replanned_in(history: History, window: Window) -> Iterator[str]:
+    """A job whose loop has really changed is learned anew, which may move any other job."""
+    views = grouped(
+        (c for c in history.calls if window.began_s < c.sent_s and c.answered_s < window.ended_s),
+        lambda call: call.job,
+    )
+    seen = {
+        job: [call.seen for call in calls if call.seen and len(call.seen.servers) > 1]
+        for job, calls in views.items()
+    }
+    if all(len({view.profile for view in each}) <= 1 for each in seen.values()):
+        for job, each in seen.items():
+            if len({view.version for view in each}) > 1:
+                yield f"job {job} was replanned at {window.began_s:.0f}, when nothing had changed"
+
+
+def failover_s(history: History, window: Window) -> float:
+    later = (call for call in history.acknowledged.values() if call.sent_s > window.began_s)
+    return min((call.answered_s for call in later), default=math.inf) - window.began_s

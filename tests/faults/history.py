@@ -1,0 +1,134 @@
+"""A run's records, read back and indexed for the checkers."""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection, Hashable, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from tests.faults.records import (
+    Call,
+    Episode,
+    Exited,
+    Fault,
+    FaultKind,
+    Lingered,
+    Looped,
+    Record,
+    Setup,
+    Started,
+    Verdict,
+    Window,
+    WindowKind,
+)
+
+Item = TypeVar("Item")
+Label = TypeVar("Label", bound=Hashable)
+
+_Sign = Started | Looped | Lingered | Exited
+
+
+@dataclass
+class Process:
+    started: Started
+    last_sign_s: float  # of it or its orphan
+    loops: list[Looped] = field(default_factory=list)
+    exited: Exited | None = None
+
+    def __str__(self) -> str:
+        it = self.started
+        return f"rank {it.rank} of job {it.job}, attempt {it.attempt}, on server {it.server}"
+
+
+class History:
+    def __init__(self, records: Iterable[Record | Verdict]) -> None:
+        by_type: dict[type, list[Any]] = grouped(records, type)
+        self.setup: Setup = by_type[Setup][0]
+        self.calls: list[Call] = sorted(by_type[Call], key=lambda call: call.answered_s)
+        self.faults: list[Fault] = by_type[Fault]
+        self.episodes: list[Episode] = by_type[Episode]
+        self._windows: list[Window] = by_type[Window]
+        self.calls_of = grouped(self.calls, lambda call: call.key)
+        self.verdicts_on = grouped(by_type[Verdict], lambda verdict: int(verdict.server))
+        self.processes = _processes(
+            by_type[Started], by_type[Looped], by_type[Lingered], by_type[Exited]
+        )
+        self.processes_of = grouped(self.processes, lambda process: process.started.key)
+        self.acknowledged: dict[str, Call] = {}
+        for call in self.calls:
+            if call.verb == "submit" and call.outcome == "done":
+                self.acknowledged.setdefault(call.key, call)
+
+    def windows(self, kind: WindowKind) -> list[Window]:
+        return [window for window in self._windows if window.kind == kind]
+
+    def struck(
+        self, servers: Iterable[int], from_s: float, to_s: float, kinds: Collection[FaultKind]
+    ) -> bool:
+        """Whether such a fault was in force on one of the servers at some time in between."""
+        wanted = set(servers)
+        return any(
+            fault.kind in kinds
+            and fault.began_s <= to_s + self.setup.slack_s
+            and fault.ended_s >= from_s - self.setup.slack_s
+            and not wanted.isdisjoint(fault.servers)
+            for fault in self.faults
+        )
+
+
+def grouped(items: Iterable[Item], label: Callable[[Item], Label]) -> dict[Label, list[Item]]:
+    """A label that no item has gives an empty list."""
+    groups = defaultdict(list)
+    for item in items:
+        groups[label(item)].append(item)
+    return groups
+
+
+def _processes(
+    starts: list[Started], loops: list[Looped], lingerings: list[Lingered], exits: list[Exited]
+) -> list[Process]:
+    processes = {started.process: Process(started, started.at_s) for started in starts}
+    for loop in loops:
+        processes[loop.process].loops.append(loop)
+    for exited in exits:
+        processes[exited.process].exited = exited
+    signs: list[_Sign] = [*loops, *lingerings, *exits]
+    for sign in signs:
+        process = processes[sign.process]
+        process.last_sign_s = max(process.last_sign_s, sign.at_s)
+    return sorted(processes.values(), key=lambda process: process.started.at_s)
+
+
+def read_history(folder: Path) -> History:
+    """Safe to call while the run goes on."""
+    records = _read(folder / "faults.jsonl", Setup | Fault | Window | Episode)
+    records += _read(folder / "clients.jsonl", Call)
+    setup = next(record for record in records if isinstance(record, Setup))
+    for name, kinds in ("processes", _Sign), ("audit", Verdict):
+        for path in folder.glob(f"{name}-*.jsonl"):
+            ahead_s = setup.ahead_s.get(int(path.stem.removeprefix(f"{name}-")), 0.0)
+            records += (replace(line, at_s=line.at_s - ahead_s) for line in _read(path, kinds))
+    return History(records)
+
+
+def read_starts(folder: Path, key: str = "") -> list[Started]:
+    """Quicker than a whole history, for a schedule that waits for a process."""
+    files = folder.glob("processes-*.jsonl")
+    lines = (line for path in files for line in _whole_lines(path).splitlines())
+    wanted = (line for line in lines if b'"Started"' in line and key.encode() in line)
+    return [msgspec.json.decode(line, type=Started) for line in wanted]
+
+
+def read_verdicts(folder: Path, server: int) -> list[Verdict]:
+    return _read(folder / f"audit-{server}.jsonl", Verdict)
+
+
+def _read(path: Path, kinds: Any) -> list[Any]:
+    return msgspec.json.Decoder(kinds).decode_lines(_whole_lines(path))
+
+
+def _whole_lines(path: Path) -> bytes:
+    return path.read_bytes().rpartition(b"\n")[0] if path.exists() else b""

@@ -1,0 +1,79 @@
+"""`node RECORDS NAME BUG ARGUMENTS...` runs `hocket ARGUMENTS...`, patched from the outside.
+
+It gets a clock that can be stepped and the tripwires, and a planted bug unless BUG is `none`. A
+replica also takes snapshots ten times as often and has a small store, so that a run of minutes
+meets both limits.
+"""
+
+import sys
+import time
+from functools import partial
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+from tests.faults.clock import SteppedClock
+from tests.faults.tripwires import Tripwires
+
+STORE_QUOTA_BYTES = 64 << 20
+
+
+def _wire_replica(wires: Tripwires, name: str) -> None:
+    from hocket.model.planning import Start
+    from hocket.scheduler import compaction, service
+    from hocket.scheduler.core.commands import Decided
+    from hocket.scheduler.log import Log, decode_entry
+    from hocket.scheduler.store.opening import open_store
+
+    append = Log.append
+
+    async def wired_append(log: Log, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
+        commands = [proposal.command for proposal in decode_entry(entry).proposals]
+        if any(isinstance(c, Decided) and isinstance(c.decision, Start) for c in commands):
+            wires.cross("before placing", name, entry)
+        wires.cross("before commit", name, entry)
+        if committed := await append(log, after, epoch, entry):
+            wires.cross("after commit", name, entry)
+        return committed
+
+    patch.object(Log, "append", wired_append).start()
+    patch.object(service, "open_store", partial(open_store, quota_bytes=STORE_QUOTA_BYTES)).start()
+    compaction.LEAST_LOG_BYTES //= 10
+
+
+def _wire_agent(wires: Tripwires, name: str) -> None:
+    from hocket.agent import runner
+    from hocket.agent.disk import Disk
+    from hocket.agent.keepers import spawn_keeper
+
+    prepare = Disk.prepare
+
+    def wired_prepare(*arguments: Any) -> None:
+        wires.cross("before recording", name, arguments)
+        prepare(*arguments)
+
+    def wired_spawn(*arguments: Any) -> object:
+        wires.cross("before spawning", name, arguments)
+        keeper = spawn_keeper(*arguments)
+        wires.cross("after spawning", name, arguments)
+        return keeper
+
+    patch.object(Disk, "prepare", wired_prepare).start()
+    patch.object(runner, "spawn_keeper", wired_spawn).start()
+
+
+def main(records: str, name: str, bug: str, *arguments: str) -> int:
+    patch.object(time, "time", SteppedClock(records, name).time).start()
+    wire = _wire_replica if arguments[0] == "scheduler" else _wire_agent
+    wire(Tripwires(Path(records)), name)
+    if bug != "none":
+        from tests.faults.planted import BUGS
+
+        BUGS[bug].plant(Path(records) / name)
+    from hocket.cli.main import run
+
+    return run(arguments)
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))

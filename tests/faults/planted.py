@@ -1,0 +1,97 @@
+"""Bugs that are patched into real nodes, to show that the checkers would notice such a bug."""
+
+import asyncio
+import copy
+import json
+from collections.abc import Awaitable, Callable, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+from unittest.mock import patch
+
+import msgspec
+
+from hocket.agent.state import AgentState
+from hocket.model.messages import Desired, Exit
+from hocket.scheduler.core import commands, lifecycle, machine, presence
+from hocket.scheduler.core.state import State
+from hocket.scheduler.log import Log, decode_entry
+from hocket.scheduler.replica import Replica
+from hocket.scheduler.store.member.disk import Life
+from hocket.scheduler.store.member.process import Etcd
+from hocket.scheduler.store.member.supervisor import Supervisor
+
+
+class Bug(NamedTuple):
+    plant: Callable[[Path], None]  # takes a file that the node may keep, off its disk
+    schedule: str
+    violation: str  # a pattern for what a checker must say
+
+
+def acknowledge_before_the_commit(_: Path) -> None:
+    """The leader works out an entry's results and answers, and only then appends it."""
+    run, append = Replica.run, Log.append
+
+    async def hasty_run(replica: Replica) -> None:
+        async def hasty_append(log: Log, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
+            decoded = decode_entry(entry)
+            if any(isinstance(one.command, commands.Submit) for one in decoded.proposals):
+                changes = machine.apply(copy.deepcopy(replica.state), decoded)
+                replica.proposals.changed(epoch, changes)
+                await asyncio.sleep(0.05)
+            return await append(log, after, epoch, entry)
+
+        patch.object(Log, "append", hasty_append).start()
+        await run(replica)
+
+    patch.object(Replica, "run", hasty_run).start()
+
+
+def check_no_epoch(_: Path) -> None:
+    handle = AgentState.handle
+
+    def forgetful_handle(state: AgentState, event: Any) -> object:
+        if isinstance(event, Desired):
+            state.epoch = state.position = 0
+        return handle(state, event)
+
+    patch.object(AgentState, "handle", forgetful_handle).start()
+
+
+def free_slots_on_a_timeout(_: Path) -> None:
+    def detach(state: State, command: commands.Detached) -> None:
+        presence.detach(state, command)
+        for number in command.servers:
+            for rank in state.servers[number].ranks:
+                lifecycle.rank_gone(state, number, rank, Exit("lost", detail="it timed out"))
+
+    patch.dict(machine._HANDLERS, {commands.Detached: detach}).start()
+
+
+def let_a_wiped_member_vote(kept: Path) -> None:
+    """What plain etcd does under a service manager: start again with the same settings."""
+    start, adopt = Etcd.start, Supervisor._adopt
+
+    def remembering_start(folder: Path, settings: Mapping[str, object]) -> Etcd:
+        life = (folder / "life.json").read_text()
+        kept.write_text(json.dumps([life, settings], default=str))
+        return start(folder, settings)
+
+    def restart_as_before(supervisor: Supervisor) -> Awaitable[None]:
+        disk = supervisor._disk
+        if kept.exists() and disk.current() is None:
+            life, settings = json.loads(kept.read_text())
+            start(disk.begin(msgspec.json.decode(life, type=Life), disk.new_scratch()), settings)
+        return adopt(supervisor)
+
+    patch.object(Etcd, "start", remembering_start).start()
+    patch.object(Supervisor, "_adopt", restart_as_before).start()
+
+
+BUGS = {
+    "early-acknowledgement": Bug(
+        acknowledge_before_the_commit, "lost-commit", r"P1: .* acknowledged, and later not found"
+    ),
+    "no-epoch-check": Bug(check_no_epoch, "3", r"P4: .* accepted epoch \d+ after"),
+    "slots-freed-on-a-timeout": Bug(free_slots_on_a_timeout, "7", r"P2: .* earlier attempt still"),
+    "wiped-member-votes": Bug(let_a_wiped_member_vote, "13-empty", r"P10: .* no intact majority"),
+}

@@ -1,0 +1,127 @@
+"""The job that the fault runs submit: `probe RECORDS ORDER`. It loops through the real gate.
+
+It sends no bytes, and imports only the standard library, so that ten thousand of them are cheap.
+It locks a file for each of its slots, and one for its attempt. The kernel keeps such a lock until
+the process and all its children are dead, and through any pause. So a process that cannot get one
+has proof that it overlaps another.
+"""
+
+import fcntl
+import json
+import os
+import signal
+import sys
+import time
+from typing import Any, NoReturn
+
+from hocket.gate import Gate
+from tests.faults.clock import SteppedClock
+
+BURST_SHARE = 0.4
+GBPS = 0.1
+LINGER_EVERY_S = 0.1
+
+
+class Probe:
+    def __init__(self, records: str, order: dict[str, Any]) -> None:
+        self._records, self._order = records, order
+        self._key = os.environ["HOCKET_KEY"]
+        self._attempt, self._rank, self._server = map(
+            _number, ("HOCKET_ATTEMPT", "RANK", "HOCKET_SERVER")
+        )
+        self._name = f"{self._server}.{os.getpid()}.{time.monotonic_ns()}"
+        append = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+        self._file = os.open(f"{records}/processes-{self._server}.jsonl", append)
+
+    def run(self) -> NoReturn:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        self._announce()
+        if self._order.get("orphan") and os.fork() == 0:
+            self._linger()
+        signal.signal(signal.SIGTERM, lambda number, _: self._exit(128 + number))
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+        self._loop()
+        self._exit(int(self._attempt <= self._order.get("failures", 0)))
+
+    def _announce(self) -> None:
+        slots = _numbers("HOCKET_SLOTS")
+        if _number("LOCAL_WORLD_SIZE") > 1:
+            slots = [slots[_number("LOCAL_RANK")]]
+        if self._order.get("restarts"):
+            self._lock(f"{self._key}.{self._attempt}.{self._rank}", fcntl.LOCK_EX)
+        self._write(
+            "Started",
+            key=self._key,
+            job=os.environ["HOCKET_JOB"],
+            attempt=self._attempt,
+            rank=self._rank,
+            server=self._server,
+            servers=_numbers("HOCKET_SERVERS"),
+            slots=slots,
+            pid=os.getpid(),
+            changed=self._order.get("changed", False),
+            occupied=[n for n in slots if not self._lock(f"{self._server}.{n}", fcntl.LOCK_EX)],
+            survivors=[
+                attempt
+                for attempt in range(1, self._attempt)
+                for rank in range(_number("WORLD_SIZE"))
+                if not self._lock(f"{self._key}.{attempt}.{rank}", fcntl.LOCK_SH)
+            ],
+        )
+
+    def _lock(self, name: str, how: int) -> bool:
+        descriptor = os.open(f"{self._records}/locks/{name}", os.O_RDWR | os.O_CREAT)
+        try:
+            fcntl.flock(descriptor, how | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return False
+        return True
+
+    def _loop(self) -> None:
+        loop_s = self._order.get("loop_ms", 200.0) / 1000
+        end_s = time.monotonic() + self._order.get("life_s", 0.0)
+        gate = Gate(SteppedClock(self._records, f"server{self._server}"))
+        while time.monotonic() < end_s:
+            time.sleep(loop_s * (1 - BURST_SHARE))
+            arrived_s = time.monotonic()
+            with gate.burst(GBPS * 1e9 / 8 * loop_s * BURST_SHARE):
+                time.sleep(loop_s * BURST_SHARE)
+            loop, turns = gate.last_loop, gate.timing._asdict()
+            assert loop
+            self._write(
+                "Looped",
+                at_s=arrived_s,
+                version=turns.pop("version"),
+                turns=turns if turns["period_ms"] else None,
+                turn_ms=loop.began_ms - loop.drift_ms,
+            )
+
+    def _linger(self) -> NoReturn:
+        """In a session of its own, with no parent, no environment and no ear for warnings."""
+        os.setsid()
+        os.environ.clear()
+        if os.fork():
+            os._exit(0)
+        while True:
+            self._write("Lingered")
+            time.sleep(LINGER_EVERY_S)
+
+    def _exit(self, code: int) -> NoReturn:
+        self._write("Exited", code=code)
+        os._exit(code)
+
+    def _write(self, kind: str, **fields: object) -> None:
+        record = {"type": kind, "process": self._name, "at_s": time.monotonic(), **fields}
+        os.write(self._file, json.dumps(record).encode() + b"\n")
+
+
+def _number(variable: str) -> int:
+    return int(os.environ[variable])
+
+
+def _numbers(variable: str) -> list[int]:
+    return [int(part) for part in os.environ[variable].split(",")]
+
+
+if __name__ == "__main__":
+    Probe(sys.argv[1], json.loads(sys.argv[2])).run()

@@ -1,0 +1,191 @@
+"""The outside records that the checkers judge, one JSON object a line.
+
+    clients.jsonl       what clients sent and got
+    faults.jsonl        what was done to the cluster, and what had to hold meanwhile
+    processes-N.jsonl   what the jobs' processes on server N wrote about themselves
+    audit-N.jsonl       what the agent of server N accepted and rejected
+
+None of them is on a disk that is faulted. Every moment is on the monotonic clock, which no clock
+step moves.
+"""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec import Struct, field
+
+from hocket.agent.events import AuditedLaunch
+from hocket.model.api import JobState
+from hocket.model.job import Profile
+from hocket.model.plan import Turns
+
+
+class Record(Struct, frozen=True, tag=True, omit_defaults=True):
+    pass
+
+
+class Order(Struct, frozen=True, omit_defaults=True):
+    """What a client asks for, and what the job's processes then do."""
+
+    life_s: float = 0.0
+    servers: int = 1
+    processes: int = 1  # on each server
+    loop_ms: float = 200.0
+    priority: int = 0
+    restarts: int = 0
+    failures: int = 0  # this many attempts end with code 1
+    orphan: bool = False  # it leaves behind a child that ignores the warning signal
+    changed: bool = False  # it is sent under a key that has already made another job
+
+
+class Seen(Struct, frozen=True, omit_defaults=True):
+    """A job as an answer showed it. Only a status shows the version and what follows it."""
+
+    state: JobState
+    attempt: int = 1
+    cancelled: bool = False
+    reason: str = ""
+    version: int | None = None
+    turns: Turns | None = None
+    profile: Profile | None = None
+    servers: tuple[int, ...] = ()
+
+
+Verb = Literal["submit", "status", "find", "cancel", "switch", "cluster"]
+
+
+class Call(Record, frozen=True):
+    verb: Verb
+    key: str
+    sent_s: float
+    answered_s: float
+    outcome: Literal["done", "refused", "unknown"] = "done"
+    code: str = ""  # of a refusal
+    within_s: float = 10.0  # the time that the client was given
+    replica: int | None = None  # none: the client chose
+    order: Order | None = None
+    job: str = ""
+    duplicate: bool = False
+    seen: Seen | None = None
+    position: int = 0  # of the log, in a view of the cluster
+
+
+class Started(Record, frozen=True):
+    process: str
+    at_s: float
+    key: str
+    job: str
+    attempt: int
+    rank: int
+    server: int
+    servers: tuple[int, ...]
+    slots: tuple[int, ...]
+    pid: int = 0
+    changed: bool = False
+    occupied: tuple[int, ...] = ()  # its slots whose locks another process still held
+    survivors: tuple[int, ...] = ()  # earlier attempts whose locks were still held
+
+
+class Looped(Record, frozen=True):
+    process: str
+    at_s: float  # when it came to the gate
+    version: int
+    turns: Turns | None = None
+    turn_ms: float = 0.0  # the turn that it took, on its server's wall clock
+
+
+class Lingered(Record, frozen=True):
+    """A sign of life from a process's orphan."""
+
+    process: str
+    at_s: float
+
+
+class Exited(Record, frozen=True):
+    process: str
+    at_s: float
+    code: int  # over 128 if it was told to stop
+
+
+class Verdict(Struct, frozen=True):
+    """A line of an agent's audit file."""
+
+    server: int
+    at_s: float = field(name="monotonic_s")
+    verdict: Literal["accept", "reject"]
+    incarnation: str
+    epoch: int
+    position: int | None
+    launches: tuple[AuditedLaunch, ...] = ()
+
+
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "stutter",
+    "partition",
+    "old disk",
+    "empty disk",
+    "full disk",
+    "full store",
+    "clock step",
+    "replay",
+    "no telemetry",
+    "power cut",
+    "kill job",
+    "pause job",
+]
+
+
+class Fault(Record, frozen=True):
+    kind: FaultKind
+    began_s: float
+    ended_s: float
+    servers: tuple[int, ...] = ()
+    replicas: tuple[int, ...] = ()
+    detail: str = ""
+
+
+WindowKind = Literal[
+    "no quorum",  # no intact majority of the store can meet
+    "tolerable",  # something is broken, but there is a quorum and there are free slots
+    "failover",  # it begins when the leader is lost
+    "calm",  # no job of several servers arrives, leaves or is switched
+    "ending",  # all is healed, the jobs have had time to end, and each is asked for once more
+]
+
+
+class Window(Record, frozen=True):
+    kind: WindowKind
+    began_s: float
+    ended_s: float
+
+
+class Episode(Record, frozen=True):
+    """Some faults, their healing, and the wait until every node is back."""
+
+    name: str
+    began_s: float
+    healed_s: float
+    recovered_s: float
+    ailing: str = ""  # what was still not back when the wait ended
+    crashed: tuple[str, ...] = ()  # nodes that ended though no fault ended them
+    missed: str = ""  # the step at which the intended situation did not arise
+
+
+class Setup(Record, frozen=True):
+    rack_of: tuple[int, ...]
+    ahead_s: dict[int, float] = {}  # by server, its monotonic clock less the clients'
+    slack_s: float = 0.0  # how far those may be wrong
+
+
+class RecordFile:
+    """Any number of threads may append."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def append(self, record: Record) -> None:
+        with self._path.open("ab", buffering=0) as file:
+            file.write(msgspec.json.encode(record) + b"\n")

@@ -1,0 +1,133 @@
+"""A lab that is wired for faults, and the means to watch it. It needs a campaign's sandbox."""
+
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+import psutil
+
+from hocket.client import Client, OutcomeUnknown, Refused
+from hocket.lab.lab import Lab
+from hocket.lab.node import Node
+from hocket.model.api import ClusterView
+from hocket.model.cluster import Cluster
+from hocket.scheduler.store.member.process import Etcd
+from hocket.site.config import Replica
+from tests.faults import network, node, store, tap
+from tests.faults.clients import PYTHON_PATH, Clients
+from tests.faults.disks import Disk
+from tests.faults.records import RecordFile, Setup
+from tests.faults.tripwires import Tripwires
+
+PATIENCE_S = 30.0
+
+Value = TypeVar("Value")
+
+
+class Missed(Exception):
+    """The situation that a schedule is after did not arise."""
+
+
+def expect(what: str, look: Callable[[], Value | None], within_s: float = PATIENCE_S) -> Value:
+    """The first true value that `look` gives. A call that fails counts as a false one."""
+    deadline_s = time.monotonic() + within_s
+    while True:
+        with suppress(Refused, OutcomeUnknown):
+            if value := look():
+                return value
+        if time.monotonic() > deadline_s:
+            raise Missed(what)
+        time.sleep(0.05)
+
+
+class Rig:
+    def __init__(self, folder: Path, cluster: Cluster, replicas: int, agents: int, bug: str):
+        """Only the first servers get real agents, if `agents` is less than the cluster has."""
+        self.records = folder / "records"
+        (self.records / "locks").mkdir(parents=True)
+        self.journal = RecordFile(self.records / "faults.jsonl")
+        self.journal.append(Setup(cluster.rack_of))
+        self.network = network.Network(replicas)
+        addresses = [Replica(network.host_of(number)) for number in range(replicas)]
+        self.lab = lab = Lab(
+            cluster, folder / "site", loopback=True, replicas=addresses, keep_folder=True
+        )
+        del lab.agents[agents:]
+        self.expected_servers = agents
+        self.tap = tap.Tap(lab.site)
+        self.wires = Tripwires(self.records)
+        self.clients = Clients(lab.site, self.records)
+        self.disks = {each: Disk(each.data) for each in lab.nodes}
+        for number, replica in enumerate(lab.replicas):
+            self._wire(replica, bug, prefix=network.entering(number))
+        tapped_site = self._tapped_site(folder / "tapped-site")
+        for server, agent in enumerate(lab.agents):
+            self._wire(agent, bug, prefix=[])
+            agent.command += [
+                f"--site={tapped_site}",
+                f"--audit={self.records}/audit-{server}.jsonl",
+            ]
+
+    @property
+    def replicas(self) -> range:
+        return range(len(self.lab.replicas))
+
+    @property
+    def servers(self) -> range:
+        return range(len(self.lab.agents))
+
+    def others(self, *replicas: int) -> list[int]:
+        return [number for number in self.replicas if number not in replicas]
+
+    def view(self, replica: int | None = None) -> ClusterView:
+        return expect("a view of the cluster", self._client(replica).cluster)
+
+    def leader(self, asking: int | None = None) -> int:
+        return [replica.leader for replica in self.view(asking).replicas].index(True)
+
+    def member(self, replica: int) -> list[psutil.Process]:
+        """Its etcd, which a replica that was restarted has adopted, and is not the parent of."""
+        with suppress(psutil.NoSuchProcess):
+            found = Etcd.find(self.lab.replicas[replica].data / "store")
+            return [psutil.Process(etcd.pid) for etcd in found]
+        return []
+
+    def ailing(self) -> str:
+        """What is not whole, if anything."""
+        for replica in self.replicas:
+            try:
+                view = self._client(replica).cluster()
+            except (Refused, OutcomeUnknown) as error:
+                return f"replica {replica} says: {error}"
+            if not all(other.reachable for other in view.replicas):
+                return f"replica {replica} does not reach all the others"
+            if view.servers.get("up", 0) < self.expected_servers:
+                return f"the servers are {view.servers}"
+        if missing := set(self.replicas) - store.voters(self.lab.site):
+            return f"store members {sorted(missing)} do not vote"
+        return ""
+
+    def _client(self, replica: int | None) -> Client:
+        return self.clients.operator if replica is None else self.clients.of_replica[replica]
+
+    def _wire(self, each: Node, bug: str, prefix: list[str]) -> None:
+        wired = [sys.executable, "-m", node.__name__, str(self.records), each.name, bug]
+        each.command = [*prefix, *wired, *each.command[each.command.index("hocket") + 1 :]]
+        each.environment["PYTHONPATH"] = PYTHON_PATH
+
+    def _tapped_site(self, folder: Path) -> Path:
+        """The same site, but that its replicas' addresses are the tap's."""
+        site = self.lab.site
+        folder.mkdir()
+        for path in site.ca_file, site.cluster_file, site.credentials_folder:
+            (folder / path.name).symlink_to(path)
+        (folder / site.site_file.name).write_text(
+            "".join(
+                f'[[replicas]]\nhost = "127.0.0.1"\nagent_port = {tap.FIRST_PORT + replica}\n'
+                for replica in self.replicas
+            )
+        )
+        return folder

@@ -1,0 +1,267 @@
+"""Every fault that can be done to a rig. Each lasts until `heal`, which also writes it down."""
+
+import signal
+import threading
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import Literal
+
+import psutil
+from msgspec.structs import replace
+
+from hocket.lab import processes
+from hocket.lab.node import Node
+from hocket.model import api, routes
+from hocket.model.messages import Desired
+from tests.faults import store
+from tests.faults.clock import SteppedClock
+from tests.faults.history import read_verdicts
+from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
+from tests.faults.rig import Missed, Rig, expect
+from tests.faults.tap import Hold
+from tests.faults.tripwires import Point
+
+Part = Literal["scheduler", "member", "machine"]  # of a replica; the last is both the others
+Amnesia = Literal["old disk", "empty disk"]
+
+
+class Saboteur:
+    def __init__(self, rig: Rig) -> None:
+        self._rig, self._lab = rig, rig.lab
+        self._faults: list[Fault] = []
+        self._undos: list[Callable[[], object]] = []
+        self._killed: set[Node] = set()
+
+    def heal(self) -> tuple[str, ...]:
+        """Returns the nodes that had ended by themselves."""
+        rig = self._rig
+        rig.wires.disarm()
+        rig.network.heal()
+        rig.tap.heal()
+        while self._undos:
+            self._undos.pop()()
+        crashed = [node for node in self._lab.nodes if not (node.alive or node in self._killed)]
+        last_words = tuple(f"{node.name} ({node.last_words()})" for node in crashed)
+        self.restart(*self._lab.nodes)
+        return last_words
+
+    def write_down(self) -> None:
+        """Once the cluster is whole again, since a server is silent until its agent is back."""
+        for fault in self._faults:
+            self._rig.journal.append(replace(fault, ended_s=time.monotonic()))
+        self._faults.clear()
+
+    @contextmanager
+    def window(self, kind: WindowKind) -> Iterator[None]:
+        began_s = time.monotonic()
+        yield
+        self._rig.journal.append(Window(kind, began_s, time.monotonic()))
+
+    def restart(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.start()
+            self._killed.discard(node)
+
+    def kill_agent(self, server: int) -> None:
+        self._note("kill", servers=[server])
+        self._kill(self._lab.agents[server])
+
+    def pause_agent(self, server: int) -> None:
+        self._note("pause", servers=[server])
+        self._pause(self._process_of(self._lab.agents[server]))
+
+    def kill_replica(self, replica: int, part: Part = "machine") -> None:
+        self._note("kill", replicas=[replica], detail=part)
+        if part != "member":
+            self._kill(self._lab.replicas[replica])
+        if part != "scheduler":
+            processes.kill(self._rig.member(replica))
+
+    def pause_replica(self, replica: int, part: Part = "machine") -> None:
+        self._note("pause", replicas=[replica], detail=part)
+        self._pause(self._parts(replica, part))
+
+    def resume(self, node: Node) -> None:
+        processes.send_signal(self._process_of(node), signal.SIGCONT)
+
+    def resume_member(self, replica: int) -> None:
+        processes.send_signal(self._rig.member(replica), signal.SIGCONT)
+
+    def kill_planner(self, replica: int) -> None:
+        self._note("kill", replicas=[replica], detail="planner")
+        family = processes.with_descendants(self._process_of(self._lab.replicas[replica]))
+        processes.kill([each for each in family[1:] if each not in self._rig.member(replica)])
+
+    def stutter_members(self, stopped_s: float = 0.15, running_s: float = 0.05) -> None:
+        """It stands in for slow disks, which a file system in memory cannot be."""
+        self._note("stutter", replicas=self._rig.replicas)
+        members = [each for replica in self._rig.replicas for each in self._rig.member(replica)]
+        healed = threading.Event()
+
+        def stutter() -> None:
+            while not healed.wait(running_s):
+                processes.send_signal(members, signal.SIGSTOP)
+                time.sleep(stopped_s)
+                processes.send_signal(members, signal.SIGCONT)
+
+        threading.Thread(target=stutter).start()
+        self._undos.append(healed.set)
+
+    def cut_power(self, servers: Collection[int] = (), replicas: Collection[int] = ()) -> None:
+        """All at one instant."""
+        self._note("power cut", servers, replicas)
+        nodes = [
+            *(self._lab.agents[n] for n in servers),
+            *(self._lab.replicas[n] for n in replicas),
+        ]
+        machines = [each for replica in replicas for each in self._parts(replica, "machine")]
+        machines += (each for node in nodes for each in self._process_of(node))
+        self._killed.update(nodes)
+        processes.power_off(machines)
+        wanted = {str(server) for server in servers}
+        while left := [
+            each
+            for each in self._lab.processes()
+            if processes.variable_of(each, "HOCKET_SERVER") in wanted and processes.is_alive(each)
+        ]:
+            processes.power_off(processes.with_descendants(left))
+
+    def fence(self, server: int) -> None:
+        """Only for a server whose power is off."""
+        call = self._rig.clients.operator.call
+        expect("a fence", lambda: call(routes.FENCE, api.Reason("it is off"), server=server))
+
+    def trip(self, point: Point, key: str, action: signal.Signals) -> Callable[[], Node]:
+        """Arms a tripwire. The result waits until a node has died or stopped there."""
+        self._rig.wires.arm(point, key, action)
+        began_s = time.monotonic()
+        kind: FaultKind = "kill" if action == signal.SIGKILL else "pause"
+
+        def victim() -> Node:
+            name = expect(f"a node {point}", partial(self._rig.wires.tripped_by, point))
+            node = next(node for node in self._lab.nodes if node.name == name)
+            expect(f"{name} to halt", lambda: not node.alive or _is_stopped(node))
+            self._faults.append(replace(self._fault_of([node], kind, point), began_s=began_s))
+            self._killed.add(node)
+            self._undos.append(partial(self.resume, node))
+            return node
+
+        return victim
+
+    def signal_job(self, started: Started, action: signal.Signals, keeper: bool = False) -> None:
+        try:
+            process = psutil.Process(started.pid)
+            target = (keeper and process.parent()) or process
+        except psutil.NoSuchProcess:
+            raise Missed("a job that still runs") from None
+        kind: FaultKind = "kill job" if action == signal.SIGKILL else "pause job"
+        self._note(kind, servers=[started.server], detail="keeper" if keeper else "")
+        processes.send_signal([target], action)
+        self._undos.append(partial(processes.send_signal, [target], signal.SIGCONT))
+
+    def part(self, pairs: Collection[tuple[int, int]], ports: Collection[int] = ()) -> None:
+        """Drops packets from the first replica of each pair to the second."""
+        self._note("partition", detail=f"replicas {sorted(pairs)}, ports {sorted(ports) or 'all'}")
+        self._rig.network.drop(pairs, ports)
+
+    def isolate(self, replica: int) -> None:
+        """From the other replicas. Its agents and clients still reach it."""
+        others = self._rig.others(replica)
+        self.part([pair for other in others for pair in [(replica, other), (other, replica)]])
+
+    def hold(self, hold: Hold, servers: Iterable[int] | None = None) -> None:
+        """Holds back the agents' messages that match, and all that follows on their connections."""
+        among = set(self._rig.servers if servers is None else servers)
+        self._note("partition", servers=among)
+        self._rig.tap.holds.append(lambda passage: passage.server in among and hold(passage))
+
+    def release(self) -> None:
+        self._rig.tap.holds = []
+
+    def replay(self, *messages: Desired) -> None:
+        """Returns once the agent has judged each."""
+        server, since_s = messages[0].server, time.monotonic()
+        self._note("replay", servers=[server])
+        for message in messages:
+            self._rig.tap.replay(message)
+        wanted = {(message.epoch, message.position) for message in messages}
+
+        def judged() -> bool:
+            verdicts = read_verdicts(self._rig.records, server)
+            return wanted <= {(v.epoch, v.position) for v in verdicts if v.at_s > since_s}
+
+        expect("the agent to judge what was replayed", judged)
+
+    def lose_telemetry(self) -> None:
+        self._note("no telemetry")
+        self._rig.tap.loses_telemetry = True
+
+    def remember_disk(self, node: Node) -> None:
+        writers = self._process_of(node)
+        if node in self._lab.replicas:
+            writers += self._rig.member(self._lab.replicas.index(node))
+        processes.send_signal(writers, signal.SIGSTOP)
+        self._rig.disks[node].remember()
+        processes.send_signal(writers, signal.SIGCONT)
+
+    def swap_disks(self, nodes: Collection[Node], how: Amnesia) -> None:
+        """For empty ones, or those that were last remembered."""
+        self._faults.append(self._fault_of(nodes, how))
+        for disk in (self._rig.disks[node] for node in nodes):
+            (disk.roll_back if how == "old disk" else disk.wipe)()
+
+    def fill_disks(self, nodes: Collection[Node]) -> None:
+        self._faults.append(self._fault_of(nodes, "full disk"))
+        for disk in (self._rig.disks[node] for node in nodes):
+            disk.fill()
+            self._undos.append(disk.make_room)
+
+    def fill_store(self) -> None:
+        self._note("full store")
+        self._undos.append(partial(store.make_room, self._lab.site))
+        if not store.fill(self._lab.site):
+            raise Missed("a full store")
+
+    def step_clock(self, node: Node, by_s: float) -> None:
+        """The healing steps it back."""
+        self._faults.append(self._fault_of([node], "clock step", f"{by_s:+.2f} s"))
+        clock = SteppedClock(self._rig.records, node.name)
+        clock.set_ahead(by_s)
+        self._undos.append(partial(clock.set_ahead, 0.0))
+
+    def _kill(self, node: Node) -> None:
+        self._killed.add(node)
+        node.kill()
+
+    def _pause(self, targets: list[psutil.Process]) -> None:
+        processes.send_signal(targets, signal.SIGSTOP)
+        self._undos.append(partial(processes.send_signal, targets, signal.SIGCONT))
+
+    def _parts(self, replica: int, part: Part) -> list[psutil.Process]:
+        scheduler = [] if part == "member" else self._process_of(self._lab.replicas[replica])
+        return scheduler + ([] if part == "scheduler" else self._rig.member(replica))
+
+    def _process_of(self, node: Node) -> list[psutil.Process]:
+        return [node.process] if node.process else []
+
+    def _note(
+        self,
+        kind: FaultKind,
+        servers: Iterable[int] = (),
+        replicas: Iterable[int] = (),
+        detail: str = "",
+    ) -> None:
+        self._faults.append(Fault(kind, time.monotonic(), 0, (*servers,), (*replicas,), detail))
+
+    def _fault_of(self, nodes: Collection[Node], kind: FaultKind, detail: str = "") -> Fault:
+        servers = tuple(n for n, agent in enumerate(self._lab.agents) if agent in nodes)
+        replicas = tuple(n for n, replica in enumerate(self._lab.replicas) if replica in nodes)
+        return Fault(kind, time.monotonic(), 0, servers, replicas, detail)
+
+
+def _is_stopped(node: Node) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return node.process is not None and node.process.status() == psutil.STATUS_STOPPED
+    return False

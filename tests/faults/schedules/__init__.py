@@ -1,0 +1,36 @@
+"""The schedules by name. Those with a number are the sixteen that docs/fault-testing.md lists.
+
+A schedule injects its faults and returns; whoever plays it heals them. It raises `Missed` if a
+step does not bring about the situation that it is after, so that no run passes by missing.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from tests.faults.schedules import agents, crowd, leaders, mayhem, stores
+from tests.faults.schedules.scene import Scene
+
+SCHEDULES: dict[str, Callable[[Scene], None]] = {
+    "1": leaders.lost_reply,
+    "2": leaders.late_commit,
+    "3": leaders.stale_leader,
+    "4": agents.crash_while_starting,
+    "5": agents.lost_report,
+    "6": agents.old_agent_disk,
+    "7": agents.silent_host,
+    "8": leaders.partial_plan,
+    "9": agents.reordered_plans,
+    "10": agents.cancel_before_start,
+    "11": agents.paused_and_orphaned,
+    "12": agents.half_a_gang,
+    "13-empty": partial(stores.forgetful_voter, how="empty disk"),
+    "13-old": partial(stores.forgetful_voter, how="old disk"),
+    "14": partial(stores.blackout, full_disks=False),
+    "14-full": partial(stores.blackout, full_disks=True),
+    "15": stores.far_behind,
+    "16": crowd.reconnection_storm,
+    "lost-commit": leaders.lost_commit,
+    "calm-failover": leaders.calm_failover,
+    "full-store": stores.full_store,
+    "random": mayhem.mayhem,
+}

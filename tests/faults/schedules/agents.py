@@ -1,0 +1,184 @@
+"""Schedules that strike servers and their agents."""
+
+import signal
+import time
+
+from msgspec.structs import replace
+
+from hocket.model.messages import Desired, Status
+from hocket.model.spec import new_key
+from tests.faults.history import read_starts
+from tests.faults.rig import Missed, expect
+from tests.faults.schedules.scene import BRIEF, RESIDENT, RESIDENT_GANG, Scene, launch_in
+from tests.faults.tap import Passage
+from tests.faults.tripwires import Point
+
+BEYOND_EVERY_LEASE_S = 20.0  # the longest that the scheduler waits for anything is 15 s
+
+
+def crash_while_starting(scene: Scene) -> None:
+    """4. An agent dies before recording, before spawning and after. It gets the order again."""
+    points: list[Point] = ["before recording", "before spawning", "after spawning"]
+    for point in points:
+        key = new_key()
+        victim = scene.faults.trip(point, key, signal.SIGKILL)
+        job = scene.submit(replace(BRIEF, life_s=2.0, restarts=scene.draws.randrange(2)), key)
+        agent = victim()
+        scene.faults.restart(agent)
+        scene.faults.replay(scene.sent(scene.rig.lab.agents.index(agent), key)[0])
+        scene.until_finished(job)
+
+
+def lost_report(scene: Scene) -> None:
+    """5. A job ends unreported. Its agent is wiped, with or without a reboot, and told again."""
+    faults = scene.faults
+    for reboot in False, True:
+        job, (started,) = scene.run(replace(BRIEF, life_s=2.5))
+
+        def reports_its_end(passage: Passage, job_id: str = job.job) -> bool:
+            ranks = passage.message.ranks if isinstance(passage.message, Status) else ()
+            return any(rank.job == job_id and rank.exit for rank in ranks)
+
+        server, agent = started.server, scene.rig.lab.agents[started.server]
+        faults.hold(reports_its_end, [server])
+        scene.held("the report of a job's end", reports_its_end)
+        if reboot:
+            faults.cut_power([server])
+        else:
+            faults.kill_agent(server)
+        faults.swap_disks([agent], "empty disk")
+        scene.rig.tap.lose_held()
+        faults.release()
+        faults.restart(agent)
+        faults.replay(scene.sent(server, job.key)[0])
+        scene.until_finished(job)
+
+
+def old_agent_disk(scene: Scene) -> None:
+    """6. An agent returns to its jobs with an old disk and no quorum, and hears only old orders."""
+    rig, faults = scene.rig, scene.faults
+    job, seen = scene.timed_gang()
+    server, agent = seen.servers[0], rig.lab.agents[seen.servers[0]]
+    faults.remember_disk(agent)
+    scene.depose()
+    old = _plans_so_far(scene, job.key, server)
+    faults.replay(old[0])
+    faults.kill_agent(server)
+    faults.swap_disks([agent], "old disk")
+    for replica in rig.replicas:
+        faults.isolate(replica)
+    faults.restart(agent)
+    with faults.window("no quorum"):
+        faults.replay(*old)
+        scene.wait(2)
+
+
+def reordered_plans(scene: Scene) -> None:
+    """9. Old plans come out of order and twice, before and after their agent restarts."""
+    job, seen = scene.timed_gang()
+    server = scene.draws.choice(seen.servers)
+    old = _plans_so_far(scene, job.key, server)
+    scene.faults.replay(*reversed(old), old[0])
+    scene.faults.kill_agent(server)
+    scene.faults.restart(scene.rig.lab.agents[server])
+    scene.faults.replay(old[-1], old[0])
+    incarnation = old[-1].incarnation
+    expect("a registration", lambda: scene.rig.tap.sent[server][-1].incarnation != incarnation)
+    scene.faults.replay(*scene.draws.sample(old, len(old)))
+
+
+def _plans_so_far(scene: Scene, key: str, server: int) -> list[Desired]:
+    """Switches a timed job off and on, and returns the orders for its last three versions."""
+
+    def by_version() -> dict[int, Desired]:
+        launches = ((launch_in(one, key), one) for one in scene.sent(server, key))
+        return {launch.version: one for launch, one in launches if launch}
+
+    before = len(by_version())
+    for on in False, True:
+        scene.switch(scene.load.jobs[key], on)
+        scene.wait(0.5)
+    expect("a new version of a plan", lambda: len(by_version()) > before)
+    return list(by_version().values())[-3:]
+
+
+def silent_host(scene: Scene) -> None:
+    """7. Servers are cut off for longer than any timeout, while the queue overflows."""
+    _, (alone,) = scene.run(replace(RESIDENT, restarts=1))
+    _, gang = scene.run(RESIDENT_GANG)
+    silent = {alone.server, gang[0].server}
+    scene.faults.hold(lambda _: True, silent)
+    with scene.faults.window("tolerable"):
+        end_s = time.monotonic() + BEYOND_EVERY_LEASE_S
+        servers = scene.rig.clients.operator.servers
+        expect("silence", lambda: all(servers()[server].state == "silent" for server in silent))
+        scene.flood(life_s=3.0)
+        expect("a queue", lambda: scene.rig.view().jobs.get("queued"))
+        time.sleep(max(0, end_s - time.monotonic()))
+
+
+def cancel_before_start(scene: Scene) -> None:
+    """10. The cancellation overtakes the start. Both come again when the slot has a new job."""
+    key = new_key()
+
+    def starts_it(passage: Passage) -> bool:
+        launch = launch_in(passage.message, key)
+        return launch is not None and not launch.stop
+
+    scene.faults.hold(starts_it)
+    job = scene.submit(RESIDENT, key)
+    server = scene.held("the order to start", starts_it).server
+    scene.cancel(job)
+    scene.until(job, "cancelled")
+    start, stop = scene.sent(server, key)[0], scene.sent(server, key)[-1]
+    launch = launch_in(start, key)
+    assert launch
+    _refill(scene, server, launch.slots[0])
+    scene.faults.release()
+    scene.faults.replay(start, stop, start)
+
+
+def paused_and_orphaned(scene: Scene) -> None:
+    """11. A job with an orphan is paused, and so is its keeper. It is cancelled and replaced."""
+    for keeper_too in False, True:
+        job, (started,) = scene.run(replace(RESIDENT, orphan=True))
+        scene.faults.signal_job(started, signal.SIGSTOP)
+        if keeper_too:
+            scene.faults.signal_job(started, signal.SIGSTOP, keeper=True)
+        scene.cancel(job)
+        _refill(scene, started.server, started.slots[0])
+        scene.until(job, "cancelled")
+
+
+def _refill(scene: Scene, server: int, slot: int) -> None:
+    since_s = time.monotonic()
+    scene.flood()
+
+    def is_taken() -> bool:
+        starts = read_starts(scene.rig.records)
+        return any(s.at_s > since_s and s.server == server and slot in s.slots for s in starts)
+
+    expect("another job on the slot", is_taken)
+
+
+def half_a_gang(scene: Scene) -> None:
+    """12. Some ranks start. Then the leader dies, and so does the server of the last."""
+    key = new_key()
+
+    def starts_the_last(passage: Passage) -> bool:
+        launch = launch_in(passage.message, key)
+        return launch is not None and (launch.attempt, launch.rank) == (1, 2)
+
+    scene.faults.hold(starts_the_last)
+    job = scene.submit(replace(RESIDENT_GANG, life_s=4.0, restarts=scene.draws.randrange(2)), key)
+    server = scene.held("the order for the last rank", starts_the_last).server
+    if len(scene.starts(key, at_least=2)) > 2:
+        raise Missed("half a gang")
+    scene.faults.cut_power([server])
+    scene.depose()
+    scene.faults.release()
+    if scene.draws.random() < 0.5:
+        scene.faults.fence(server)
+    else:
+        scene.faults.restart(scene.rig.lab.agents[server])
+    scene.until_finished(job)

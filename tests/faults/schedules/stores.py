@@ -1,0 +1,94 @@
+"""Schedules that strike the store."""
+
+import time
+from functools import partial
+
+from hocket.model import api, routes
+from tests.faults.rig import Missed, expect
+from tests.faults.saboteur import Amnesia
+from tests.faults.schedules.scene import BRIEF, Scene
+
+ELECTIONS_S = 12.0  # many times what a restart and an election take
+
+
+def forgetful_voter(scene: Scene, how: Amnesia) -> None:
+    """13. A and B commit, B forgets, A is cut off, and B and C are left to elect a leader."""
+    rig, faults = scene.rig, scene.faults
+    if len(rig.replicas) != 3:
+        raise Missed("a store of three")
+    a, b, c = scene.draws.sample(rig.replicas, 3)
+    faults.remember_disk(rig.lab.replicas[b])
+    faults.isolate(c)
+    scene.wait(0.5)
+    jobs = [scene.submit(BRIEF) for _ in range(5)]
+    faults.isolate(a)
+    faults.kill_replica(b)
+    faults.swap_disks([rig.lab.replicas[b]], how)
+    rig.network.heal([(b, c), (c, b)])
+    faults.restart(rig.lab.replicas[b])
+    end_s = time.monotonic() + ELECTIONS_S
+    while time.monotonic() < end_s:
+        with faults.window("no quorum"):
+            for replica in b, c:
+                scene.load.look(scene.draws.choice(jobs), replica)
+                scene.load.submit(BRIEF, replica=replica)
+            scene.wait(0.5)
+
+
+def blackout(scene: Scene, full_disks: bool) -> None:
+    """14. All power goes right after acknowledgements, and the agents' disks lose some writes.
+
+    A file system in memory keeps what was not synced. So the agents, and one store member, are
+    rolled back to an earlier moment, which loses more than a power cut could.
+    """
+    rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
+    forgetful = [*lab.agents, scene.draws.choice(lab.replicas)]
+    for node in forgetful:
+        faults.remember_disk(node)
+    if full_disks:
+        faults.fill_disks(lab.nodes)
+    list(scene.helpers.map(lambda _: scene.submit(BRIEF), range(16)))
+    faults.cut_power(rig.servers, rig.replicas)
+    if full_disks:
+        faults.restart(*lab.nodes)
+        scene.wait(8)
+    else:
+        faults.swap_disks(forgetful, "old disk")
+
+
+def far_behind(scene: Scene) -> None:
+    """15. A replica hears nothing until the log it needs is gone. It is asked, then made leader."""
+    rig, faults = scene.rig, scene.faults
+    deaf = scene.draws.choice(rig.others(rig.leader()))
+    before = {number: _snapshots(scene, number, "Wrote") for number in rig.replicas}
+    loaded = _snapshots(scene, deaf, "Loaded")
+    faults.part([(other, deaf) for other in rig.others(deaf)])
+
+    def compacted_twice() -> bool:
+        scene.load.look(scene.submit(BRIEF), deaf)
+        rig.clients.cluster(deaf)
+        return sum(_snapshots(scene, n, "Wrote") - before[n] for n in rig.replicas) >= 2
+
+    with faults.window("tolerable"):
+        expect("two snapshots", compacted_twice, within_s=60)
+        scene.wait(5)
+    rig.network.heal()
+    hand_over = partial(rig.clients.operator.call, routes.HANDOVER, api.Handover(str(deaf)))
+    expect("a handover", lambda: rig.clients.cluster(deaf) and hand_over())
+    if _snapshots(scene, deaf, "Loaded") == loaded:
+        raise Missed("a replica that is behind the log")
+    scene.until_finished(scene.submit(BRIEF))
+
+
+def _snapshots(scene: Scene, replica: int, verb: str) -> int:
+    lines = scene.rig.lab.replicas[replica].log.read_text().splitlines()
+    return sum(f'"{verb} ' in line and "snapshot" in line for line in lines)
+
+
+def full_store(scene: Scene) -> None:
+    """The store reaches its quota, and the leader dies while it is full."""
+    leader = scene.rig.leader()
+    scene.faults.fill_store()
+    expect("a refusal", lambda: scene.load.submit(BRIEF, replica=leader).outcome == "refused")
+    scene.faults.kill_replica(leader, "scheduler")
+    scene.wait(3)
