@@ -14,8 +14,8 @@ import msgspec
 from msgspec import Struct
 
 from hocket.lab.lab import READY_TIMEOUT_S, lab_cluster
-from tests.faults.checkers.deadlines import RECOVERY_S
 from tests.faults.clients import PYTHON_PATH
+from tests.faults.health import await_recovery
 from tests.faults.load import Load
 from tests.faults.records import Episode
 from tests.faults.rig import Missed, Rig, expect
@@ -89,8 +89,7 @@ def _play(scene: Scene, name: str) -> Episode:
         missed = str(error)
     crashed = scene.faults.heal()
     healed_s = time.monotonic()
-    while (ailing := rig.ailing()) and time.monotonic() < healed_s + RECOVERY_S:
-        time.sleep(0.2)
+    ailing = await_recovery(rig.ailing)
     episode = Episode(name, began_s, healed_s, time.monotonic(), ailing, crashed, missed)
     with suppress(Missed):  # the checkers say so, if nothing runs
         for job in list(scene.load.unfinished.values()):

@@ -106,11 +106,12 @@ def read_history(folder: Path) -> History:
     """Safe to call while the run goes on."""
     records = _read(folder / "faults.jsonl", Setup | Fault | Window | Episode)
     records += _read(folder / "clients.jsonl", Call)
-    setup = next(record for record in records if isinstance(record, Setup))
+    origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
     for name, kinds in ("processes", _Sign), ("audit", Verdict):
         for path in folder.glob(f"{name}-*.jsonl"):
-            ahead_s = setup.ahead_s.get(int(path.stem.removeprefix(f"{name}-")), 0.0)
-            records += (replace(line, at_s=line.at_s - ahead_s) for line in _read(path, kinds))
+            origin = path.stem.replace(name, "origin")
+            later_s = origins_s.get(origin, 0.0) - origins_s.get("origin-clients", 0.0)
+            records += (replace(line, at_s=line.at_s + later_s) for line in _read(path, kinds))
     return History(records)
 
 

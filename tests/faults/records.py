@@ -4,6 +4,7 @@
     faults.jsonl        what was done to the cluster, and what had to hold meanwhile
     processes-N.jsonl   what the jobs' processes on server N wrote about themselves
     audit-N.jsonl       what the agent of server N accepted and rejected
+    origin-N            on separate machines, the Unix time at which N's monotonic clock was 0
 
 None of them is on a disk that is faulted. Every moment is on the monotonic clock, which no clock
 step moves.
@@ -176,8 +177,7 @@ class Episode(Record, frozen=True):
 
 class Setup(Record, frozen=True):
     rack_of: tuple[int, ...]
-    ahead_s: dict[int, float] = {}  # by server, its monotonic clock less the clients'
-    slack_s: float = 0.0  # how far those may be wrong
+    slack_s: float = 0.0  # how far apart the clocks of separate machines may be
 
 
 class RecordFile:

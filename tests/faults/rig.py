@@ -16,7 +16,7 @@ from hocket.model.api import ClusterView
 from hocket.model.cluster import Cluster
 from hocket.scheduler.store.member.process import Etcd
 from hocket.site.config import Replica
-from tests.faults import network, node, store, tap
+from tests.faults import health, network, node, tap
 from tests.faults.clients import PYTHON_PATH, Clients
 from tests.faults.disks import Disk
 from tests.faults.records import RecordFile, Setup
@@ -96,19 +96,7 @@ class Rig:
         return []
 
     def ailing(self) -> str:
-        """What is not whole, if anything."""
-        for replica in self.replicas:
-            try:
-                view = self._client(replica).cluster()
-            except (Refused, OutcomeUnknown) as error:
-                return f"replica {replica} says: {error}"
-            if not all(other.reachable for other in view.replicas):
-                return f"replica {replica} does not reach all the others"
-            if view.servers.get("up", 0) < self.expected_servers:
-                return f"the servers are {view.servers}"
-        if missing := set(self.replicas) - store.voters(self.lab.site):
-            return f"store members {sorted(missing)} do not vote"
-        return ""
+        return health.ailing(self.lab.site, self.clients, self.expected_servers)
 
     def _client(self, replica: int | None) -> Client:
         return self.clients.operator if replica is None else self.clients.of_replica[replica]

@@ -15,7 +15,7 @@ from hocket.lab import processes
 from hocket.lab.node import Node
 from hocket.model import api, routes
 from hocket.model.messages import Desired
-from tests.faults import store
+from tests.faults import ballast
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
 from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
@@ -220,8 +220,8 @@ class Saboteur:
 
     def fill_store(self) -> None:
         self._note("full store")
-        self._undos.append(partial(store.make_room, self._lab.site))
-        if not store.fill(self._lab.site):
+        self._undos.append(partial(ballast.remove, self._lab.site))
+        if not ballast.fill_store(self._lab.site):
             raise Missed("a full store")
 
     def step_clock(self, node: Node, by_s: float) -> None:

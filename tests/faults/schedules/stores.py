@@ -45,9 +45,10 @@ def blackout(scene: Scene, full_disks: bool) -> None:
     forgetful = [*lab.agents, scene.draws.choice(lab.replicas)]
     for node in forgetful:
         faults.remember_disk(node)
+    list(scene.helpers.map(lambda _: scene.submit(BRIEF), range(16)))
     if full_disks:
         faults.fill_disks(lab.nodes)
-    list(scene.helpers.map(lambda _: scene.submit(BRIEF), range(16)))
+        list(scene.helpers.map(lambda n: scene.load.submit(BRIEF, replica=n), [*rig.replicas] * 5))
     faults.cut_power(rig.servers, rig.replicas)
     if full_disks:
         faults.restart(*lab.nodes)

@@ -1,0 +1,44 @@
+"""Whether a cluster is whole: every replica answers, every member votes, every server is up."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from hocket.client import OutcomeUnknown, Refused
+from hocket.scheduler.store.gateway import Gateway
+from hocket.scheduler.store.member.peers import Peers
+from hocket.scheduler.store.member.rules import leading
+from hocket.site.config import Site
+from hocket.site.tls import store_context
+from tests.faults.checkers.deadlines import RECOVERY_S
+from tests.faults.clients import Clients
+
+
+def ailing(site: Site, clients: Clients, servers: int) -> str:
+    """What is not whole, if anything."""
+    for replica, client in enumerate(clients.of_replica):
+        try:
+            view = client.cluster()
+        except (Refused, OutcomeUnknown) as error:
+            return f"replica {replica} says: {error}"
+        if not all(other.reachable for other in view.replicas):
+            return f"replica {replica} does not reach all the others"
+        if view.servers.get("up", 0) < servers:
+            return f"the servers are {view.servers}"
+    if missing := set(range(len(site.replicas))) - asyncio.run(_voters(site)):
+        return f"store members {sorted(missing)} do not vote"
+    return ""
+
+
+def await_recovery(look: Callable[[], str]) -> str:
+    """What still ails the cluster at the deadline."""
+    deadline_s = time.monotonic() + RECOVERY_S
+    while (complaint := look()) and time.monotonic() < deadline_s:
+        time.sleep(0.2)
+    return complaint
+
+
+async def _voters(site: Site) -> set[int]:
+    gateway = Gateway(store_context(site, 0))
+    async with gateway.session:
+        return set(leading(await Peers(gateway.session, site).view()))

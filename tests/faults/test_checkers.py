@@ -1,0 +1,175 @@
+"""Every checker passes a good history, and fails on hand-made bad ones."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.events import AuditedLaunch
+from hocket.model.api import JobState
+from hocket.model.job import Profile
+from hocket.model.plan import Turns
+from tests.faults.checkers import CHECKERS, judge
+from tests.faults.history import History
+from tests.faults.records import (
+    Call,
+    Episode,
+    Exited,
+    Fault,
+    Lingered,
+    Looped,
+    Order,
+    Record,
+    Seen,
+    Setup,
+    Started,
+    Verdict,
+    Window,
+)
+
+Line = Record | Verdict
+
+TURNS = Turns(200.0, 50.0, 10.0)
+
+
+def shown(at_s: float, state: JobState, **more: Any) -> Call:
+    return Call("status", "k", at_s, at_s + 0.01, job="1", seen=Seen(state, servers=(0, 2), **more))
+
+
+def accept(at_s: float, epoch: int = 2, version: int = 1, server: int = 0, **more: Any) -> Verdict:
+    launch = replace(AuditedLaunch("1", 1, version, TURNS, False), **more)
+    return Verdict(server, at_s, "accept", "boot", epoch, int(at_s * 10), (launch,))
+
+
+def loop(at_s: float, version: int = 1, process: str = "a") -> Looped:
+    return Looped(process, at_s, version, TURNS, turn_ms=1050.0)
+
+
+def view(at_s: float, position: int) -> Call:
+    return Call("cluster", "", at_s, at_s + 0.01, replica=0, position=position)
+
+
+# A gang of two is submitted at 1 s, runs from 2 s to 5 s, and is asked for at the end.
+SUBMIT = Call("submit", "k", 1.0, 1.1, order=Order(3.0, servers=2), job="1")
+FIRST = Started("a", 2.0, "k", "1", 1, 0, 0, (0, 2), (0,))
+SECOND = replace(FIRST, process="b", rank=1, server=2)
+EXIT = Exited("a", 5.0, 0)
+RUNNING = shown(3.0, "running", version=1, turns=TURNS)
+END = shown(100.5, "succeeded")
+GOOD: list[Line] = [
+    Setup(rack_of=(0, 0, 1, 1)),
+    Episode("harmless", 0.1, 0.5, 0.6),
+    *(SUBMIT, accept(1.9), accept(1.9, server=2), FIRST, SECOND),
+    *(loop(2.5), loop(2.5, process="b"), RUNNING, loop(4.5), EXIT, Exited("b", 5.0, 0)),
+    *(Window("ending", 100.0, 101.0), END),
+]
+
+CANCEL = replace(shown(3.5, "stopping", cancelled=True), verb="cancel")
+FAILED = shown(100.5, "failed")
+OTHER = replace(FIRST, process="c", key="other", job="2", at_s=6.0)
+RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
+NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
+CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
+CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
+
+# The promise, what its checker must say, the lines that are taken out, and those that are put in.
+BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
+    ("P1", "later not found", [], [NOT_FOUND]),
+    ("P1", "could not be asked for", [END], []),
+    ("P1", "is still queued", [END], [shown(100.5, "queued")]),
+    ("P1", "said to have succeeded", [EXIT], []),
+    ("P1", "nobody asked", [END], [shown(100.5, "cancelled")]),
+    ("P1", "none was lost", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(1,))]),
+    ("P1", "none was lost", [END], [FAILED, CUT_OFF]),
+    ("P1", "restarts left", [SUBMIT, END], [RESTARTABLE, FAILED]),
+    ("P2", "rank 0 2 times", [], [replace(FIRST, process="c", at_s=6.0)]),
+    ("P2", "ran as jobs", [], [replace(OTHER, key="k")]),
+    ("P2", "its user allowed 1", [], [replace(FIRST, process="c", at_s=6.0, attempt=2)]),
+    ("P2", "one placement", [SECOND], [replace(SECOND, servers=(1, 2))]),
+    ("P2", "earlier attempt", [], [replace(FIRST, process="c", at_s=4.0, attempt=2)]),
+    ("P2", "earlier attempt", [], [replace(OTHER, key="k", attempt=2, survivors=(1,))]),
+    ("P3", "slot 0", [], [replace(OTHER, at_s=4.0)]),
+    ("P3", "slot 0", [], [OTHER, Lingered("a", 7.0)]),
+    ("P3", "slot 0", [], [replace(OTHER, occupied=(0,))]),
+    ("P4", "epoch 1 after 2", [], [replace(accept(3.0, epoch=1), incarnation="next boot")]),
+    ("P4", "no such order", [accept(1.9)], [replace(accept(1.9), verdict="reject")]),
+    ("P4", "never accepted", [], [replace(accept(4.6, version=2), verdict="reject"), loop(4.7, 2)]),
+    ("P5", "version 1 of job 1", [], [replace(loop(4.6), turns=replace(TURNS, shift_ms=250.0))]),
+    ("P5", "version 1 of job 1", [], [accept(3.0, turns=None)]),
+    ("P5", "version 1 of job 1", [], [shown(4.0, "running", version=1)]),
+    ("P5", "another origin", [], [replace(loop(4.6), turn_ms=1060.0)]),
+    ("P6", "from version 2 to 1", [], [loop(4.6, 2), loop(4.7, 1)]),
+    ("P6", "back to version 1", [], [accept(3.0, version=2), accept(3.1)]),
+    ("P7", "while it was cut off", [EXIT], [CUT_OFF, Exited("a", 20.0, 0)]),
+    ("P7", "an older plan", [], [accept(2.1, version=2)]),
+    ("P7", "nobody had told", [EXIT], [CUT_OFF, Exited("a", 5.0, 143)]),
+    ("P7", "nobody had told", [EXIT], [CUT_OFF]),
+    ("P8", "yet made a job", [SUBMIT], [replace(SUBMIT, outcome="refused", job="")]),
+    ("P8", "took 20.0 s", [], [Call("submit", "slow", 1.0, 21.0, "unknown")]),
+    ("P8", "different job", [], [replace(SUBMIT, order=Order(changed=True), duplicate=True)]),
+    ("P8", "under a used key", [FIRST], [replace(FIRST, changed=True)]),
+    ("P9", "position 4 after 5", [], [view(1.0, 5), view(2.0, 4)]),
+    ("P9", "state='starting'", [], [shown(4.0, "starting")]),
+    ("P9", "version=0", [], [shown(4.0, "running", version=0)]),
+    ("P9", "cancelled=False", [], [CANCEL]),
+    ("P9", "before anyone had asked", [END], [shown(4.0, "stopping", cancelled=True)]),
+    ("P9", "answer to its cancellation", [], [replace(RUNNING, verb="cancel")]),
+    ("P9", "new attempt", [], [CANCEL, replace(OTHER, key="k", attempt=2)]),
+    ("P9", "still ran", [], [shown(4.0, "succeeded")]),
+    ("P9", "ended as each", [], [shown(6.0, "failed")]),
+    ("P9", "made anew", [], [replace(SUBMIT, sent_s=2.0, answered_s=2.1)]),
+    ("P9", "made jobs", [], [replace(SUBMIT, job="2", duplicate=True)]),
+    ("P9", "each of the keys", [], [replace(SUBMIT, key="other")]),
+    ("P9", "not found after", [], [NOT_FOUND]),
+    ("P10", "no intact majority", [], [Window("no quorum", 2.9, 3.1)]),
+    ("P10", "from before it", [], [view(1.0, 5), Fault("old disk", 1.2, 1.5), view(2.0, 4)]),
+    ("P10", "before its start", [], [replace(accept(1.9), at_s=3.0, incarnation="next boot")]),
+    ("P11", "no new job ran", [], [Episode("late", 1.0, 1.5, 1.6)]),
+    ("P11", "not whole", [], [Episode("partly", 0.1, 0.5, 0.6, ailing="a member")]),
+    ("P11", "crashed", [], [Episode("fatal", 0.1, 0.5, 0.6, crashed=("replica0",))]),
+    ("P11", "with a quorum", [], [Window("tolerable", 1.5, 30.0)]),
+    ("P12", "stood still", [EXIT], [Exited("a", 20.0, 0)]),
+    ("P12", "uses no link", [FIRST], [replace(FIRST, servers=(0, 1)), loop(4.6, 2)]),
+    ("P12", "nothing had changed", [], CALM),
+    ("P12", "failover", [], [Window("failover", -20.0, -19.0)]),
+]
+
+# What looks wrong, and is allowed.
+EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
+    ("P1", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(2,))]),
+    ("P1", [END, RUNNING], [FAILED, CUT_OFF]),
+    ("P3", [], [OTHER]),
+    ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
+    ("P8", [SUBMIT], [replace(SUBMIT, outcome="unknown", job="")]),
+    ("P9", [], [replace(shown(4.0, "starting"), sent_s=2.0)]),
+    ("P12", [EXIT], [Fault("pause job", 4.6, 19.0, servers=(0,)), Exited("a", 20.0, 0)]),
+    ("P12", [], [*CALM, shown(4.5, "running", version=2, profile=Profile(9, 0.4, 1))]),
+]
+
+
+def changed(without: Sequence[Line], added: Sequence[Line]) -> History:
+    assert all(line in GOOD for line in without)
+    return History([*(line for line in GOOD if line not in without), *added])
+
+
+def test_a_good_history_passes() -> None:
+    assert judge(History(GOOD)) == []
+
+
+@pytest.mark.parametrize(("promise", "words", "without", "added"), BAD)
+def test_a_bad_history_fails(
+    promise: str, words: str, without: Sequence[Line], added: Sequence[Line]
+) -> None:
+    assert words in "\n".join(CHECKERS[promise](changed(without, added)))
+
+
+@pytest.mark.parametrize(("promise", "without", "added"), EXCUSED)
+def test_what_is_allowed_passes(
+    promise: str, without: Sequence[Line], added: Sequence[Line]
+) -> None:
+    assert list(CHECKERS[promise](changed(without, added))) == []
+
+
+def test_every_checker_is_shown_to_fail() -> None:
+    assert {promise for promise, *_ in BAD} == set(CHECKERS)
