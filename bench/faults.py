@@ -18,18 +18,17 @@ from tests.faults.history import read_history
 from tests.faults.schedules import SCHEDULES
 from tests.faults.tally import tally
 
+CROWD = 3000
 SHOWN = 40
 
 
-def plan(seed: int, clusters: int, minutes: float) -> list[Campaign]:
-    """The named schedules are dealt out twice. One cluster has five replicas, and one a crowd."""
+def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
+    """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
     named = [name for name in SCHEDULES if name not in ("16", "random")] * 2
     random.Random(seed).shuffle(named)
-    return [
-        *(Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)),
-        Campaign(["1", "3", "14", "15"], seed + clusters, 60 * minutes, replicas=5),
-        Campaign(["16"], seed + clusters + 1, crowd=3000, jobs_per_s=2.0),
-    ]
+    of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
+    of_five = Campaign(["1", "3", "14", "15"], seed + clusters, 60 * minutes, replicas=5)
+    return [[*of_three, of_five], [Campaign(["16"], seed, crowd=CROWD)]]
 
 
 def main() -> int:
@@ -37,18 +36,18 @@ def main() -> int:
     add = parser.add_argument
     add("--seed", type=int, default=random.SystemRandom().randrange(10**6))
     add("--minutes", type=float, default=10.0, help="random schedules fill the time that is left")
-    add("--clusters", type=int, default=3, help="of three replicas, beside the two special ones")
+    add("--clusters", type=int, default=3, help="of three replicas, beside one of five")
     add("--only", nargs="+", choices=SCHEDULES, help="play just these, on one cluster")
     add("--replicas", type=int, default=3, help="with --only")
     add("--keep", action="store_true", help="keep the records even if all is well")
     options = parser.parse_args()
-    campaigns = plan(options.seed, options.clusters, options.minutes)
+    rounds = plan(options.seed, options.clusters, options.minutes)
     if options.only:
-        crowd = 3000 * ("16" in options.only)
-        campaigns = [Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)]
+        crowd = CROWD * ("16" in options.only)
+        rounds = [[Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
-    result = run(campaigns, folder)
+    result = run(rounds, folder)
     failed = bool(result["violations"] or result["unfinished"])
     if not (failed or options.keep):
         shutil.rmtree(folder)
@@ -56,14 +55,17 @@ def main() -> int:
     return failed
 
 
-def run(campaigns: list[Campaign], folder: Path) -> dict[str, object]:
+def run(rounds: list[list[Campaign]], folder: Path) -> dict[str, object]:
+    campaigns = [campaign for together in rounds for campaign in together]
     folders = [folder / str(number) for number in range(len(campaigns))]
-    running = [launch(*pair) for pair in zip(campaigns, folders, strict=True)]
-    try:
-        codes = [process.wait() for process in running]
-    finally:
-        for process in running:
-            process.kill()
+    codes: list[int] = []
+    for together in rounds:
+        running = list(map(launch, together, folders[len(codes) :]))
+        try:
+            codes += [process.wait() for process in running]
+        finally:
+            for process in running:
+                process.kill()
     histories = [read_history(each / "records") for each in folders]
     violations = [f"cluster {n}: {what}" for n, one in enumerate(histories) for what in judge(one)]
     print(*violations[:SHOWN], sep="\n", file=sys.stderr)

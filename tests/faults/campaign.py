@@ -40,10 +40,10 @@ class Campaign(Struct, frozen=True):
     seed: int
     random_for_s: float = 0.0  # after those, random ones until it has run this long
     replicas: int = 3
-    servers: int = 20
+    servers: int = 22
     crowd: int = 0  # further servers, whose agents schedule 16 brings
-    jobs_per_s: float = 8.0
-    gangs: int = 4
+    jobs_per_s: float = 9.0
+    gangs: int = 6
     bug: str = "none"
 
 

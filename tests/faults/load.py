@@ -135,7 +135,7 @@ class Load:
     def _submit_gang(self) -> None:
         draws = self._draws
         if len(self.steady_gangs()) < self.gangs:
-            life_s, loop_ms = draws.uniform(3, 7), draws.uniform(196, 204)
+            life_s, loop_ms = draws.uniform(2, 5), draws.uniform(196, 204)
             restarts = draws.choice([0, 0, 1])
             self._see_through(Order(life_s, GANG_SERVERS, loop_ms=loop_ms, restarts=restarts))
 

@@ -79,6 +79,12 @@ class Saboteur:
         if part != "scheduler":
             processes.kill(self._rig.member(replica))
 
+    def drop_every_agent(self) -> None:
+        """By killing every replica, but not its store member."""
+        self._note("kill", range(self._lab.cluster.servers), self._rig.replicas, "scheduler")
+        for replica in self._lab.replicas:
+            self._kill(replica)
+
     def pause_replica(self, replica: int, part: Part = "machine") -> None:
         self._note("pause", replicas=[replica], detail=part)
         self._pause(self._parts(replica, part))
@@ -110,23 +116,21 @@ class Saboteur:
         self._undos.append(healed.set)
 
     def cut_power(self, servers: Collection[int] = (), replicas: Collection[int] = ()) -> None:
-        """All at one instant."""
+        """Everything is frozen first, so that no process sees another die."""
         self._note("power cut", servers, replicas)
-        nodes = [
-            *(self._lab.agents[n] for n in servers),
-            *(self._lab.replicas[n] for n in replicas),
-        ]
-        machines = [each for replica in replicas for each in self._parts(replica, "machine")]
-        machines += (each for node in nodes for each in self._process_of(node))
+        nodes = [self._lab.replicas[n] for n in replicas] + [self._lab.agents[n] for n in servers]
         self._killed.update(nodes)
-        processes.power_off(machines)
-        wanted = {str(server) for server in servers}
-        while left := [
-            each
-            for each in self._lab.processes()
-            if processes.variable_of(each, "HOCKET_SERVER") in wanted and processes.is_alive(each)
-        ]:
-            processes.power_off(processes.with_descendants(left))
+        names = {str(server) for server in servers}
+        frozen: set[psutil.Process] = set()
+        running = {each for node in nodes for each in self._process_of(node)}
+        running.update(each for replica in replicas for each in self._rig.member(replica))
+        while running:
+            processes.send_signal(running, signal.SIGSTOP)
+            frozen |= running
+            everyone = self._lab.processes()
+            jobs = [p for p in everyone if processes.variable_of(p, "HOCKET_SERVER") in names]
+            running = set(processes.with_descendants([*frozen, *jobs])) - frozen
+        processes.power_off(list(frozen))
 
     def fence(self, server: int) -> None:
         """Only for a server whose power is off."""

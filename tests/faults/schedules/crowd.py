@@ -50,8 +50,7 @@ def reconnection_storm(scene: Scene) -> None:
     for node in *lab.replicas, *scene.draws.sample(lab.agents, 3):
         faults.step_clock(node, scene.draws.uniform(-30, 30))
     faults.stutter_members()
-    for replica in rig.replicas:
-        faults.kill_replica(replica, "scheduler")
+    faults.drop_every_agent()
     faults.restart(*lab.replicas)
 
     expect("a new leader", lambda: rig.view().epoch > epoch)
