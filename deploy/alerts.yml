@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: Store member {{ $labels.member }} is near its quota.
           runbook: The store or its disk is full
+      - alert: HocketPlannerIsFailing
+        expr: max(hocket_planner_failing) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: The planner keeps dying, so jobs are placed by best-fit and not timed.
+          runbook: Bursts collide
       - alert: HocketLeaderKeepsChanging
         expr: max(changes(hocket_epoch[15m])) > 5
         labels: {severity: ticket}

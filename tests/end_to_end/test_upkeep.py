@@ -90,6 +90,8 @@ def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
 def test_the_example_alerts_use_metrics_that_exist(lab: Lab) -> None:
     alerts = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
     context = client_context(lab.site, lab.site.person())
-    with urlopen(f"{lab.site.replicas[0].api_url}/metrics", context=context) as answer:
+    url = lab.site.replicas[0].api_url
+    urlopen(f"{url}/v1/whoami", context=context).close()  # so that a request has been timed
+    with urlopen(f"{url}/metrics", context=context) as answer:
         served = set(re.findall(r"^hocket_\w+", answer.read().decode(), re.MULTILINE))
     assert set(re.findall(r"hocket_\w+", alerts)) <= served

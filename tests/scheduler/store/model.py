@@ -11,7 +11,7 @@ from dataclasses import dataclass, field, replace
 from msgspec import structs
 
 from hocket.scheduler.store.member import rules
-from hocket.scheduler.store.member.rules import Joining, Position, Roll, Running, Stop, Stopped
+from hocket.scheduler.store.member.rules import Busy, Position, Roll, Running, Stop, Stopped
 
 Rules = Callable[[int, rules.View, float], rules.Instruction]
 Log = tuple[int, ...]
@@ -116,7 +116,7 @@ class World:
                 yield
                 if peer == me or self.calm or self.random.random() > 0.02:
                     view[peer] = self.members[peer].status
-            if rules.leading(view) or not member.runs:
+            if rules.leading(view) or rules.missing(view) or not member.runs:
                 led_at = self._now
             instruction = self._decide(me, view, (self._now - led_at) / 50)
             yield
@@ -150,7 +150,7 @@ class World:
 
     def _join(self, me: int, through: int) -> Iterator[None]:
         member, peer = self.members[me], self.members[through].disk
-        member.status = Joining()
+        member.status = Busy()
         if not peer:
             return
         generation = peer.generation

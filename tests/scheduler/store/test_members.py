@@ -44,6 +44,22 @@ def test_a_forgetful_member_and_a_stale_one_make_no_quorum(tmp_path: Path, disk:
     asyncio.run(story())
 
 
+def test_a_disk_that_changes_while_its_member_waits_is_read_again(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            old = members.copy_disk(A)
+            await members.write(1)
+            await members.until_voting(A, B, C)
+            await members.kill(A, B, C)
+            await members.start(A, B)
+            await members.until_saying(A, "replica 2 may hold writes")
+            members.swap_disk(A, old)
+            await members.start(C)
+            assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
 def test_a_rejoined_member_has_everything(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_members(tmp_path) as members:
@@ -54,6 +70,9 @@ def test_a_rejoined_member_has_everything(tmp_path: Path) -> None:
                 members.swap_disk(member, copy)
                 await members.start(member)
                 await members.until_voting(A, B, C)
+            await members.stop_replica(A, B, C)
+            await members.start(A, B, C)
+            await members.until_voting(A, B, C)
             assert await members.written() == list(range(10))
 
     asyncio.run(story())
@@ -113,9 +132,8 @@ def test_the_operator_recovers_without_a_member_which_may_then_return(tmp_path: 
             await members.write(1)
             with pytest.raises(HocketError, match="nothing to recover"):
                 await operator.recover(frozenset())
-            await members.stop_replica(C)
-            await members.kill(A, B)
-            await members.start(A, B)
+            await members.kill(B, C)
+            await members.start(B)
             await members.until_saying(A, "hocket store recover")
             await operator.recover(await operator.absent())
             members.store = members.new_client()

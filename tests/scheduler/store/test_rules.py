@@ -112,7 +112,7 @@ def test_no_run_loses_a_write_and_every_run_heals(count: int) -> None:
 def test_the_model_catches_rules_that_trust_a_majority_of_disks(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(rules, "_missing", lambda view: [0] if view.count(None) > 1 else [])
+    monkeypatch.setattr(rules, "missing", lambda view: [0] if view.count(None) > 1 else [])
     monkeypatch.setattr(Roll, "is_whole", True)
     with pytest.raises(AssertionError, match="serves without writes"):
         for seed in SEEDS:

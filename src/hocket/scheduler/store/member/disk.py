@@ -6,6 +6,7 @@ pledged-N        the highest generation that it has pledged
 scratch/         unfinished work
 """
 
+import contextlib
 import os
 import shutil
 import tempfile
@@ -20,6 +21,8 @@ from hocket.scheduler.store.member.rules import Position
 
 DATA = "etcd"
 SEED = "seed.db"
+LOG = "etcd.log"
+MOST_LOG_BYTES = 2**24
 _LIFE = "life.json"
 
 
@@ -50,6 +53,16 @@ class Disk:
         if current is None or life is None:
             return None
         return Position(life.generation, *wal.last_entry(current / DATA / "member" / "wal"))
+
+    def stamp(self) -> object:
+        """Changes if the disk is mounted, swapped or wiped while its member is stopped."""
+        files = sorted(self.folder.glob(f"member-*/{DATA}/member/wal/*.wal"))
+        return [(file, (facts := file.stat()).st_ino, facts.st_ctime_ns) for file in files]
+
+    def trim_log(self) -> None:
+        with contextlib.suppress(OSError):
+            if (current := self.current()) and (current / LOG).stat().st_size > MOST_LOG_BYTES:
+                os.truncate(current / LOG, 0)
 
     def next_generation(self) -> int:
         """Counting from the clock also outranks disks that an operator's order has left out."""
@@ -91,6 +104,13 @@ class Disk:
     def _sync_folder(self, entry: Path) -> None:
         for path in (entry, self.folder, self.folder.parent):
             sync(path)
+
+
+def last_words(folder: Path) -> str:
+    try:
+        return (folder / LOG).read_text(errors="replace").splitlines()[-1][:600]
+    except (OSError, IndexError):
+        return "nothing"
 
 
 def sync(path: Path) -> None:

@@ -10,10 +10,9 @@ from pathlib import Path
 from typing import Self
 
 from hocket.model.errors import HocketError
-from hocket.scheduler.store.member.disk import DATA
+from hocket.scheduler.store.member.disk import DATA, LOG
 from hocket.scheduler.store.programs import ENVIRONMENT, find_programs
 
-LOG = "etcd.log"
 GRACE_S = 2.0  # enough to hand over leadership
 
 
@@ -56,14 +55,11 @@ class Etcd:
 
     def lives_in(self, folder: Path | None) -> bool:
         """False once it has ended, or its folder has been deleted or swapped under it."""
+        cwd = f"/proc/{self.pid}/cwd"
         try:
-            return self.is_alive() and folder is not None and folder.samefile(self._cwd)
+            return self.is_alive() and folder is not None and folder.samefile(cwd)
         except OSError:
             return False
-
-    @property
-    def _cwd(self) -> str:
-        return f"/proc/{self.pid}/cwd"
 
     async def stop(self, grace_s: float = 0.0) -> None:
         with contextlib.suppress(TimeoutError):
@@ -76,13 +72,6 @@ class Etcd:
                 os.kill(self.pid, how)
         while self.is_alive():  # noqa: ASYNC110 (it may not be our child, so nothing tells us)
             await asyncio.sleep(0.02)
-
-
-def last_words(folder: Path) -> str:
-    try:
-        return (folder / LOG).read_text(errors="replace").splitlines()[-1][:600]
-    except (OSError, IndexError):
-        return "nothing"
 
 
 async def run_tool(program: Path, *arguments: object, cwd: Path) -> None:

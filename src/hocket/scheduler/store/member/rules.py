@@ -29,6 +29,8 @@ from msgspec import Struct
 
 PATIENCE_S = 4.0  # for an election; well above the time that one takes
 
+Standing = Literal["behind", "caught up", "voter"]  # the first two are learners
+
 
 class Position(Struct, frozen=True, order=True):
     """How far on a member's log is."""
@@ -74,8 +76,11 @@ class Roll(Struct, frozen=True):
 
     @property
     def furthest(self) -> int | None:
-        """The member whose log is furthest on, unless that log was only just begun."""
-        member = max(self.disks, key=self.disks.__getitem__, default=None)
+        """The member whose log is furthest on, unless that log was only just begun.
+
+        Ties fall by chance, so that a member that fails to make the seed is not chosen for ever.
+        """
+        member = max(self.disks, key=lambda m: (self.disks[m], self.present[m].name), default=None)
         return member if member is not None and self.disks[member].index else None
 
     @property
@@ -90,18 +95,18 @@ class Stopped(Struct, frozen=True, tag=True):
     pledge: str | None = None  # a roll's name
 
 
-class Joining(Struct, frozen=True, tag=True):
-    pass
+class Busy(Struct, frozen=True, tag=True):
+    """Its process does not run, and its disk is being read or replaced."""
 
 
 class Running(Struct, frozen=True, tag=True):
     generation: int
     roll: str | None = None  # the one that it was founded from, whose seed it offers
-    standing: Literal["behind", "caught up", "voter"] = "voter"  # the first two are learners
+    standing: Standing = "voter"
     led: bool = False  # it is a voter that answers, and knows of a leader
 
 
-Status = Stopped | Joining | Running
+Status = Stopped | Busy | Running
 View = Sequence[Status | None]  # by member; none for one that does not answer
 
 
@@ -157,8 +162,16 @@ def leading(view: View) -> dict[int, Running]:
     return {member: status for member, status in led.items() if status.generation == newest}
 
 
+def missing(view: View) -> list[int]:
+    """The members that do not answer, and must be waited for."""
+    silent = [member for member, status in enumerate(view) if status is None]
+    if len(silent) >= majority(len(view)):
+        return silent
+    return [m for m in silent if not any(m in order.without for order in _orders(view))]
+
+
 def decide(me: int, view: View, leaderless_s: float) -> Instruction:
-    """`leaderless_s` is how long it has been since this member started or last saw a leader."""
+    """`leaderless_s` is how long all have been there with no leader, while this member ran."""
     mine = view[me]
     if isinstance(mine, Running):
         return _while_running(mine, view, leaderless_s)
@@ -176,8 +189,8 @@ def _while_running(mine: Running, view: View, leaderless_s: float) -> Instructio
         if mine.standing == "caught up":
             return Promote(member)
         return Wait("it is catching up" if mine.standing == "behind" else "")
-    if missing := _missing(view):
-        return Wait(_waiting_for(missing))
+    if absent := missing(view):
+        return Wait(_waiting_for(absent))
     if len(stopped) >= majority(len(view)) or (stopped and leaderless_s > PATIENCE_S):
         return Halt("too few members are running to elect a leader")
     return Wait("the store is electing a leader")
@@ -190,9 +203,9 @@ def _while_stopped(me: int, mine: Stopped, view: View) -> Instruction:
     if not _ordered("restore", view):
         for member, status in leading(view).items():
             return Join(member, status.generation)
-    if missing := _missing(view):
-        return Wait(_waiting_for(missing))
-    if any(isinstance(status, Running | Joining) for status in view):
+    if absent := missing(view):
+        return Wait(_waiting_for(absent))
+    if any(isinstance(status, Running | Busy) for status in view):
         return Wait("the members that still run have yet to elect a leader or to stop")
     return _while_all_are_stopped(me, mine, view)
 
@@ -241,16 +254,9 @@ def _ordered(kind: str, view: View) -> bool:
     return any(order.kind == kind for order in _orders(view))
 
 
-def _missing(view: View) -> list[int]:
-    silent = [member for member, status in enumerate(view) if status is None]
-    if len(silent) >= majority(len(view)):
-        return silent
-    return [m for m in silent if not any(m in order.without for order in _orders(view))]
-
-
-def _waiting_for(missing: list[int]) -> str:
+def _waiting_for(absent: list[int]) -> str:
     return (
-        f"the store has no leader, and replica {' and '.join(map(str, missing))} may hold writes "
+        f"the store has no leader, and replica {' and '.join(map(str, absent))} may hold writes "
         "that no other disk has; bring it back, or if it is gone for good run "
         "`hocket store recover`"
     )

@@ -13,8 +13,8 @@ from pathlib import Path
 from hocket.model.errors import HocketError
 from hocket.scheduler.store.client import RESTORED_KEY
 from hocket.scheduler.store.member import wal
-from hocket.scheduler.store.member.disk import DATA, SEED
-from hocket.scheduler.store.member.process import Etcd, last_words, run_tool
+from hocket.scheduler.store.member.disk import DATA, SEED, last_words
+from hocket.scheduler.store.member.process import Etcd, run_tool
 from hocket.scheduler.store.programs import find_programs
 
 _SOCKET = "client:0"

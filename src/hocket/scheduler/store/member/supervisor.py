@@ -16,19 +16,19 @@ from hocket.model.errors import HocketError
 from hocket.scheduler.store import metrics
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member import rules, upkeep
-from hocket.scheduler.store.member.disk import SEED, Disk, Life
+from hocket.scheduler.store.member.disk import SEED, Disk, Life, last_words
 from hocket.scheduler.store.member.membership import Membership, new_peer_url
 from hocket.scheduler.store.member.peers import Peers, Report
-from hocket.scheduler.store.member.process import LOG, Etcd, last_words
-from hocket.scheduler.store.member.rules import Joining, Order, Roll, Running, Stop, Stopped, View
+from hocket.scheduler.store.member.process import Etcd
+from hocket.scheduler.store.member.rules import Busy, Order, Roll, Running, Stop, Stopped, View
 from hocket.scheduler.store.member.seed import make_seed, unpack
 from hocket.site.config import Site
 from hocket.site.tls import supervisor_context
 
 HURRIED_S = 0.05  # between looks, just after something has changed
 RELAXED_S = 0.5
+LONGEST_LOOK_S = 2.0  # any longer, and this process was paused
 ORDER_LIFE_S = 60.0
-MOST_LOG_BYTES = 2**24
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +37,7 @@ class Supervisor:
     def __init__(
         self, site: Site, me: int, folder: Path, gateway: Gateway, quota_bytes: int
     ) -> None:
-        self.status: rules.Status = Joining()
+        self.status: rules.Status = Busy()
         self.note = "it is starting"
         self._site, self._me, self._gateway, self._quota_bytes = site, me, gateway, quota_bytes
         self._replica = site.replicas[me]
@@ -48,7 +48,9 @@ class Supervisor:
         self._life: Life | None = None
         self._pledged: Roll | None = None
         self._order: Order | None = None  # given, and not yet taken up
-        self._changed_s = self._led_s = time.monotonic()
+        self._stamp: object = None  # of the disk, when its position was read
+        self._changed_s = self._looked_s = time.monotonic()
+        self._leaderless_s = 0.0
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -63,12 +65,12 @@ class Supervisor:
             context = supervisor_context(self._site, self._me)
             address = self._replica.host, self._replica.supervisor_port
             await web.TCPSite(runner, *address, ssl_context=context).start()
+            await self._adopt()
             yield
         finally:
             await runner.cleanup()
 
     async def run(self) -> None:
-        await self._adopt()
         while True:
             try:
                 await self._take_stock()
@@ -87,7 +89,7 @@ class Supervisor:
         for etcd in Etcd.find(self._disk.folder):
             if life and etcd.lives_in(self._disk.current()):
                 log.info("Adopting store member process %d, which kept running", etcd.pid)
-                self._enter(etcd, life)
+                self._enter(etcd, life, "voter")
             else:
                 log.info("Ending store process %d, because its folder is not in use", etcd.pid)
                 await etcd.stop()
@@ -98,24 +100,25 @@ class Supervisor:
         if self._etcd and not self._etcd.lives_in(current):
             words = last_words(current) if current else "nothing"
             await self._halt(f"it ended or lost its folder; it last said {words}")
-        if self._order and self._order.kind == "restore":
-            await self._halt("an operator ordered a restore")
+        if self._order:
+            await self._halt("an operator gave an order")
         if self._etcd:
-            self._order = None
             await self._check_health()
-        elif not isinstance(self.status, Stopped) or self._order or self._order_has_lapsed():
+        elif self._stop_is_out_of_date():
             first_start = Order("create") if self._site.new_store_file.exists() else None
             order, self._order = self._order or first_start, None
-            position = await asyncio.to_thread(self._disk.position)
-            self._stop_anew(position, order)
+            self._become(Busy())
+            self._stamp = self._disk.stamp()
+            self._stop_anew(await asyncio.to_thread(self._disk.position), order)
+
+    def _stop_is_out_of_date(self) -> bool:
+        if not isinstance(self.status, Stopped) or self._order or self._stamp != self._disk.stamp():
+            return True
+        return bool(self.status.stop.order) and time.monotonic() - self._changed_s > ORDER_LIFE_S
 
     def _stop_anew(self, position: rules.Position | None, order: Order | None) -> None:
         stop = Stop(secrets.token_hex(8), self._disk.next_generation(), position, order)
         self._become(Stopped(stop))
-
-    def _order_has_lapsed(self) -> bool:
-        assert isinstance(self.status, Stopped)
-        return bool(self.status.stop.order) and time.monotonic() - self._changed_s > ORDER_LIFE_S
 
     async def _check_health(self) -> None:
         assert isinstance(self.status, Running) and self._life
@@ -124,27 +127,34 @@ class Supervisor:
             if position and position.index >= self._life.joined_at:
                 self._become(structs.replace(self.status, standing="caught up"))
         elif self.status.standing == "voter":
-            led = False
-            with contextlib.suppress(OutcomeUnknown):
-                health = await upkeep.ask_health(self._gateway, self._replica.store_url)
-                led = True
-                metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / self._quota_bytes)
-                await self._janitor.tidy(health)
-            self._become(structs.replace(self.status, led=led))
-        with contextlib.suppress(OSError):
-            etcd_log = (self._disk.current() or self._disk.folder) / LOG
-            if etcd_log.stat().st_size > MOST_LOG_BYTES:
-                etcd_log.write_bytes(b"")
+            await self._check_voter(self.status)
+        self._disk.trim_log()
+
+    async def _check_voter(self, status: Running) -> None:
+        try:
+            health = await upkeep.ask_health(self._gateway, self._replica.store_url)
+        except OutcomeUnknown:
+            self._become(structs.replace(status, led=False))
+            return
+        if health.is_learner:  # it was adopted halfway through joining
+            self._become(structs.replace(status, standing="behind"))
+            return
+        self._become(structs.replace(status, led=True))
+        metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / self._quota_bytes)
+        with contextlib.suppress(OutcomeUnknown):
+            await self._janitor.tidy(health)
 
     async def _look(self) -> View:
         view = await self._peers.view()
         view[self._me] = self.status
-        if rules.leading(view):
-            self._led_s = time.monotonic()
+        before_s, self._looked_s = self._looked_s, time.monotonic()
+        self._leaderless_s += min(self._looked_s - before_s, LONGEST_LOOK_S)
+        if rules.leading(view) or rules.missing(view):
+            self._leaderless_s = 0.0
         return view
 
     async def _step(self, view: View) -> None:
-        match rules.decide(self._me, view, time.monotonic() - self._led_s):
+        match rules.decide(self._me, view, self._leaderless_s):
             case rules.Wait(why):
                 self._say(why)
             case rules.Halt(why):
@@ -172,7 +182,7 @@ class Supervisor:
 
     async def _join(self, through: int, generation: int) -> None:
         self._say("it is joining as a new learner, because its disk may be out of date")
-        self._become(Joining())
+        self._become(Busy())
         peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
         membership = Membership(self._gateway, self._site, through)
@@ -200,6 +210,8 @@ class Supervisor:
                 backup = Path(order.backup) if order else None
                 source = {"disk": self._disk.current(), "backup": backup}.get(how.source)
                 await make_seed(scratch, source, how.may_have_lost)
+                if self._stamp != self._disk.stamp():
+                    raise HocketError("its disk changed after the members had compared theirs")
             replicas = enumerate(self._site.replicas)
             members = ",".join(f"replica-{n}={replica.store_peer_url}" for n, replica in replicas)
             life = Life(roll.generation, self._replica.store_peer_url, roll.name)
@@ -207,7 +219,7 @@ class Supervisor:
             await unpack(scratch / SEED, scratch, founding)
             await self._begin(life, scratch, members)
         except (HocketError, OSError):
-            self._become(Joining())  # a pledge is good for one try
+            self._become(Busy())  # a pledge is good for one try
             raise
 
     async def _begin(self, life: Life, scratch: Path, members: str) -> None:
@@ -216,7 +228,7 @@ class Supervisor:
         folder = await asyncio.to_thread(self._disk.begin, life, scratch)
         if self._site.new_store_file.exists():  # otherwise the folder may be read-only
             self._site.new_store_file.unlink(missing_ok=True)
-        self._enter(Etcd.start(folder, settings), life)
+        self._enter(Etcd.start(folder, settings), life, "voter" if life.roll else "behind")
 
     def _membership(self, life: Life, members: str) -> dict[str, object]:
         return {
@@ -225,9 +237,9 @@ class Supervisor:
             "initial-cluster": members,
         }
 
-    def _enter(self, etcd: Etcd, life: Life) -> None:
-        self._etcd, self._life, self._led_s = etcd, life, time.monotonic()
-        self._become(Running(life.generation, life.roll, "voter" if life.roll else "behind"))
+    def _enter(self, etcd: Etcd, life: Life, standing: rules.Standing) -> None:
+        self._etcd, self._life, self._leaderless_s = etcd, life, 0.0
+        self._become(Running(life.generation, life.roll, standing))
 
     def _become(self, status: rules.Status) -> None:
         if status != self.status:

@@ -27,6 +27,7 @@ class _Header(Struct):
 
 class Health(Struct, rename="camel"):
     header: _Header
+    is_learner: bool = False
     raft_index: int = 0  # the last that it knows to be committed
     db_size: int = 0
     db_size_in_use: int = 0
