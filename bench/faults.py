@@ -12,7 +12,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tests.faults.campaign import Campaign, launch
+from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
 from tests.faults.schedules import SCHEDULES
@@ -24,7 +24,7 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    named = [name for name in SCHEDULES if name not in ("16", "random")] * 2
+    named = [name for name in SCHEDULES if name not in ("16", *RANDOM)] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
     of_five = Campaign(["1", "3", "14", "15"], seed + clusters, 60 * minutes, replicas=5)

@@ -25,6 +25,7 @@ from tests.faults.schedules.scene import BRIEF, UNTIL_CANCELLED_S, Scene
 
 SERVERS_A_RACK = 2
 SLOTS = 4
+RANDOM = ["random", "random", "minority"]
 TRIES = 3  # at a schedule whose situation does not arise; every try is judged
 
 # Its own users, network, mounts and process ids. When its first process ends, all of it is gone.
@@ -77,7 +78,7 @@ def _run(campaign: Campaign, folder: Path) -> None:
             if not (episode.missed and whole):
                 break
     while whole and time.monotonic() < end_s:
-        whole = not _play(scene, "random").ailing
+        whole = not _play(scene, scene.draws.choice(RANDOM)).ailing
     rig.journal.append(load.end())
 
 

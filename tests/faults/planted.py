@@ -72,8 +72,8 @@ def let_a_wiped_member_vote(kept: Path) -> None:
     start, adopt = Etcd.start, Supervisor._adopt
 
     def remembering_start(folder: Path, settings: Mapping[str, object]) -> Etcd:
-        life = (folder / "life.json").read_text()
-        kept.write_text(json.dumps([life, settings], default=str))
+        if (life := folder / "life.json").exists():
+            kept.write_text(json.dumps([life.read_text(), settings], default=str))
         return start(folder, settings)
 
     def restart_as_before(supervisor: Supervisor) -> Awaitable[None]:

@@ -32,5 +32,6 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "lost-commit": leaders.lost_commit,
     "calm-failover": leaders.calm_failover,
     "full-store": stores.full_store,
+    "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }

@@ -108,13 +108,12 @@ def silent_host(scene: Scene) -> None:
     _, gang = scene.run(RESIDENT_GANG)
     silent = {alone.server, gang[0].server}
     scene.faults.hold(lambda _: True, silent)
-    with scene.faults.window("tolerable"):
-        end_s = time.monotonic() + BEYOND_EVERY_LEASE_S
-        servers = scene.rig.clients.operator.servers
-        expect("silence", lambda: all(servers()[server].state == "silent" for server in silent))
-        scene.flood(life_s=3.0)
-        expect("a queue", lambda: scene.rig.view().jobs.get("queued"))
-        time.sleep(max(0, end_s - time.monotonic()))
+    end_s, servers = time.monotonic() + BEYOND_EVERY_LEASE_S, scene.rig.clients.operator.servers
+    expect("silence", lambda: all(servers()[server].state == "silent" for server in silent))
+    scene.flood(life_s=3.0)
+    expect("a queue", lambda: scene.rig.view().jobs.get("queued"))
+    scene.carry_on()
+    time.sleep(max(0, end_s - time.monotonic()))
 
 
 def cancel_before_start(scene: Scene) -> None:

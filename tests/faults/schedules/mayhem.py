@@ -32,9 +32,19 @@ class Mayhem:
         self._scene, self._draws, self._faults = scene, scene.draws, scene.faults
         self._rig, self._lab = scene.rig, scene.rig.lab
         self._leader = scene.rig.leader()
+        self._suspects = [self._leader, *self._draws.sample(self._rig.replicas, 2)]
         self._forgetful = self._replica()
 
-    def play(self) -> None:
+    def strike_one_replica(self) -> None:
+        """Whatever is done to just one, the others must carry on before it is healed."""
+        self._suspects = [self._forgetful]
+        strikes = [self._kill_replica, self._pause_replica, self._forget_replica]
+        strikes += [self._part] * 3 + [self._fill_disk, self._step_clock]
+        for strike in self._draws.choices(strikes, k=self._draws.randint(1, 2)):
+            strike()
+        self._scene.carry_on()
+
+    def strike_anywhere(self) -> None:
         strikes: list[Callable[[], None]] = [
             *[self._kill_replica, self._pause_replica, self._part, self._forget_replica] * 2,
             *[self._kill_agent, self._cut_agents, self._cut_power],
@@ -49,7 +59,7 @@ class Mayhem:
         self._scene.wait(0.0, self._draws.choice([1.0, 3.0, 8.0]))
 
     def _replica(self) -> int:
-        return self._draws.choice([self._leader, self._draws.choice(self._rig.replicas)])
+        return self._draws.choice(self._suspects)
 
     def _server(self) -> int:
         return self._draws.choice(self._rig.servers)
@@ -62,7 +72,8 @@ class Mayhem:
 
     def _forget_replica(self) -> None:
         node = self._lab.replicas[self._forgetful]
-        self._faults.kill_replica(self._forgetful)
+        self._faults.kill_replica(self._forgetful, self._draws.choice(["member", "machine"]))
+        self._scene.wait(0.0, self._draws.choice([0.0, 2.0]))
         self._faults.swap_disks([node], self._draws.choice(AMNESIAS))
         self._faults.restart(node)
 
@@ -122,4 +133,8 @@ class Mayhem:
 
 
 def mayhem(scene: Scene) -> None:
-    Mayhem(scene).play()
+    Mayhem(scene).strike_anywhere()
+
+
+def minority(scene: Scene) -> None:
+    Mayhem(scene).strike_one_replica()

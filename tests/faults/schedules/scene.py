@@ -4,18 +4,21 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from hocket.model.api import FINISHED, JobState
 from hocket.model.messages import Desired, Launch
 from hocket.model.spec import new_key
+from tests.faults.checkers.deadlines import TOLERATING_S
 from tests.faults.history import read_starts
 from tests.faults.load import Job, Load
 from tests.faults.records import Call, Order, Seen, Started
-from tests.faults.rig import Rig, expect
+from tests.faults.rig import Missed, Rig, expect
 from tests.faults.saboteur import Saboteur
 from tests.faults.tap import Passage
 
+TIMEOUTS_S = 7.0  # by when every node has given up on any other
 URGENT = 10
 UNTIL_CANCELLED_S = 3600.0
 
@@ -95,6 +98,18 @@ class Scene:
         asked = self.rig.others(old)[0]
         expect("another leader", lambda: self.rig.leader(asked) != old)
         return self.rig.leader(asked)
+
+    def carry_on(self) -> None:
+        """With the faults still in force, and their timeouts run out, a new job must run."""
+        self.wait(TIMEOUTS_S)
+        with self.faults.window("tolerable"), suppress(Missed):
+
+            def runs() -> bool:
+                key = self.load.submit(BRIEF).key
+                self.wait(0.5)
+                return bool(read_starts(self.rig.records, key))
+
+            expect("a new job", runs, TOLERATING_S)
 
     def sent(self, server: int, key: str) -> list[Desired]:
         """Every desired state with this job in it that a replica has sent towards the server."""

@@ -70,9 +70,8 @@ def far_behind(scene: Scene) -> None:
         rig.clients.cluster(deaf)
         return sum(_snapshots(scene, n, "Wrote") - before[n] for n in rig.replicas) >= 2
 
-    with faults.window("tolerable"):
-        expect("two snapshots", compacted_twice, within_s=60)
-        scene.wait(5)
+    scene.carry_on()
+    expect("two snapshots", compacted_twice, within_s=60)
     rig.network.heal()
     hand_over = partial(rig.clients.operator.call, routes.HANDOVER, api.Handover(str(deaf)))
     expect("a handover", lambda: rig.clients.cluster(deaf) and hand_over())
