@@ -5,6 +5,7 @@ import asyncio
 import gc
 import json
 import secrets
+import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
@@ -13,10 +14,10 @@ from pathlib import Path
 import uvloop
 
 from bench.scale import failovers, floods, starts
-from bench.scale.dashboard import dashboard
 from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
 from bench.scale.soak import soak
+from bench.scale.verdict import violations
 from hocket.lab.teardown import claim_folder
 from hocket.site.create import local_replicas
 
@@ -55,7 +56,6 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
     "failovers": _failovers,
     "overload": _overload,
     "soak": soak,
-    "dashboard": dashboard,
 }
 
 
@@ -71,6 +71,7 @@ async def measure(part: str, options: argparse.Namespace) -> Figures:
         figures = await rig.fill()
         say(f"{part} begins with {figures}")
         figures |= await PARTS[part](rig, replicas)
+        figures["violations"] = await violations(rig)
         replicas.note_memory()
         rig.users.close()
         return figures | {f"{name}_mib": mib for name, mib in replicas.peak_mib.items()}
@@ -82,7 +83,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=3000)
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
-    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-2])
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-1])
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--keep", type=Path, help="a new folder, to keep the sites and logs in")
     options = parser.parse_args()
@@ -94,6 +95,7 @@ def main() -> None:
         say(json.dumps(found))
         figures |= {name: max(value, figures.get(name, value)) for name, value in found.items()}
     print(json.dumps(figures))
+    sys.exit(1 if figures["violations"] else 0)
 
 
 main()

@@ -18,6 +18,7 @@ from bench.scale import failovers, floods
 from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, use_all_files
 from bench.scale.users import Users
+from bench.scale.verdict import violations
 from hocket.lab.keeper import Keeper
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Replica, Site, load_site
@@ -45,7 +46,7 @@ async def _load(site: Site, folder: Path, keeper: Keeper, first_s: float) -> obj
     if time.time() > first_s - failovers.NOTICE_S:
         raise TimeoutError("the site was not ready by the first fault; name a later time")
     figures |= await failovers.observe(rig, first_s)
-    return figures
+    return figures | {"violations": await violations(rig)}
 
 
 def main() -> None:

@@ -26,11 +26,10 @@ from hocket.scheduler.store.client import Store
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.timeouts import RETRY_S, until
 from hocket.site.config import Site, load_site
-from hocket.site.create import local_replicas
 from hocket.site.identity import identity_of
 from hocket.site.tls import server_context, store_context
 
-HOST = "127.0.0.1"
+HOST = "127.0.0.2"
 LOADING_S = 120.0
 
 
@@ -70,7 +69,7 @@ class StaleLeader:
     """Its address is in every agent's list from the start, and refuses until it is unleashed."""
 
     def __init__(self, site: Site, folder: Path, keeper: Keeper) -> None:
-        self.address = HOST, local_replicas(1)[0].agent_port
+        self.address = HOST, site.replicas[0].agent_port
         self._site = site
         self._folder = folder
         self._keeper = keeper

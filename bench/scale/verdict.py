@@ -1,0 +1,121 @@
+"""A run's records, put before the promise checkers of tests/faults.
+
+P7, P11 and P12 are about processes that stall and faults of other kinds. The rows' own figures
+stand in for them: `disturbed_jobs`, `failover_s` and the times to start.
+"""
+
+import math
+import time
+from collections.abc import AsyncIterator, Iterator
+from typing import Any
+
+from msgspec.structs import replace
+
+from bench.scale import records
+from bench.scale.rig import Rig, say
+from bench.scale.traffic import USERS
+from bench.scale.users import WITHIN_S, Call
+from hocket.model import api, routes
+from hocket.model.plan import Plan
+from hocket.model.routes import ANSWER_WITHIN_S
+from tests.faults import records as checked
+from tests.faults.checkers import CHECKERS
+from tests.faults.history import History
+
+PROMISES = ("P1", "P2", "P3", "P4", "P5", "P6", "P8", "P9", "P10")
+REMEMBERED_S = 600.0  # the soak fills the history so fast that older jobs may be forgotten
+_VERBS: dict[object, checked.Verb] = {routes.STATUS: "status", routes.CANCEL: "cancel"}
+
+
+async def violations(rig: Rig) -> int:
+    """Asks once more for every job that was ever acknowledged, and judges the whole run."""
+    found = [call for user in USERS async for call in _last_look(rig, user)]
+    rig.witness.catch_up()
+    calls = [*_client_records(rig.users.calls), *found]
+    calls += _missing(calls, found)
+    ended_s = {one.job: one.at_s for one in rig.witness.records if isinstance(one, records.Ended)}
+    calls = [
+        call
+        for call in calls
+        if call.code != "not_found" or call.sent_s < ended_s.get(call.job, math.inf) + REMEMBERED_S
+    ]
+    history = History([checked.Setup(()), *calls, *_server_records(rig.witness.records)])
+    broken = [f"{name}: {what}" for name in PROMISES for what in CHECKERS[name](history)]
+    for sentence in broken[:20]:
+        say(sentence)
+    say(f"checked {len(calls)} calls and {len(history.processes)} ranks: {len(broken)} violations")
+    return len(broken)
+
+
+async def _last_look(rig: Rig, user: str) -> AsyncIterator[checked.Call]:
+    query = api.JobQuery(limit=1000)
+    while True:
+        call = await rig.users.call(routes.JOBS, user, query)
+        for job in call.result.jobs:
+            yield checked.Call(
+                "find", job.key, call.sent_s, call.answered_s, job=job.job, seen=_seen(job)
+            )
+        if not call.result.more:
+            return
+        query = replace(query, before=call.result.jobs[-1].job)
+
+
+def _missing(calls: list[checked.Call], found: list[checked.Call]) -> list[checked.Call]:
+    listed, now_s = {call.key for call in found}, time.time()
+    return [
+        checked.Call("find", call.key, now_s, now_s, "refused", "not_found", job=call.job)
+        for call in calls
+        if call.verb == "submit" and call.outcome == "done" and call.key not in listed
+    ]
+
+
+def _client_records(calls: list[Call[Any]]) -> Iterator[checked.Call]:
+    keys: dict[str, str] = {}
+    for call in calls:
+        answer, times_s = call.answer, (call.sent_s, call.answered_s)
+        if isinstance(call.given, api.Submission):
+            record = checked.Call("submit", call.given.key, *times_s, order=checked.Order())
+        else:
+            record = checked.Call(_VERBS[call.route], keys[call.job], *times_s, job=call.job)
+        record = replace(record, within_s=WITHIN_S + ANSWER_WITHIN_S)
+        match answer:
+            case api.Acknowledgement(job, duplicate):
+                keys[job] = record.key
+                yield replace(record, job=job, duplicate=duplicate)
+            case api.Problem("unknown"):
+                yield replace(record, outcome="unknown")
+            case api.Problem(code):
+                yield replace(record, outcome="refused", code=code)
+            case _:
+                yield replace(record, seen=_seen(answer))
+
+
+def _seen(job: api.JobSummary) -> checked.Seen:
+    seen = checked.Seen(job.state, job.attempt, job.cancelled, job.reason)
+    if isinstance(job, api.JobDetail):
+        return replace(seen, version=job.version, turns=job.plan.turns)
+    return seen
+
+
+def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | checked.Verdict]:
+    alive: dict[tuple[int, str, int], str] = {}
+    for number, one in enumerate(all_):
+        if isinstance(one, records.Audited):
+            it = one.audit
+            stamp = it.incarnation, it.epoch, it.position
+            yield checked.Verdict(one.server, one.at_s, it.verdict, *stamp, it.launches)
+            continue
+        process = alive.setdefault(place := (one.server, one.job, one.attempt), str(number))
+        match one:
+            case records.Began():
+                alive[place] = process = str(number)
+                rank = one.job, one.attempt, one.rank, one.server, one.servers, one.slots
+                yield checked.Started(process, one.at_s, one.key, *rank)
+            case records.Planned(plan=Plan(turns)):
+                first_turn_ms = turns.shift_ms if turns else 0.0
+                yield checked.Looped(process, one.at_s, one.version, turns, first_turn_ms)
+            case records.Ended():
+                del alive[place]
+                yield checked.Exited(process, one.at_s, one.code)
+    last_s = time.time()
+    yield from (checked.Lingered(process, last_s) for process in alive.values())
