@@ -1,5 +1,6 @@
 """`hocket scheduler`."""
 
+import gc
 import resource
 from pathlib import Path
 from typing import Annotated
@@ -12,6 +13,9 @@ from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
 from hocket.site.config import find_site
 from hocket.site.identity import Identity
+
+# At Python's 700, requests in flight outlive the young collections and bring on full ones.
+ALLOCATIONS_A_COLLECTION = 20_000
 
 
 def scheduler(
@@ -43,5 +47,7 @@ def scheduler(
         raise HocketError(f"{found.site_file} lists replicas 0 to {len(found.replicas) - 1}")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    gc.freeze()
+    gc.set_threshold(ALLOCATIONS_A_COLLECTION)
     start_logging(Identity.replica(replica))
     uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_store, mount)))

@@ -162,7 +162,7 @@ class JobList(Struct, frozen=True):
     more: bool
 
 
-class JobEvent(Struct, frozen=True):
+class JobEvent(Struct, frozen=True, gc=False):
     at_s: float
     what: str
 

@@ -9,7 +9,7 @@ Pattern = Literal["ring", "grid", "all_to_all"]
 DEFAULT_JITTER = 0.02
 
 
-class Profile(Struct, frozen=True):
+class Profile(Struct, frozen=True, gc=False):
     """One loop when the network holds nothing back: compute, then a burst."""
 
     iteration_ms: float
@@ -26,7 +26,7 @@ class Profile(Struct, frozen=True):
         return self.iteration_ms - self.burst_ms
 
 
-class Request(Struct, frozen=True):
+class Request(Struct, frozen=True, gc=False):
     name: str  # unique among queued and running jobs
     accelerators: int  # up to one server's worth, or a whole number of servers
     submit_s: float = 0.0
@@ -39,7 +39,7 @@ class Request(Struct, frozen=True):
     timing: bool = True  # false: never hold this job at its gate
 
 
-class Report(Struct, frozen=True):
+class Report(Struct, frozen=True, gc=False):
     """What a job's hosts measured over some loops, all under one plan. Means are per loop."""
 
     loops: int

@@ -42,7 +42,7 @@ MAX_RANKS = 256  # in one status
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
 
 
-class Peer(Struct, frozen=True, array_like=True):
+class Peer(Struct, frozen=True, array_like=True, gc=False):
     """Where a rank listens. Rank 0's address and port are MASTER_ADDR and MASTER_PORT."""
 
     server: int
@@ -50,7 +50,7 @@ class Peer(Struct, frozen=True, array_like=True):
     port: int  # its agent's `first_port` plus the job's lowest slot
 
 
-class Launch(Struct, frozen=True):
+class Launch(Struct, frozen=True, gc=False):
     """One rank of one attempt. The agent itself enforces the spec's time limit."""
 
     job: str
@@ -66,7 +66,7 @@ class Launch(Struct, frozen=True):
     stop: bool = False  # end it; if it has not started, report it as unstarted
 
 
-class Desired(Struct, frozen=True, tag=True):
+class Desired(Struct, frozen=True, tag=True, gc=False):
     """All that a server should run. Any other rank is a stray, to be stopped unless spared."""
 
     epoch: int
@@ -107,13 +107,13 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     detail: Line = ""
 
 
-class RankStatus(Struct, frozen=True, omit_defaults=True):
+class RankStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     job: Name
     attempt: Natural
     exit: Exit | None = None  # none: it has started, and some process may still be alive
 
 
-class Status(Struct, frozen=True, tag=True):
+class Status(Struct, frozen=True, tag=True, gc=False):
     incarnation: Name
     replaces: Line
     address: Name  # where the other ranks of a job reach this server
@@ -126,7 +126,7 @@ class Ping(Struct, frozen=True, tag=True):
     clock_error_ms: Annotated[float, Meta(ge=-1e15, le=1e15)] | None = None  # how far it is ahead
 
 
-class Measurement(Struct, frozen=True):
+class Measurement(Struct, frozen=True, gc=False):
     """A job's loops since its last measurement. Only the server of its rank 0 sends these."""
 
     job: Name

@@ -5,12 +5,12 @@ from msgspec import Struct
 MOST_LAPS = 4  # jobs keep step if neither period is more than this many of their common beat
 
 
-class Placement(Struct, frozen=True):
+class Placement(Struct, frozen=True, gc=False):
     servers: tuple[int, ...]  # in rank order
     slots: tuple[int, ...]  # the accelerators held, the same on each of those servers
 
 
-class Turns(Struct, frozen=True):
+class Turns(Struct, frozen=True, gc=False):
     """An absolute grid: bursts may begin at `shift_ms + k * period_ms` from time 0."""
 
     period_ms: float
@@ -23,7 +23,7 @@ class Turns(Struct, frozen=True):
         return any(laps * shorter_ms % longer_ms == 0 for laps in range(1, MOST_LAPS + 1))
 
 
-class Pin(Struct, frozen=True, array_like=True):
+class Pin(Struct, frozen=True, array_like=True, gc=False):
     """The spine for the flow between two servers."""
 
     source: int
@@ -31,7 +31,7 @@ class Pin(Struct, frozen=True, array_like=True):
     spine: int
 
 
-class Plan(Struct, frozen=True, omit_defaults=True):
+class Plan(Struct, frozen=True, omit_defaults=True, gc=False):
     """Replaces the job's last plan whole. The empty plan runs free on hashed spines."""
 
     turns: Turns | None = None

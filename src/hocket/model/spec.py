@@ -40,7 +40,7 @@ _PROFILE_BOUNDS = {
 _DATED_KEY = re.compile(r"([0-9]{13})\.")
 
 
-class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     """A job. To stop it, Hocket sends `warning_signal`, and SIGKILL `grace_s` later."""
 
     command: Annotated[tuple[Text, ...], Meta(min_length=1, max_length=1024)]
