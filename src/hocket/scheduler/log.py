@@ -29,6 +29,7 @@ from hocket.scheduler.store.client import (
 )
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
+CHUNKS_A_READ = 4
 
 _HEAD = b"hocket/head"
 _MANIFEST = b"hocket/snapshot"
@@ -114,10 +115,13 @@ class Log:
     async def load_snapshot(self, manifest: Manifest) -> State | None:
         """None if a newer snapshot has replaced it meanwhile."""
         loader = Loader()
-        for number in range(manifest.chunks):
-            if not (found := await self._peek(Range(_chunk_key(manifest.position, number)))):
+        keys = [_chunk_key(manifest.position, number) for number in range(manifest.chunks)]
+        for first in range(0, len(keys), CHUNKS_A_READ):
+            outcome = await self._store.peek(*map(Range, keys[first : first + CHUNKS_A_READ]))
+            if not all(outcome.ranges):
                 return None
-            loader.feed(found[0].value)
+            for (chunk,) in outcome.ranges:
+                loader.feed(chunk.value)
         return loader.finish()
 
     async def put_chunk(self, position: int, number: int, chunk: bytes) -> None:

@@ -16,6 +16,7 @@ logger = logging.getLogger(__name__)
 
 ENTRY_OVERHEAD_BYTES = 2_000
 MOST_ENTRIES_A_READ = 512
+BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers starves the catching up
 
 
 class Mirror:
@@ -87,9 +88,13 @@ class Mirror:
                 )
                 await asyncio.sleep(1.0)
                 return False
+            position, advanced_s = self.position, self.advanced_s
             while self.position < head:
                 if not (await self._read_entries() or await self._read_snapshot()):
                     return False
+            if self.position == position + 1:
+                # A leader that died while appending leaves one entry, which is no sign of life.
+                self.advanced_s = max(advanced_s, self.current_s)
             self.current_s = now_s()
             return True
         return False
@@ -98,9 +103,12 @@ class Mirror:
         limit, self._entries_a_read = self._entries_a_read, 1
         entries = await self._log.entries(self.position, limit)
         self._entries_a_read = min(2 * limit, MOST_ENTRIES_A_READ)
+        turn_ends_bytes = self.log_bytes + BYTES_A_TURN
         for entry in entries:
             self._apply_if_next(entry)
-            await asyncio.sleep(0)
+            if self.log_bytes > turn_ends_bytes:
+                await asyncio.sleep(0)
+                turn_ends_bytes = self.log_bytes + BYTES_A_TURN
         return bool(entries)
 
     async def _read_snapshot(self) -> bool:

@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import signal
 import time
 from collections.abc import Callable
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -85,13 +86,19 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
             stack.callback(tasks.create_task(mesh.dial(peer.host, peer.peer_port, context)).cancel)
         stack.callback(mesh.close)
         stack.callback(replica.sessions.close_all)
-        await _listen(settings, replica, mesh, stack)
+        await _listen(settings, replica, mesh, tasks, stack)
         logger.info("Replica %d is listening at %s.", me, site.replicas[me].api_url)
         await stop.wait()
         await _hand_over(replica)
 
 
-async def _listen(settings: Settings, replica: Replica, mesh: Mesh, stack: AsyncExitStack) -> None:
+async def _listen(
+    settings: Settings,
+    replica: Replica,
+    mesh: Mesh,
+    tasks: asyncio.TaskGroup,
+    stack: AsyncExitStack,
+) -> None:
     site, me = settings.site, settings.replica
     address = site.replicas[me]
     door = Door(site)
@@ -100,21 +107,28 @@ async def _listen(settings: Settings, replica: Replica, mesh: Mesh, stack: Async
     stack.push_async_callback(runner.cleanup)
     assert runner.server
     stack.callback(asyncio.create_task(thin_crowds(runner.server)).cancel)
-    listeners: list[tuple[int, Callable[[], asyncio.Protocol]]] = [
-        (address.api_port, runner.server),
-        (address.agent_port, lambda: AgentConnection(replica, door)),
-        (address.peer_port, mesh.connection),
-    ]
-    for port, protocol in listeners:
-        server = await asyncio.get_running_loop().create_server(
+
+    async def listen(port: int, protocol: Callable[[], asyncio.Protocol]) -> asyncio.Server:
+        tls = server_context(site, me, browsers=port == address.api_port)
+        return await asyncio.get_running_loop().create_server(
             protocol,
             address.host,
             port,
-            ssl=server_context(site, me, browsers=port == address.api_port),
+            ssl=tls,
             ssl_handshake_timeout=HANDSHAKE_S,
             backlog=BACKLOG,
         )
-        stack.callback(server.close)
+
+    async def admit_agents() -> None:
+        """Only while ready: handshakes with agents that are then sent away delay getting ready."""
+        while True:
+            await until(lambda: replica.ready, math.inf)
+            with closing(await listen(address.agent_port, lambda: AgentConnection(replica, door))):
+                await until(lambda: not replica.ready, math.inf)
+
+    stack.callback((await listen(address.api_port, runner.server)).close)
+    stack.callback((await listen(address.peer_port, mesh.connection)).close)
+    stack.callback(tasks.create_task(admit_agents()).cancel)
 
 
 async def _hand_over(replica: Replica) -> None:
