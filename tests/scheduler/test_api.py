@@ -26,6 +26,7 @@ from hocket.model.messages import (
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import server as api_server
+from hocket.scheduler.api import shares
 from hocket.scheduler.store.gateway import StoreFull
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request
@@ -176,7 +177,7 @@ def test_a_full_store_refuses_changes_and_still_answers_reads(served: Served) ->
 def test_one_users_stuck_requests_leave_room_for_others(
     served: Served, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(api_server, "MOST_IN_FLIGHT", 8)
+    monkeypatch.setattr(shares, "MOST_OF_A_PERSON", 8)
     monkeypatch.setattr(api_server, "REQUEST_S", 1e6)
     for _ in range(8):
         served.http(ALICE).request("POST", "/v1/jobs", headers={"Content-Length": "100"})

@@ -69,7 +69,7 @@ class Planning:
             self._wake.set()
 
     def measured(self, job: Job, measurement: Measurement) -> None:
-        if len(job.placement.servers) > 1 and self._is_current():
+        if self._is_current():
             self._measured[job.id] = measurement
 
     async def explain(self, job: str) -> Explanation | None:

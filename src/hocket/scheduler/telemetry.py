@@ -30,7 +30,7 @@ class Track:
     def add(self, job: Job, measurement: Measurement) -> None:
         report, self.latest = measurement.report, measurement
         unhindered_ms = job.profile.burst_ms if job.profile else report.fastest_burst_ms
-        spans_servers = len(job.placement.servers) > 1
+        spans_servers = len(job.peers) > 1
         self.collision_ms = max(0.0, report.burst_ms - unhindered_ms) if spans_servers else 0.0
         self.lost_ms += report.loops * (self.collision_ms + report.hold_ms)
         self.seen_ms += report.loops * report.loop_ms
@@ -46,6 +46,7 @@ class Track:
 class Telemetry:
     def __init__(self, mirror: Mirror, measured: Callable[[Job, Measurement], None]) -> None:
         self.tracks: dict[str, Track] = {}
+        self.networked: dict[str, Track] = {}  # those of jobs that span servers
         self._mirror = mirror
         self._measured = measured
         self._unshared: dict[str, Measurement] = {}
@@ -74,16 +75,19 @@ class Telemetry:
     def changed(self, changes: Changes | None) -> None:
         for job in changes.ended if changes else list(self.tracks):
             self.tracks.pop(job, None)
+            self.networked.pop(job, None)
 
     def _job_of(self, measurement: Measurement) -> Job | None:
         job = self._mirror.state.jobs.get(measurement.job)
         return job if job and job.is_placed and job.attempt == measurement.attempt else None
 
     def _record(self, job: Job, measurement: Measurement) -> None:
-        if job.id not in self.tracks:
-            self.tracks[job.id] = Track(measurement)
-        self.tracks[job.id].add(job, measurement)
-        self._measured(job, measurement)
+        if (track := self.tracks.get(job.id)) is None:
+            track = self.tracks[job.id] = Track(measurement)
+        track.add(job, measurement)
+        if len(job.peers) > 1:
+            self.networked[job.id] = track
+            self._measured(job, measurement)
 
 
 def _plausible(measurement: Measurement) -> bool:

@@ -1,16 +1,17 @@
 """The cluster as people see it: servers, goodput and usage."""
 
-from collections import Counter
+from functools import cache
 
 from hocket.model import api
+from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.sessions import CLOCKS_NAMED
 from hocket.site.identity import Identity
 
 
-def servers(state: State) -> api.ServerList:
-    cluster = state.ledger.cluster
+async def servers(state: State) -> api.ServerList:
+    cluster, names = state.ledger.cluster, cache(_name)
     views = [
         api.ServerView(
             server=number,
@@ -21,9 +22,10 @@ def servers(state: State) -> api.ServerList:
             busy_slots=server.busy_slots,
             jobs=[rank.job for rank in server.ranks],
             strays=server.strays,
-            replica=None if server.replica is None else _name(server.replica),
+            replica=None if server.replica is None else names(server.replica),
         )
-        for number, server in enumerate(state.servers)
+        async for some in in_slices(enumerate(state.servers))
+        for number, server in some
         if not server.removed
     ]
     return api.ServerList(views)
@@ -45,7 +47,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         accelerators_per_server=ledger.cluster.accelerators_per_server,
         accelerators=state.accelerators,
         busy_accelerators=sum(rack.busy_slots for rack in racks),
-        servers=dict(Counter(server.state for server in state.servers if not server.removed)),
+        servers=dict(+state.census.by_state),
         jobs={name: len(jobs) for name, jobs in state.by_state.items()},
         goodput=_goodput(replica),
         racks=racks,
@@ -53,30 +55,26 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
     )
 
 
-def usage(replica: Replica, only_user: str | None) -> api.Usage:
-    ledger = replica.state.ledger
+async def usage(replica: Replica, only_user: str | None) -> api.Usage:
+    ledger, at_s = replica.state.ledger, replica.state.ledger.at_s
     totals = {
         (tenant, user): [spent.accelerator_s, spent.lost_accelerator_s, 0]
         for user, account in ledger.accounts.items()
         for tenant, spent in account.spent.items()
         if only_user in (None, user)
     }
-    for job in replica.state.placed():
-        if total := totals.get((job.spec.tenant, job.user)):
-            accelerator_s = job.spec.accelerators * max(0.0, ledger.at_s - job.placed_s)
-            total[0] += accelerator_s
-            total[1] += accelerator_s * (replica.telemetry.loss(job.id) or 0.0)
-            total[2] += job.spec.accelerators
+    async for jobs in in_slices(replica.state.placed()):
+        for job in jobs:
+            if total := totals.get((job.spec.tenant, job.user)):
+                accelerator_s = job.spec.accelerators * max(0.0, at_s - job.placed_s)
+                total[0] += accelerator_s
+                total[1] += accelerator_s * (replica.telemetry.loss(job.id) or 0.0)
+                total[2] += job.spec.accelerators
     rows = [
         api.UsageRow(tenant, user, spent_s / 3600, lost_s / 3600, int(held))
         for (tenant, user), (spent_s, lost_s, held) in sorted(totals.items())
     ]
     return api.Usage(rows, ledger.quotas, ledger.members)
-
-
-def free_accelerators(state: State) -> int:
-    width = state.ledger.cluster.accelerators_per_server
-    return sum(width - server.busy_slots for server in state.servers if server.usable)
 
 
 def _name(replica: int) -> str:
@@ -96,20 +94,17 @@ def _replica(replica: Replica, number: int) -> api.ReplicaView:
 
 
 def _racks(state: State) -> list[api.RackView]:
-    views = []
-    for rack, numbers in enumerate(state.ledger.cluster.servers_by_rack()):
-        present = [state.servers[number] for number in numbers if not state.servers[number].removed]
-        up = sum(server.state == "up" for server in present)
-        views.append(api.RackView(rack, len(present), up, sum(s.busy_slots for s in present)))
-    return views
+    census = state.census
+    counts = census.servers_of_rack, census.up_of_rack, census.busy_slots_of_rack
+    racks = range(state.ledger.cluster.racks)
+    return [api.RackView(rack, *(count[rack] for count in counts)) for rack in racks]
 
 
 def _goodput(replica: Replica) -> api.Goodput:
     state = replica.state
-    busy = sum(server.busy_slots for server in state.servers)
-    idle = free_accelerators(state)
+    busy, idle = state.census.busy_slots_of_rack.total(), state.census.free_slots
     collisions = holds = 0.0
-    for name, track in replica.telemetry.tracks.items():
+    for name, track in replica.telemetry.networked.items():
         job, report = state.jobs[name], track.latest.report
         held = (len(job.peers) - job.gone_ranks) * len(job.placement.slots)
         collisions += held * track.collision_ms / report.loop_ms

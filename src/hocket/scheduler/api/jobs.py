@@ -1,7 +1,7 @@
 """The routes about jobs."""
 
-from collections.abc import Iterable, Iterator
-from itertools import islice
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Literal
 
 from msgspec.structs import asdict, replace
@@ -9,9 +9,9 @@ from msgspec.structs import asdict, replace
 from hocket.model import api, routes
 from hocket.model.messages import ReadLog
 from hocket.model.planning import Running
-from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.reasons import Circumstances, explain
+from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.records import Job
@@ -54,36 +54,42 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     if query.user not in (None, user):
         raise Refused("forbidden", "only an operator sees other users' jobs")
     state = await call.replica.read()
-    return _page(_matching(state, user, query), query.limit)
+    return await _page(_newest_first(state, user, query.key), partial(_matches, query), query.limit)
 
 
 @handlers.of(routes.QUEUE)
 async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
     queued = (await call.replica.read()).by_state["queued"].values()
-    return _page(filter(call.may_touch, queued), call.input.limit)
+    return await _page(queued, call.may_touch, call.input.limit)
 
 
-def _page(jobs: Iterator[Job], limit: int) -> api.JobList:
-    found = list(islice(jobs, limit + 1))
-    return api.JobList(list(map(summary, found[:limit])), more=len(found) > limit)
+async def _page(jobs: Iterable[Job], wanted: Callable[[Job], bool], limit: int) -> api.JobList:
+    found: list[api.JobSummary] = []
+    async for some in in_slices(jobs):
+        found += map(summary, filter(wanted, some))
+        if len(found) > limit:
+            break
+    return api.JobList(found[:limit], more=len(found) > limit)
 
 
-def _matching(state: State, user: str | None, query: api.JobQuery) -> Iterator[Job]:
-    users = list(state.by_key) if user is None else [user]
-    if query.key:
-        found = (state.by_key.get(name, {}).get(query.key) for name in users)
-        ids: Iterable[str] = sorted(filter(None, found), key=int, reverse=True)
-    else:
-        ids = reversed(state.jobs if user is None else state.by_key.get(user, {}).values())
-    for job in map(state.jobs.__getitem__, ids):
-        stage = "finished" if job.is_finished else "active"
-        older = query.before is None or (len(job.id), job.id) < (len(query.before), query.before)
-        if (
-            older
-            and query.state in (None, stage, job.state)
-            and query.tenant in (None, job.spec.tenant)
-        ):
-            yield job
+def _newest_first(state: State, user: str | None, key: str | None) -> Iterable[Job]:
+    if key:
+        users = state.by_key if user is None else [user]
+        found = (state.by_key.get(name, {}).get(key) for name in users)
+        return map(state.job, sorted(filter(None, found), key=int, reverse=True))
+    if user is None:
+        return reversed(state.jobs.values())
+    return map(state.jobs.__getitem__, reversed(state.by_key.get(user, {}).values()))
+
+
+def _matches(query: api.JobQuery, job: Job) -> bool:
+    stage = "finished" if job.is_finished else "active"
+    older = query.before is None or (len(job.id), job.id) < (len(query.before), query.before)
+    return (
+        older
+        and query.state in (None, stage, job.state)
+        and query.tenant in (None, job.spec.tenant)
+    )
 
 
 @handlers.of(routes.STATUS)
@@ -110,7 +116,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         ],
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
     )
-    free = cluster_views.free_accelerators(replica.state)
+    free = replica.state.census.free_slots
     now = Circumstances(replica.clock(), free, call.services.policy, replica.state.ledger.timing)
     return replace(answer, words=tuple(explain(answer, now)))
 

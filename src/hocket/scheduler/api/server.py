@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -12,18 +11,20 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from hocket.model import routes
 from hocket.model.api import MAX_BODY_BYTES, Problem
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
 from hocket.scheduler.api import jobs, openapi, site
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
-from hocket.scheduler.core.admission import has_room
+from hocket.scheduler.api.shares import Shares
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.timeouts import REQUEST_S, now_s
-from hocket.site.identity import Credential, Identity, credential_of
+from hocket.site.identity import Credential, credential_of
 
-MOST_IN_FLIGHT = 2048
+SENDING_S = 30.0
+SURVEYS = {routes.JOBS, routes.QUEUE, routes.SERVERS, routes.LINKS, routes.CIRCLE, routes.USAGE}
 HANDLERS = jobs.handlers | site.handlers
 
 _encoder = msgspec.json.Encoder()
@@ -57,13 +58,15 @@ class _Server:
     def __init__(self, services: Services) -> None:
         self._services = services
         self._metrics = Metrics(services)
-        self._in_flight = 0
-        self._in_flight_of: Counter[str] = Counter()
+        self._shares = Shares()
 
     async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
         began_s = now_s()
         try:
-            response = _json(await self._call(route, request))
+            credential = self._authenticate(request)
+            async with self._shares.service(credential.identity.name, route in SURVEYS):
+                response = _json(await self._call(route, request, credential))
+                await _send(request, response)
         except Refused as refusal:
             response = _problem(refusal.problem)
         label = f"{route.method} {route.path}"
@@ -89,25 +92,15 @@ class _Server:
         self._authenticate(request)
         return _json(openapi.document(HANDLERS))
 
-    async def _call(self, route: Route[Any, Any], request: web.Request) -> object:
-        credential = self._authenticate(request)
-        caller = credential.identity
-        if route.operator and caller.role != "operator":
+    async def _call(
+        self, route: Route[Any, Any], request: web.Request, credential: Credential
+    ) -> object:
+        if route.operator and credential.identity.role != "operator":
             raise Refused("forbidden", "only an operator may do that")
-        if not has_room(self._in_flight_of[caller.name], 1, self._in_flight, MOST_IN_FLIGHT):
-            raise Refused("retry_later", f"{caller.name} has too many requests under way")
-        self._count(caller, +1)
-        try:
-            given = await _decode(route, request)
-            by_token = "Authorization" in request.headers
-            call = Call(self._services, credential, by_token, request.match_info, given)
-            return await HANDLERS[route](call)
-        finally:
-            self._count(caller, -1)
-
-    def _count(self, caller: Identity, sign: int) -> None:
-        self._in_flight += sign
-        self._in_flight_of[caller.name] += sign
+        given = await _decode(route, request)
+        by_token = "Authorization" in request.headers
+        call = Call(self._services, credential, by_token, request.match_info, given)
+        return await HANDLERS[route](call)
 
     def _authenticate(self, request: web.Request) -> Credential:
         door = self._services.door
@@ -142,6 +135,17 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
         raise Refused("too_large", f"a request may have {MAX_BODY_BYTES} bytes at most") from None
     except (OSError, web.RequestPayloadError, HttpProcessingError):
         raise Refused("malformed", "the body did not arrive whole") from None
+
+
+async def _send(request: web.Request, response: web.Response) -> None:
+    """Within the caller's share, so that answers which nobody reads cannot pile up."""
+    try:
+        async with asyncio.timeout(SENDING_S):
+            await response.prepare(request)
+            await response.write_eof()
+    except OSError:
+        if request.transport:
+            request.transport.abort()
 
 
 @web.middleware

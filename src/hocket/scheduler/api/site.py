@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from hocket.model import api, routes
 from hocket.scheduler.api import cluster_views, link_views
 from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.timeouts import ELECTION_S, until
@@ -35,13 +36,13 @@ async def cluster(call: Call[api.Input]) -> api.ClusterView:
 
 @handlers.of(routes.SERVERS)
 async def servers(call: Call[api.Input]) -> api.ServerList:
-    return cluster_views.servers(await call.replica.read())
+    return await cluster_views.servers(await call.replica.read())
 
 
 @handlers.of(routes.USAGE)
 async def usage(call: Call[api.Input]) -> api.Usage:
     await call.replica.read()
-    return cluster_views.usage(call.replica, None if call.is_operator else call.caller.name)
+    return await cluster_views.usage(call.replica, None if call.is_operator else call.caller.name)
 
 
 @handlers.of(routes.LINKS)
@@ -49,7 +50,13 @@ async def links(call: Call[api.Input]) -> api.LinkList:
     state = await call.replica.read()
     loads = await call.services.link_loads.by_link(state)
     numbers = range(len(state.ledger.cluster.link_gbps))
-    return api.LinkList([link_views.link(state, n, loads.get(n, [])) for n in numbers])
+    return api.LinkList(
+        [
+            link_views.link(state, n, loads.get(n, []))
+            async for some in in_slices(numbers)
+            for n in some
+        ]
+    )
 
 
 @handlers.of(routes.CIRCLE)

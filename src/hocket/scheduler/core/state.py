@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.planning import Fact, ServerChanged
+from hocket.scheduler.core.census import Census
 from hocket.scheduler.core.commands import Refused, Result
 from hocket.scheduler.core.records import PLACED, Job, Ledger, Server
 
@@ -36,7 +37,7 @@ class State:
         self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
         self.partly_gone: set[str] = set()  # jobs that could be disbanded
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
-        self._removed_servers = 0
+        self.census = Census()
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
         self.finished_bytes = 0
@@ -44,7 +45,7 @@ class State:
     @property
     def accelerators(self) -> int:
         width = self.ledger.cluster.accelerators_per_server
-        return (len(self.servers) - self._removed_servers) * width
+        return self.census.by_state.total() * width
 
     def job(self, job_id: str) -> Job:
         if job := self.jobs.get(job_id):
@@ -85,13 +86,18 @@ class State:
 
     def put_server(self, number: int, server: Server) -> None:
         if number == len(self.servers):
-            self.servers.append(Server())
+            self.servers.append(Server(removed=True))
         old, self.servers[number] = self.servers[number], server
         if old.replica is not None:
             self.attached[old.replica].discard(number)
         if server.replica is not None:
             self.attached[server.replica].add(number)
-        self._removed_servers += server.removed - old.removed
+        rack, width = (
+            self.ledger.cluster.rack_of[number],
+            self.ledger.cluster.accelerators_per_server,
+        )
+        self.census.count(old, rack, width, -1)
+        self.census.count(server, rack, width, +1)
         self.changes.servers.add(number)
         if server.usable != old.usable:
             self.changes.facts.append(ServerChanged(number, server.usable))
