@@ -1,9 +1,11 @@
 """What timing gains for two real PyTorch jobs that share the links between two racks.
 
-Both are examples/train.py over gloo, on one server in each rack, and declare no profile. Their
-batches differ a little, as real jobs' loops do: jobs with equal loops slide apart by themselves.
-They run timed from their submission, so learning their profiles is counted; then free; then each
-alone. Every figure comes from the step times that the jobs print.
+Both are examples/train.py over gloo, on one server in each rack, and declare no profile. A trial
+job first finds the batch at which a burst is about 45% of a loop on this machine. The two batches
+differ by 6 to 12%, because jobs with equal loops slide apart by themselves.
+
+They run timed from their submission, so learning their profiles is counted, and then free. The
+gain comes from the step times that the jobs print.
 """
 
 import argparse
@@ -15,7 +17,7 @@ import tempfile
 import time
 from importlib.util import find_spec
 from pathlib import Path
-from statistics import fmean, quantiles
+from statistics import fmean, median, quantiles
 
 from hocket.client import Client, JobSpec
 from hocket.lab.lab import Lab, lab_cluster
@@ -23,7 +25,9 @@ from hocket.model import api, routes
 
 CLUSTER = lab_cluster(racks=2, servers_per_rack=2, accelerators_per_server=1)
 TRAIN = Path(__file__).parents[1] / "examples" / "train.py"
-ALONE_STEPS = 40
+TRIAL_BATCH = 640
+TRIAL_STEPS = 30
+BURST_SHARE = 0.45
 WARM_UP_STEPS = 3
 POLL_S = 1.0
 
@@ -53,19 +57,32 @@ def next_steps_ms(client: Client, jobs: list[str], steps: int) -> list[list[floa
             return new
 
 
-def alone_ms(client: Client, batch: int) -> float:
-    job = submit(client, batch)
-    (steps,) = next_steps_ms(client, [job], WARM_UP_STEPS + ALONE_STEPS)
+def fitting_batch(client: Client) -> float:
+    job = submit(client, TRIAL_BATCH)
+    next_steps_ms(client, [job], TRIAL_STEPS)
+    loops = client.loops(job)
     client.cancel(job)
     client.wait(job)
-    return fmean(steps[WARM_UP_STEPS:])
+    wanted_ms = median(loop.burst_ms for loop in loops) * (1 - BURST_SHARE) / BURST_SHARE
+    return TRIAL_BATCH * wanted_ms / median(loop.compute_ms for loop in loops)
 
 
-def measure(client: Client, batches: list[int], steps: int) -> dict[str, object]:
+def describe(job: api.JobDetail) -> str:
+    if not (profile := job.profile):
+        return "nothing was learned"
+    period = f"{job.plan.turns.period_ms:.0f} ms" if job.plan and job.plan.turns else "free"
+    return (
+        f"learned {profile.iteration_ms:.0f} ms, burst {profile.comm_fraction:.0%}, jitter "
+        f"{profile.jitter:.1%}; plan {job.version}: {period}"
+    )
+
+
+def measure(client: Client, batch_ratio: float, steps: int) -> dict[str, object]:
     one_in_each_rack = 1, 3
     for server in one_in_each_rack:
         client.call(routes.DRAIN, api.Reason("so that a job must span the racks"), server=server)
-    alone = [alone_ms(client, batch) for batch in batches]
+    batch = fitting_batch(client)
+    batches = [round(batch * batch_ratio**power) for power in (-0.5, 0.5)]
     jobs = [submit(client, batches[0])]
     for server in one_in_each_rack:
         client.call(routes.UNDRAIN, api.Input(), server=server)
@@ -73,9 +90,8 @@ def measure(client: Client, batches: list[int], steps: int) -> dict[str, object]
     next_steps_ms(client, jobs, WARM_UP_STEPS)
 
     timed = next_steps_ms(client, jobs, steps)
-    plans = [client.status(job).version for job in jobs]
     for job in jobs:
-        print(client.status(job).profile, client.status(job).plan)
+        print(describe(client.status(job)))
     client.set_timing(False)
     free = next_steps_ms(client, jobs, steps)
 
@@ -86,9 +102,7 @@ def measure(client: Client, batches: list[int], steps: int) -> dict[str, object]
         "p99_gain": round(free_p99_ms / timed_p99_ms, 3),
         "timed_ms": round(timed_ms, 1),
         "free_ms": round(free_ms, 1),
-        "alone_ms": [round(ms, 1) for ms in alone],
         "batches": batches,
-        "plans": plans,
     }
 
 
@@ -99,14 +113,12 @@ def main() -> None:
     options = parser.parse_args()
     if not find_spec("torch"):
         sys.exit("This needs PyTorch: see docs/pytorch.md.")
-    draws = random.Random(options.seed)
-    batch = draws.randrange(640, 768)
-    batches = [batch, round(batch * draws.uniform(1.1, 1.2))]
+    batch_ratio = random.Random(options.seed).uniform(1.06, 1.12)
     with (
         Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-bench-"))) as lab,
         lab.client() as client,
     ):
-        print(json.dumps(measure(client, batches, options.steps)))
+        print(json.dumps(measure(client, batch_ratio, options.steps)))
 
 
 if __name__ == "__main__":
