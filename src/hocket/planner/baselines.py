@@ -15,6 +15,7 @@ from hocket.model.planning import Decision, Fact, JobGone, Start
 from hocket.planner.planner import Job, Planner
 
 BACKFILL_DEPTH = 200
+DECISIONS_PER_CALL = 64
 NO_LIMIT_S = 30 * 86_400.0
 
 
@@ -34,10 +35,12 @@ class InOrder(Planner):
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
-        while first := next(filter(self.within_quota, self.queue), None):
+        self.busy = False
+        while not self.busy and (first := next(filter(self.within_quota, self.queue), None)):
             if not self.slots.fits(first.accelerators):
                 return decisions + self._backfill(first, now_s)
             decisions += self.start(first, now_s)
+            self.busy = len(decisions) >= DECISIONS_PER_CALL
         return decisions
 
     def start(self, request: Request, now_s: float) -> list[Decision]:

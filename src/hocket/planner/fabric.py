@@ -1,9 +1,12 @@
 """The network as the planner can know it.
 
-Where the planner knows or chooses each flow's spine, every link is a lane of its own. Where it
-does not, all of a rack's links in one direction count as one lane. Lanes are numbered as links are.
+Where the planner knows or chooses each flow's spine, every link is a lane of its own. Where flows
+are sprayed, all of a rack's links in one direction count as one lane. Under an unknown hash a rack
+also has one lane each way, which stands for whichever link a job loads most, and two jobs meet on
+it only with some chance. Lanes are numbered as links are.
 """
 
+import math
 import zlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -21,7 +24,6 @@ _DEAD_GBPS = 1e-3
 class Fabric(NamedTuple):
     steering: int
     spines: int
-    blind: float
     width: int  # lanes out of a rack
     rack_of: Ints
     rack_size: Ints
@@ -32,7 +34,7 @@ class Fabric(NamedTuple):
     digits: Ints
 
 
-def fabric_of(cluster: Cluster, blind: float = 0.5) -> Fabric:
+def fabric_of(cluster: Cluster) -> Fabric:
     if cluster.spines == 1 or cluster.routing == "sprayed":
         steering = SINGLE
     elif cluster.routing == "pinned":
@@ -45,7 +47,6 @@ def fabric_of(cluster: Cluster, blind: float = 0.5) -> Fabric:
     return Fabric(
         steering=steering,
         spines=cluster.spines,
-        blind=blind,
         width=cluster.spines if steering in (HASHED, PINNED) else 1,
         rack_of=rack_of,
         rack_size=np.bincount(rack_of, minlength=cluster.racks),
@@ -59,7 +60,9 @@ def fabric_of(cluster: Cluster, blind: float = 0.5) -> Fabric:
 def lane_capacities(steering: int, spines: int, link_gbps: Sequence[float]) -> Floats:
     gbps = np.array(link_gbps, dtype=np.float64)
     if steering in (SINGLE, UNKNOWN):
-        gbps = gbps.reshape(-1, spines, 2).sum(axis=1).ravel()
+        gbps = gbps.reshape(-1, spines, 2).sum(axis=1).ravel() / (
+            spines if steering == UNKNOWN else 1
+        )
     return np.maximum(gbps, _DEAD_GBPS)
 
 
@@ -72,3 +75,10 @@ def lane_at(fabric: Fabric, rack: int, spine: int, direction: int) -> int:
 def hashed_spine(fabric: Fabric, source: int, destination: int) -> int:
     from_source = fabric.source_hash[source, fabric.digits[destination]]
     return int((from_source ^ fabric.destination_hash[destination]) // 256 % fabric.spines)
+
+
+@compiled
+def flows_on_fullest(fabric: Fabric, flows: float) -> float:
+    """About how many of a rack's flows a hash puts on the spine that gets most."""
+    mean = flows / fabric.spines
+    return min(flows, max(1.0, mean + math.sqrt(1.125 * mean * math.log(fabric.spines))))

@@ -24,18 +24,27 @@ class Lifetimes:
         self._sums = np.zeros(6)  # of 1, x, y, xx, xy and yy, for x the limit and y the run time
         self._centre = (0.0, -math.log(_FIRST_LOOSENESS))
         self._slope, self._deviation = 1.0, _VAGUE / 2
-        self._typical_s, self._ended = _FIRST_GUESS_S, 0
+        self._typical_s = _FIRST_GUESS_S
+        self._ran_s, self._ended = 0.0, 0.0  # of the jobs that have ended, fading with age
+        self._running, self._starts_s = 0, 0.0
         self._started_s = np.zeros(servers)  # of the last job to start on each server
         self._limit_s = np.full(servers, np.inf)
 
     def started(self, request: Request, placement: Placement, at_s: float) -> None:
+        self._running += 1
+        self._starts_s += at_s
         self._started_s[list(placement.servers)] = at_s
         self._limit_s[list(placement.servers)] = request.time_limit_s or np.inf
 
-    def ended(self, request: Request, ran_s: float) -> None:
-        ran_s = max(ran_s, 1.0)
-        self._ended = min(self._ended + 1, MEMORY)
-        self._typical_s += (ran_s - self._typical_s) / self._ended
+    def ended(self, request: Request, started_s: float, at_s: float) -> None:
+        ran_s = max(at_s - started_s, 1.0)
+        self._running -= 1
+        self._starts_s -= started_s
+        self._ran_s = self._ran_s * (1 - 1 / MEMORY) + ran_s
+        self._ended = self._ended * (1 - 1 / MEMORY) + 1
+        # The first to end are the short ones, so the time of those that still run counts too.
+        running_s = max(0.0, self._running * at_s - self._starts_s)
+        self._typical_s = (self._ran_s + running_s * (1 - self._ended / MEMORY)) / self._ended
         if request.time_limit_s:
             weight = min(1.0, ran_s / (_CUT_SHORT * self._typical_s))
             self._fit(math.log(request.time_limit_s), math.log(ran_s), weight)

@@ -10,6 +10,7 @@ from hocket.model.planning import Waiting
 from hocket.planner.placement import Candidate, Placer
 from hocket.planner.prices import Prices
 from hocket.planner.traffic import Applicant
+from hocket.planner.twin import Twin
 
 WINDOW = 200
 ESTIMATES = 4000  # pairs of a job and a rack priced in one round
@@ -22,6 +23,7 @@ class Entry:
     job: Applicant
     seen_s: float  # when it came into the window
     patience_s: float = math.inf
+    floor: float | None = None
     cost: float | None = None
     candidate: Candidate | None = None
 
@@ -31,7 +33,8 @@ class Entry:
 
 
 class Line:
-    def __init__(self, placer: Placer, prices: Prices) -> None:
+    def __init__(self, placer: Placer, prices: Prices, twin: Twin) -> None:
+        self._twin = twin
         self._placer, self._prices = placer, prices
         self._entries: dict[str, Entry] = {}
         self._reserved: Entry | None = None
@@ -110,7 +113,13 @@ class Line:
                 + (prices.small / min(size, 1e9)) ** 3 * 3
             )
             entry.patience_s = min(prices.base_s, 0.05 * entry.job.lifetime_s)
-            entry.patience_s += prices.patience * backlog_s / bulk
+            entry.patience_s += (
+                (prices.patience + prices.patience_need * entry.job.need) * backlog_s / bulk
+            )
+            if (fair_s := self._twin.fair_wait_s(entry.request)) is not None:
+                due_s = entry.request.submit_s + prices.fair * fair_s + prices.fair_s
+                due_s += prices.fair_age * self._twin.usual_wait_s(entry.request)
+                entry.patience_s = max(60.0, min(entry.patience_s, due_s - entry.seen_s))
         return wanted > slots.idle_servers
 
     def _harmless(self, first: Entry, entries: list[Entry], now_s: float) -> list[Entry]:
@@ -139,6 +148,8 @@ class Line:
         def merit(entry: Entry) -> tuple[bool, int, float]:
             if entry.cost is None:
                 entry.cost = self._placer.estimate(entry.job)
+            if entry.floor is None:
+                entry.floor = self._placer.unavoidable(entry.job)
             servers = entry.job.servers
             age = (now_s - entry.seen_s) / entry.patience_s
             surplus = (
@@ -146,7 +157,7 @@ class Line:
                 + prices.bar * entry.job.need
                 + prices.bar_age * min(age, 1)
                 + prices.overdue * max(0, age - 1)
-                - entry.cost / servers
+                - (entry.cost - prices.floor * entry.floor) / servers
             )
             surplus += prices.size_bonus * math.log(servers / typical)
             surplus += prices.short_bonus * math.log(typical_s / entry.job.lifetime_s)

@@ -11,7 +11,8 @@ from hocket.planner import affinity, traffic
 from hocket.planner.affinity import Node
 from hocket.planner.circle import in_step
 from hocket.planner.compiled import Floats, Ints
-from hocket.planner.fabric import PINNED, UNKNOWN, fabric_of, lane_capacities
+from hocket.planner.fabric import UNKNOWN, fabric_of, lane_capacities
+from hocket.planner.racks import pins
 from hocket.planner.ranks import Flows, Route, route
 from hocket.planner.traffic import MOMENTS, Applicant, Cost
 
@@ -30,8 +31,8 @@ class Sender:
 
 
 class Network:
-    def __init__(self, cluster: Cluster, seed: int, blind: float) -> None:
-        self.fabric = fabric_of(cluster, blind)
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self.fabric = fabric_of(cluster)
         self._cluster = cluster
         self._link_gbps = list(cluster.link_gbps)
         rows = cluster.servers // 2
@@ -79,6 +80,7 @@ class Network:
         self.traffic.servers[sender.row] = node.servers
         self.traffic.burst_ms[sender.row] = node.burst_ms
         self.traffic.may_time[sender.row] = node.may_time
+        self.traffic.cover[sender.row] = job.cover
         self._first_server[sender.row] = servers[0]
         self.redraw(node.group())
         return sender
@@ -147,22 +149,23 @@ class Network:
         return shared
 
     def plan(self, sender: Sender) -> Plan:
-        if self.fabric.steering != PINNED:
+        if not pins(self.fabric, sender.job):
             return Plan(sender.node.turns)
-        crossing = sender.route.spines >= 0
-        pins = zip(
-            sender.servers[sender.flows.source[crossing]].tolist(),
-            sender.servers[sender.flows.destination[crossing]].tolist(),
-            sender.route.spines[crossing].tolist(),
-            strict=True,
+        ends = _ends(sender.flows, sender.servers)
+        chosen = (
+            Pin(*flow, spine)
+            for flow, spine in zip(ends, sender.route.spines.tolist(), strict=True)
+            if spine not in (-1, self._cluster.hashed_spine(*flow))
         )
-        return Plan(sender.node.turns, tuple(Pin(*pin) for pin in pins))
+        return Plan(sender.node.turns, tuple(chosen))
 
-    def spines(self, flows: Flows, servers: Ints, plan: Plan) -> Ints:
-        """The spine that each flow takes under a plan."""
+    def spines(self, job: Applicant, flows: Flows, servers: Ints, plan: Plan) -> Ints | None:
+        """The spine that each flow takes under a plan, where that is not just the hash's."""
+        if not pins(self.fabric, job):
+            return None
         pinned = {(pin.source, pin.destination): pin.spine for pin in plan.pins}
-        ends = zip(servers[flows.source].tolist(), servers[flows.destination].tolist(), strict=True)
-        return np.array([pinned.get(flow, self._cluster.hashed_spine(*flow)) for flow in ends])
+        hashed = self._cluster.hashed_spine
+        return np.array([pinned.get(flow, hashed(*flow)) for flow in _ends(flows, servers)])
 
     def _node(self, name: str, job: Applicant, way: Route) -> Node:
         overload = max(1.0, float((way.gbps / self.fabric.lane_gbps[way.lanes]).max()))
@@ -173,7 +176,7 @@ class Network:
             loop_ms=job.loop_ms - job.burst_ms + burst_ms,
             burst_ms=burst_ms,
             jitter_ms=job.jitter * job.loop_ms,
-            may_time=job.may_time and self.fabric.steering != UNKNOWN,
+            may_time=job.may_time,
         )
         clashes = traffic.clashes(self.traffic, way.lanes, self._shares(way)).items()
         node.link({self._by_row[row].node: clash for row, clash in clashes if clash > LEAST_CLASH})
@@ -194,3 +197,7 @@ class Network:
         traffic.sum_loads(self.traffic, lanes)
         for sender in self._on(lanes.tolist()):
             traffic.find_slowness(self.traffic, sender.row, sender.route.lanes)
+
+
+def _ends(flows: Flows, servers: Ints) -> Iterable[tuple[int, int]]:
+    return zip(servers[flows.source].tolist(), servers[flows.destination].tolist(), strict=True)

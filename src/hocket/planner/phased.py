@@ -31,6 +31,7 @@ from hocket.planner.planner import Job, Planner
 from hocket.planner.prices import Prices
 from hocket.planner.profiles import Learner, usual_profile
 from hocket.planner.ranks import flows_of
+from hocket.planner.twin import Twin
 from hocket.planner.upkeep import Upkeep
 
 STARTS_PER_CALL = 8
@@ -40,10 +41,11 @@ class Phased(Planner):
     def __init__(self, cluster: Cluster, seed: int, may_time: bool, prices: Prices) -> None:
         super().__init__(cluster)
         self._may_time = may_time
-        self._network = Network(cluster, seed, prices.blind)
+        self._network = Network(cluster, seed)
         self._placer = Placer(cluster, self.slots, self._network, prices, seed)
         self._placer.may_time = may_time
-        self._line = Line(self._placer, prices)
+        self._twin = Twin(cluster, self._placer)
+        self._line = Line(self._placer, prices, self._twin)
         self._upkeep = Upkeep(self._network)
         self._learners = defaultdict[str, Learner](lambda: Learner(usual_profile(cluster).gbps))
         self._relearned: list[str] = []
@@ -52,6 +54,7 @@ class Phased(Planner):
         if isinstance(fact, JobGone):
             self._forget(fact.job, fact.at_s)
         super().tell(fact)
+        self._twin.tell(fact)
         match fact:
             case JobAdopted(request):
                 self._adopt(self.running[request.name])
@@ -71,6 +74,7 @@ class Phased(Planner):
 
     def decide(self, now_s: float) -> list[Decision]:
         changed, self._relearned = self._relearned + self._upkeep.settle(), []
+        self._twin.advance(now_s)
         most = self.slots.usable_servers * self.cluster.accelerators_per_server
         started: dict[str, Job] = {}
         while len(started) < STARTS_PER_CALL:
@@ -100,6 +104,7 @@ class Phased(Planner):
         placement = self.slots.placement(servers.tolist(), request.accelerators)
         job = Job(request, placement, now_s, Plan(), request.declared)
         self._run(job)
+        self._twin.really_started(request.name, now_s)
         self._line.forget(request.name)
         self._placer.lifetimes.started(request, placement, now_s)
         if candidate.route:
@@ -119,7 +124,7 @@ class Phased(Planner):
             applicant = self._placer.applicant(request, job.profile)
             flows = flows_of(request.pattern, len(servers), request.stages)
             route = network.route(
-                applicant, flows, servers, network.spines(flows, servers, job.plan)
+                applicant, flows, servers, network.spines(applicant, flows, servers, job.plan)
             )
             network.add(request.name, applicant, flows, servers, route, job.plan.turns)
 
@@ -127,7 +132,7 @@ class Phased(Planner):
         self._line.forget(name)
         self._learners.pop(name, None)
         if job := self.running.get(name):
-            self._placer.lifetimes.ended(job.request, at_s - job.started_s)
+            self._placer.lifetimes.ended(job.request, job.started_s, at_s)
         if name in self._network.senders:
             self._upkeep.left(self._network.remove(name))
 

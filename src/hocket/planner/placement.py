@@ -8,6 +8,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.planner import racks
 from hocket.planner.compiled import Floats, Ints
+from hocket.planner.fabric import UNKNOWN
 from hocket.planner.lifetimes import Lifetimes
 from hocket.planner.network import Network
 from hocket.planner.prices import Prices
@@ -15,7 +16,7 @@ from hocket.planner.profiles import LEAST_JITTER, usual_profile
 from hocket.planner.racks import Holes
 from hocket.planner.ranks import Route, arrange, flows_of
 from hocket.planner.slots import Slots
-from hocket.planner.traffic import ALL_TO_ALL, GRID, RING, Applicant
+from hocket.planner.traffic import ALL_TO_ALL, GRID, RING, Applicant, empty_traffic
 
 CANDIDATES = 8
 TIMED_CANDIDATES = 3  # how many of the best are given to the affinity graph to solve
@@ -46,10 +47,14 @@ class Placer:
         self._cluster, self._network, self._prices = cluster, network, prices
         self._random = np.random.default_rng(seed)
         self._share_gbps = sum(cluster.link_gbps) / 2 / cluster.servers
+        self._quiet = empty_traffic(network.fabric.lane_gbps, 0, 0)
         self._surveyed = (-1, -1, -1)
 
     def applicant(self, request: Request, profile: Profile | None) -> Applicant:
-        may_time = self.may_time and request.timing and profile is not None
+        blind = self._network.fabric.steering == UNKNOWN
+        may_time = self.may_time and request.timing and profile is not None and not blind
+        spines = self._cluster.spines
+        spines_used = {"ring": 1, "grid": 2, "all_to_all": spines}[request.pattern]
         profile = profile or usual_profile(self._cluster)
         return Applicant(
             servers=self._cluster.servers_for(request.accelerators),
@@ -63,6 +68,7 @@ class Placer:
             lifetime_s=self.lifetimes.expected_s(request),
             need=self._prices.frag
             * max(0.03, 1 - self._share_gbps / max(1e-9, profile.gbps)) ** self._prices.need_power,
+            cover=spines_used * (2 * self._prices.blind / spines) ** 0.5 if blind else 1.0,
             confidence=self.lifetimes.confidence(request),
         )
 
@@ -112,6 +118,21 @@ class Placer:
     def estimate(self, job: Applicant) -> float:
         network = self._network
         return racks.estimate(network.fabric, network.traffic, self._prices, self.holes, job)
+
+    def unavoidable(self, job: Applicant) -> float:
+        """The job's cost if it had the cluster to itself."""
+        fabric = self._network.fabric
+        largest = np.argsort(-fabric.rack_size, kind="stable")
+        enough = np.searchsorted(np.cumsum(fabric.rack_size[largest]), 2 * job.servers) + 1
+        chosen = largest[:enough]
+        holes = Holes(
+            chosen,
+            fabric.rack_size[chosen],
+            np.ones(len(chosen)),
+            self.typical_servers,
+            np.zeros(len(self.holes.unfilled)),
+        )
+        return racks.estimate(fabric, self._quiet, self._prices, holes, job)
 
     def best(self, request: Request, job: Applicant) -> Candidate:
         network, idle = self._network, self.holes.idle

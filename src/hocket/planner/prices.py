@@ -14,7 +14,7 @@ class Prices(NamedTuple):
     align: float = 0.272
     align_power: float = 1.37
     align_zero: float = 0.278
-    bar: float = 0.213
+    bar: float = 0.18
     bar_idle: float = 1.08
     bar_age: float = 0.144
     size_power: float = 2.93
@@ -27,10 +27,13 @@ class Prices(NamedTuple):
     age_order: float = 3.86
     part: float = 0.169
     cross: float = 0.0165
-    unfilled: float = 0.0
-    blind: float = 0.5
-    blind_weight: float = 1.0
-    timed_weight: float = 1.0
+    unfilled: float = 0.05
+    blind: float = 0.9
+    fair: float = 1.15
+    fair_s: float = 600.0
+    fair_age: float = 0.7
+    floor: float = 0.3
+    patience_need: float = 0.0
     frag: float = 0.909
     need_power: float = 1.92
     passing: float = 0.177
@@ -38,4 +41,4 @@ class Prices(NamedTuple):
     rent: float = 1.41
     bar_flat: float = 0.0
     bulk: float = 15.8
-    overdue: float = 0.206
+    overdue: float = 0.15

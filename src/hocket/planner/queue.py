@@ -1,34 +1,42 @@
 """The jobs that wait, in the order they are owed: by priority, then by arrival."""
 
+from collections import OrderedDict
 from collections.abc import Iterator
 from itertools import chain
 
 from hocket.model.job import Request
 
+_Level = tuple[int, bool]  # the priority, and whether the job has come back
+
 
 class Queue:
     def __init__(self) -> None:
-        self._by_priority: dict[int, dict[str, Request]] = {}
-        self._priority_of: dict[str, int] = {}
+        self._levels: dict[_Level, OrderedDict[str, Request]] = {}
+        self._level_of: dict[str, _Level] = {}
 
     def __len__(self) -> int:
-        return len(self._priority_of)
+        return len(self._level_of)
 
     def __iter__(self) -> Iterator[Request]:
-        priorities = sorted(self._by_priority, reverse=True)
-        return chain.from_iterable(self._by_priority[level].values() for level in priorities)
+        levels = sorted(self._levels, reverse=True)
+        return chain.from_iterable(self._levels[level].values() for level in levels)
 
     def get(self, name: str) -> Request | None:
-        level = self._priority_of.get(name)
-        return None if level is None else self._by_priority[level][name]
+        level = self._level_of.get(name)
+        return None if level is None else self._levels[level][name]
 
     def add(self, request: Request) -> None:
-        """Add a job behind its equals, or change a waiting job's request in place."""
-        self._by_priority.setdefault(request.priority, {})[request.name] = request
-        self._priority_of[request.name] = request.priority
+        """Add a job behind its equals, or change a waiting job's request in place.
+
+        A job older than all of its equals has had its turn and come back, and goes before them.
+        """
+        equals = self._levels.get((request.priority, False))
+        returning = equals is not None and request.submit_s < next(iter(equals.values())).submit_s
+        level = self._level_of.setdefault(request.name, (request.priority, returning))
+        self._levels.setdefault(level, OrderedDict())[request.name] = request
 
     def discard(self, name: str) -> None:
-        if (level := self._priority_of.pop(name, None)) is not None:
-            del self._by_priority[level][name]
-            if not self._by_priority[level]:
-                del self._by_priority[level]
+        if (level := self._level_of.pop(name, None)) is not None:
+            del self._levels[level][name]
+            if not self._levels[level]:
+                del self._levels[level]

@@ -11,9 +11,20 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.planner.compiled import Floats, Ints, compiled
-from hocket.planner.fabric import DOWN, HASHED, PINNED, UNKNOWN, UP, Fabric, lane_at
+from hocket.planner.fabric import (
+    DOWN,
+    HASHED,
+    PINNED,
+    SINGLE,
+    UP,
+    Fabric,
+    flows_on_fullest,
+    lane_at,
+)
 from hocket.planner.prices import Prices
 from hocket.planner.traffic import ALL_TO_ALL, GRID, Applicant, Traffic, cost_of, lane_cost
+
+MOST_PINNED_ALL_TO_ALL = 64  # servers
 
 
 class Holes(NamedTuple):
@@ -148,6 +159,13 @@ def _waste(prices: Prices, scale: float, idle: int, link_use: float) -> float:
 
 
 @compiled
+def pins(fabric: Fabric, job: Applicant) -> bool:
+    """Whether a job's flows are pinned. A hash spreads very many flows about as well."""
+    too_many = job.pattern == ALL_TO_ALL and job.servers > MOST_PINNED_ALL_TO_ALL
+    return fabric.steering == PINNED and not too_many
+
+
+@compiled
 def _crossing_flows(job: Applicant, taken: int) -> tuple[int, float]:
     """How many flows leave a piece, and the rate of each."""
     rest = job.servers - taken
@@ -185,25 +203,16 @@ def _lay_piece(
     lanes, gbps = lanes[: 2 * width], gbps[: 2 * width]
     for index in range(2 * width):
         lanes[index], gbps[index] = lane_at(fabric, rack, 0, UP) + index, 0.0
-    if fabric.steering == PINNED or (fabric.steering == HASHED and job.pattern != ALL_TO_ALL):
+    if pins(fabric, job) or (fabric.steering == HASHED and job.pattern != ALL_TO_ALL):
         chunks = min(flows, 2 * width)
         for direction in (UP, DOWN):
             for _ in range(chunks):
                 _add_to_cheapest(traffic, job, lanes, gbps, direction, total_gbps / chunks)
-    elif fabric.steering in (HASHED, UNKNOWN):
-        gbps[:] = total_gbps / width * unevenness(flows, fabric)
+    elif fabric.steering != SINGLE:
+        gbps[:] = flow_gbps * flows_on_fullest(fabric, flows)
     else:
         gbps[:] = total_gbps
     return 2 * width
-
-
-@compiled
-def unevenness(flows: float, fabric: Fabric) -> float:
-    """About how far above the mean a hash loads the fullest spine."""
-    return min(
-        fabric.spines * max(0.5, fabric.blind),
-        1 + 2.4 * fabric.blind * math.sqrt(fabric.spines / flows),
-    )
 
 
 @compiled

@@ -15,12 +15,22 @@ import numpy as np
 from hocket.model.flows import flows as pattern_flows
 from hocket.model.job import Pattern
 from hocket.planner.compiled import Floats, Ints, compiled
-from hocket.planner.fabric import DOWN, HASHED, PINNED, UNKNOWN, UP, Fabric, hashed_spine, lane_at
-from hocket.planner.racks import unevenness
+from hocket.planner.fabric import (
+    DOWN,
+    HASHED,
+    UNKNOWN,
+    UP,
+    Fabric,
+    flows_on_fullest,
+    hashed_spine,
+    lane_at,
+)
+from hocket.planner.racks import pins
 from hocket.planner.traffic import ALL_TO_ALL, Applicant, Traffic, lane_cost
 
 MOST_MOVES = 600
 EFFORT = 60_000  # flows routed in one search
+MOST_PEERS = 255  # a larger all-to-all job is modelled by a sample of its flows
 PACKING = 1e-3  # in servers: breaks ties towards fewer and fuller lanes
 
 
@@ -39,8 +49,13 @@ class Route(NamedTuple):
     gbps: Floats
 
 
-@lru_cache(maxsize=64)
+@lru_cache(maxsize=32)
 def flows_of(pattern: Pattern, ranks: int, stages: int) -> Flows:
+    if pattern == "all_to_all":
+        hops = np.linspace(1, ranks - 1, min(ranks - 1, MOST_PEERS)).round().astype(np.int64)
+        sources = np.repeat(np.arange(ranks), len(hops))
+        destinations = (sources + np.tile(hops, ranks)) % ranks
+        return Flows(sources, destinations, np.full(len(sources), 1 / len(hops)), np.arange(ranks))
     source, destination, share = zip(*pattern_flows(pattern, ranks, stages), strict=True)
     order = np.arange(ranks)
     if pattern == "grid" and stages * stages < ranks:
@@ -107,8 +122,9 @@ def route(
     lanes = touched[:used].copy()
     gbps = lane_gbps[lanes]
     if fabric.steering == UNKNOWN:
+        flow_gbps = job.gbps * flows.share[0]
         for index in range(used):
-            gbps[index] *= unevenness(gbps[index] / job.gbps / flows.share[0], fabric)
+            gbps[index] = flow_gbps * flows_on_fullest(fabric, gbps[index] / flow_gbps)
     return Route(spines, lanes, gbps)
 
 
@@ -143,7 +159,7 @@ def _send(
         down = lane_at(fabric, fabric.rack_of[destination], 0, DOWN)
         gbps = job.gbps * flows.share[flow]
         spine = hashed_spine(fabric, source, destination) if fabric.width > 1 else 0
-        if fabric.steering == PINNED:
+        if pins(fabric, job):
             if spines[flow] >= 0:
                 spine = spines[flow]
             else:

@@ -31,6 +31,7 @@ class Applicant(NamedTuple):
     jitter: float
     may_time: bool
     lifetime_s: float
+    cover: float  # two jobs on a lane are on the same link with the product of their covers
     need: float  # how much scattering it would matter to the network, from 0 to 1
     confidence: float  # in that lifetime, from 0 to 1
 
@@ -52,6 +53,7 @@ class Traffic(NamedTuple):
     period_ms: Floats  # its loop, if it runs free
     burst_ms: Floats
     may_time: Flags
+    cover: Floats
     left_s: Floats  # how much longer it is expected to run
 
 
@@ -89,6 +91,7 @@ def empty_traffic(lane_gbps: Floats, most_senders: int, rows: int) -> Traffic:
         period_ms=np.zeros(rows),
         burst_ms=np.zeros(rows),
         may_time=np.zeros(rows, np.bool_),
+        cover=np.ones(rows),
         left_s=np.ones(rows),
     )
 
@@ -213,6 +216,7 @@ def cost_of(traffic: Traffic, job: Applicant, lanes: Ints, gbps: Floats) -> Cost
             added += traffic.bursting[row, moment] * worse
         slower = duty * float(added) / MOMENTS
         together = traffic.left_s[row] / math.hypot(traffic.left_s[row], job.lifetime_s)
+        together *= min(1.0, job.cover * traffic.cover[row])
         timed = traffic.group_servers[row] > traffic.servers[row]
         frailty = TIMED_FRAILTY if timed else 1.0
         harm += slower
