@@ -68,5 +68,5 @@ them stalled for a minute, the other 199 pairs' losses did not change at all.
 
 With checkpoints the planner first lost 2.8%, and kept changing its mind between 1% and 6% padding.
 The fault was the simulator's. To save time its hosts reported every 256 loops, so up to half the
-reports held a stall, and one stall looks like a great deal of jitter. Real hosts report every second. With
-a report every 32 loops the planner's medians drop the stalls, and the loss fell to 2.2%.
+reports held a stall, and one stall looks like a great deal of jitter. Real hosts report every
+second. With a report every 32 loops the planner's medians drop the stalls, and it loses 2.2%.
