@@ -18,8 +18,6 @@ from hocket.site.files import BadFile, write_secret
 from hocket.site.identity import Identity
 
 PORTS_PER_REPLICA = len(structs.fields(Replica)) - 1
-# Below the ports that Linux gives to outgoing connections, so that none of those takes a
-# replica's port while the replica restarts.
 LOCAL_PORTS = range(10_000, 32_000)
 
 
@@ -80,7 +78,10 @@ def _format_site(site: Site) -> str:
 def local_replicas(count: int, host: str = "127.0.0.1") -> list[Replica]:
     """Replicas that share this machine, on ports that are free now."""
     width = count * PORTS_PER_REPLICA
-    for first in random.SystemRandom().sample(LOCAL_PORTS[::width], 100):
+    # Below the ports of outgoing connections, lest one take a replica's port while it restarts.
+    outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    firsts = [port for port in LOCAL_PORTS[::width] if port + width <= outgoing]
+    for first in random.SystemRandom().choices(firsts or LOCAL_PORTS[::width], k=100):
         ports = range(first, first + width)
         if all(map(_is_free, ports)):
             return [Replica(host, *ports[replica::count]) for replica in range(count)]
