@@ -114,9 +114,9 @@ class Agent:
         pings = itertools.count(random.randrange(pings_per_telemetry))
         while not connection.closed.done():
             connection.heard = False
-            connection.send(Ping(time.monotonic(), self._clock_error.estimate_ms))
-            if next(pings) % pings_per_telemetry == 0 and (loops := self._runner.measure()):
-                connection.send(Telemetry(tuple(loops)))
+            loops = self._runner.measure() if next(pings) % pings_per_telemetry == 0 else ()
+            ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
+            connection.send(ping, *([Telemetry(tuple(loops))] if loops else []))
             await asyncio.wait([connection.closed], timeout=PING_EVERY_S)
             if not connection.heard:
                 await asyncio.wait([connection.closed], timeout=REPLICA_SILENT_S - 2 * PING_EVERY_S)

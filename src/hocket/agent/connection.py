@@ -29,10 +29,10 @@ class Connection(asyncio.Protocol):
         if self.closed.done():
             raise ConnectionError(self.closed.result())
 
-    def send(self, message: FromAgent) -> None:
+    def send(self, *messages: FromAgent) -> None:
         if self._transport is None or self.closed.done():
             return
-        self._transport.write(frame(message))
+        self._transport.write(b"".join(map(frame, messages)))
         if self._transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
             self.close("it reads nothing")
 

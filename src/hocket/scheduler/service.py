@@ -27,6 +27,7 @@ from hocket.scheduler.planner_process import PlannerProcess
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.store.client import StoreReplaced
 from hocket.scheduler.store.opening import open_store
+from hocket.scheduler.threaded_tls import HANDSHAKE_S, ThreadedTls
 from hocket.scheduler.timeouts import ELECTION_S, until
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
@@ -37,7 +38,6 @@ from hocket.site.tls import client_context, server_context
 logger = logging.getLogger(__name__)
 
 BACKLOG = 4096
-HANDSHAKE_S = 10.0
 
 
 @dataclass(frozen=True)
@@ -108,27 +108,33 @@ async def _listen(
     assert runner.server
     stack.callback(asyncio.create_task(thin_crowds(runner.server)).cancel)
 
-    async def listen(port: int, protocol: Callable[[], asyncio.Protocol]) -> asyncio.Server:
-        tls = server_context(site, me, browsers=port == address.api_port)
-        return await asyncio.get_running_loop().create_server(
+    for port, protocol in (address.api_port, runner.server), (address.peer_port, mesh.connection):
+        server = await asyncio.get_running_loop().create_server(
             protocol,
             address.host,
             port,
-            ssl=tls,
+            ssl=server_context(site, me, browsers=port == address.api_port),
             ssl_handshake_timeout=HANDSHAKE_S,
             backlog=BACKLOG,
         )
+        stack.callback(server.close)
+    stack.callback(tasks.create_task(_admit_agents(settings, replica, door)).cancel)
 
-    async def admit_agents() -> None:
-        """Only while ready: handshakes with agents that are then sent away delay getting ready."""
-        while True:
-            await until(lambda: replica.ready, math.inf)
-            with closing(await listen(address.agent_port, lambda: AgentConnection(replica, door))):
-                await until(lambda: not replica.ready, math.inf)
 
-    stack.callback((await listen(address.api_port, runner.server)).close)
-    stack.callback((await listen(address.peer_port, mesh.connection)).close)
-    stack.callback(tasks.create_task(admit_agents()).cancel)
+async def _admit_agents(settings: Settings, replica: Replica, door: Door) -> None:
+    """Only while ready: handshakes with agents that are then sent away delay getting ready."""
+    address = settings.site.replicas[settings.replica]
+    tls = server_context(settings.site, settings.replica)
+    while True:
+        await until(lambda: replica.ready, math.inf)
+        server = await asyncio.get_running_loop().create_server(
+            lambda: ThreadedTls(tls, AgentConnection(replica, door)),
+            address.host,
+            address.agent_port,
+            backlog=BACKLOG,
+        )
+        with closing(server):
+            await until(lambda: not replica.ready, math.inf)
 
 
 async def _hand_over(replica: Replica) -> None:

@@ -1,0 +1,112 @@
+"""The server's end of TLS, with the handshake's arithmetic done in other threads.
+
+When a replica dies, thousands of agents come to each of the others at once. A handshake takes a
+millisecond, nearly all of it inside OpenSSL and outside Python's lock. The event loop's own TLS
+would spend it in the one thread that also has to commit entries and answer everyone else.
+"""
+
+import asyncio
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, cast
+
+HANDSHAKE_S = 10.0
+MOST_HANDSHAKE_BYTES = 64 * 1024
+RECORD_BYTES = 16 * 1024
+
+_threads = ThreadPoolExecutor(4, "handshake")
+
+
+class ThreadedTls(asyncio.Protocol, asyncio.Transport):
+    """A protocol to the socket beneath it, and a transport to the protocol above."""
+
+    def __init__(self, context: ssl.SSLContext, above: asyncio.Protocol) -> None:
+        super().__init__()
+        self._above = above
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._open = False
+        self._early = bytearray()  # kept out of `_incoming`, which a thread may be reading
+        self._step: asyncio.Future[bool] | None = None
+        self._socket: asyncio.Transport
+        self._deadline: asyncio.TimerHandle
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._socket = cast(asyncio.Transport, transport)
+        self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.abort)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._deadline.cancel()
+        if self._step:
+            self._step.cancel()
+        if self._open:
+            self._above.connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        if self._open:
+            self._decrypt(data)
+            return
+        self._early += data
+        if len(self._early) > MOST_HANDSHAKE_BYTES:
+            self.abort()
+        elif self._step is None:
+            self._begin_step()
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        self._tls.write(data)
+        self._socket.write(self._outgoing.read())
+
+    def abort(self) -> None:
+        self._socket.abort()
+
+    def is_closing(self) -> bool:
+        return self._socket.is_closing()
+
+    def get_write_buffer_size(self) -> int:
+        return self._socket.get_write_buffer_size()
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._tls.getpeercert() if name == "peercert" else default
+
+    def _begin_step(self) -> None:
+        self._incoming.write(self._early)
+        self._early.clear()
+        self._step = asyncio.get_running_loop().run_in_executor(_threads, self._shake)
+        self._step.add_done_callback(self._end_step)
+
+    def _shake(self) -> bool:
+        """Whether the handshake is complete."""
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        return True
+
+    def _end_step(self, step: asyncio.Future[bool]) -> None:
+        self._step = None
+        failed = step.cancelled() or step.exception()
+        if self.is_closing():
+            return
+        self._socket.write(self._outgoing.read())
+        if failed:
+            self.abort()
+        elif step.result():
+            self._open = True
+            self._deadline.cancel()
+            self._above.connection_made(self)
+            self._decrypt(bytes(self._early))
+        elif self._early:
+            self._begin_step()
+
+    def _decrypt(self, data: bytes) -> None:
+        self._incoming.write(data)
+        try:
+            while self._incoming.pending and not self.is_closing():
+                if plain := self._tls.read(RECORD_BYTES):
+                    self._above.data_received(plain)
+                else:
+                    self.abort()
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError:
+            self.abort()
