@@ -15,7 +15,7 @@ from pathlib import Path
 from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
-from tests.faults.schedules import SCHEDULES
+from tests.faults.schedules import SCHEDULES, WAIVES
 from tests.faults.tally import tally
 
 CROWD = 3000
@@ -24,11 +24,12 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    named = [name for name in SCHEDULES if name not in ("16", *RANDOM)] * 2
+    named = [name for name in SCHEDULES if name not in ("16", *RANDOM, *WAIVES)] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
     of_five = Campaign(["1", "3", "14", "15"], seed + clusters, 60 * minutes, replicas=5)
-    return [[*of_three, of_five], [Campaign(["16"], seed, crowd=CROWD)]]
+    operated = Campaign([*WAIVES] * 2, seed + clusters + 1)
+    return [[*of_three, of_five, operated], [Campaign(["16"], seed, crowd=CROWD)]]
 
 
 def main() -> int:
@@ -67,12 +68,13 @@ def run(rounds: list[list[Campaign]], folder: Path) -> dict[str, object]:
             for process in running:
                 process.kill()
     histories = [read_history(each / "records") for each in folders]
-    violations = [f"cluster {n}: {what}" for n, one in enumerate(histories) for what in judge(one)]
-    print(*violations[:SHOWN], sep="\n", file=sys.stderr)
-    unfinished = [f"cluster {number} broke off" for number, code in enumerate(codes) if code]
-    for campaign, history in zip(campaigns, histories, strict=True):
+    violations, unfinished = [], [f"cluster {n} broke off" for n, code in enumerate(codes) if code]
+    for number, (campaign, history) in enumerate(zip(campaigns, histories, strict=True)):
+        waived = {promise for name in campaign.schedules for promise in WAIVES.get(name, ())}
+        violations += [f"cluster {number}: {what}" for what in judge(history, waived)]
         played = {episode.name for episode in history.episodes if not episode.missed}
         unfinished += (f"schedule {name}" for name in campaign.schedules if name not in played)
+    print(*violations[:SHOWN], sep="\n", file=sys.stderr)
     return {"violations": len(violations), "unfinished": unfinished} | tally(histories)
 
 

@@ -83,11 +83,11 @@ class Load:
 
     def look(self, job: Job, replica: int | None = None) -> Seen | None:
         job.asked_s = time.monotonic()
-        seen = self.clients.status(job.key, job.job, replica).seen
-        job.seen = seen or job.seen
-        if seen and seen.state in FINISHED:
+        call = self.clients.status(job.key, job.job, replica)
+        job.seen = call.seen or job.seen
+        if call.code == "not_found" or (call.seen and call.seen.state in FINISHED):
             self.unfinished.pop(job.key, None)
-        return seen
+        return call.seen
 
     @contextmanager
     def without_gangs(self) -> Iterator[None]:

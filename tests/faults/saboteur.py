@@ -64,16 +64,24 @@ class Saboteur:
             node.start()
             self._killed.discard(node)
 
+    def stop(self, nodes: Collection[Node]) -> None:
+        """In good order, as a service manager would."""
+        self._faults.append(self._fault_of(nodes, "kill", "SIGTERM"))
+        self._killed.update(nodes)
+        for node in nodes:
+            processes.send_signal(self._process_of(node), signal.SIGTERM)
+        expect("the nodes to stop", lambda: not any(node.alive for node in nodes))
+
     def kill_agent(self, server: int) -> None:
-        self._note("kill", servers=[server])
+        self.note("kill", servers=[server])
         self._kill(self._lab.agents[server])
 
     def pause_agent(self, server: int) -> None:
-        self._note("pause", servers=[server])
+        self.note("pause", servers=[server])
         self._pause(self._process_of(self._lab.agents[server]))
 
     def kill_replica(self, replica: int, part: Part = "machine") -> None:
-        self._note("kill", replicas=[replica], detail=part)
+        self.note("kill", replicas=[replica], detail=part)
         if part != "member":
             self._kill(self._lab.replicas[replica])
         if part != "scheduler":
@@ -81,12 +89,12 @@ class Saboteur:
 
     def drop_every_agent(self) -> None:
         """By killing every replica, but not its store member."""
-        self._note("kill", range(self._lab.cluster.servers), self._rig.replicas, "scheduler")
+        self.note("kill", range(self._lab.cluster.servers), self._rig.replicas, "scheduler")
         for replica in self._lab.replicas:
             self._kill(replica)
 
     def pause_replica(self, replica: int, part: Part = "machine") -> None:
-        self._note("pause", replicas=[replica], detail=part)
+        self.note("pause", replicas=[replica], detail=part)
         self._pause(self._parts(replica, part))
 
     def resume(self, node: Node) -> None:
@@ -96,13 +104,13 @@ class Saboteur:
         processes.send_signal(self._rig.member(replica), signal.SIGCONT)
 
     def kill_planner(self, replica: int) -> None:
-        self._note("kill", replicas=[replica], detail="planner")
+        self.note("kill", replicas=[replica], detail="planner")
         family = processes.with_descendants(self._process_of(self._lab.replicas[replica]))
         processes.kill([each for each in family[1:] if each not in self._rig.member(replica)])
 
     def stutter_members(self, stopped_s: float = 0.15, running_s: float = 0.05) -> None:
         """It stands in for slow disks, which a file system in memory cannot be."""
-        self._note("stutter", replicas=self._rig.replicas)
+        self.note("stutter", replicas=self._rig.replicas)
         members = [each for replica in self._rig.replicas for each in self._rig.member(replica)]
         healed = threading.Event()
 
@@ -117,7 +125,7 @@ class Saboteur:
 
     def cut_power(self, servers: Collection[int] = (), replicas: Collection[int] = ()) -> None:
         """Everything is frozen first, so that no process sees another die."""
-        self._note("power cut", servers, replicas)
+        self.note("power cut", servers, replicas)
         nodes = [self._lab.replicas[n] for n in replicas] + [self._lab.agents[n] for n in servers]
         self._killed.update(nodes)
         names = {str(server) for server in servers}
@@ -133,7 +141,6 @@ class Saboteur:
         processes.power_off(list(frozen))
 
     def fence(self, server: int) -> None:
-        """Only for a server whose power is off."""
         call = self._rig.clients.operator.call
         expect("a fence", lambda: call(routes.FENCE, api.Reason("it is off"), server=server))
 
@@ -161,13 +168,13 @@ class Saboteur:
         except psutil.NoSuchProcess:
             raise Missed("a job that still runs") from None
         kind: FaultKind = "kill job" if action == signal.SIGKILL else "pause job"
-        self._note(kind, servers=[started.server], detail="keeper" if keeper else "")
+        self.note(kind, servers=[started.server], detail="keeper" if keeper else "")
         processes.send_signal([target], action)
         self._undos.append(partial(processes.send_signal, [target], signal.SIGCONT))
 
     def part(self, pairs: Collection[tuple[int, int]], ports: Collection[int] = ()) -> None:
         """Drops packets from the first replica of each pair to the second."""
-        self._note("partition", detail=f"replicas {sorted(pairs)}, ports {sorted(ports) or 'all'}")
+        self.note("partition", detail=f"replicas {sorted(pairs)}, ports {sorted(ports) or 'all'}")
         self._rig.network.drop(pairs, ports)
 
     def isolate(self, replica: int) -> None:
@@ -178,7 +185,7 @@ class Saboteur:
     def hold(self, hold: Hold, servers: Iterable[int] | None = None) -> None:
         """Holds back the agents' messages that match, and all that follows on their connections."""
         among = set(self._rig.servers if servers is None else servers)
-        self._note("partition", servers=among)
+        self.note("partition", servers=among)
         self._rig.tap.holds.append(lambda passage: passage.server in among and hold(passage))
 
     def release(self) -> None:
@@ -187,7 +194,7 @@ class Saboteur:
     def replay(self, *messages: Desired) -> None:
         """Returns once the agent has judged each."""
         server, since_s = messages[0].server, time.monotonic()
-        self._note("replay", servers=[server])
+        self.note("replay", servers=[server])
         for message in messages:
             self._rig.tap.replay(message)
         wanted = {(message.epoch, message.position) for message in messages}
@@ -199,7 +206,7 @@ class Saboteur:
         expect("the agent to judge what was replayed", judged)
 
     def lose_telemetry(self) -> None:
-        self._note("no telemetry")
+        self.note("no telemetry")
         self._rig.tap.loses_telemetry = True
 
     def remember_disk(self, node: Node) -> None:
@@ -223,7 +230,7 @@ class Saboteur:
             self._undos.append(disk.make_room)
 
     def fill_store(self) -> None:
-        self._note("full store")
+        self.note("full store")
         self._undos.append(partial(ballast.remove, self._lab.site))
         if not ballast.fill_store(self._lab.site):
             raise Missed("a full store")
@@ -250,7 +257,7 @@ class Saboteur:
     def _process_of(self, node: Node) -> list[psutil.Process]:
         return [node.process] if node.process else []
 
-    def _note(
+    def note(
         self,
         kind: FaultKind,
         servers: Iterable[int] = (),

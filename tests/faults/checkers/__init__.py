@@ -1,6 +1,6 @@
 """One checker for each promise. It takes a history, and yields a sentence for each violation."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 
 from tests.faults.checkers import answers, jobs, plans, progress
 from tests.faults.history import History
@@ -21,5 +21,6 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
 }
 
 
-def judge(history: History) -> list[str]:
-    return [f"{name}: {what}" for name, check in CHECKERS.items() for what in check(history)]
+def judge(history: History, waived: Container[str] = ()) -> list[str]:
+    promises = (name for name in CHECKERS if name not in waived)
+    return [f"{name}: {what}" for name in promises for what in CHECKERS[name](history)]

@@ -7,7 +7,7 @@ step does not bring about the situation that it is after, so that no run passes 
 from collections.abc import Callable
 from functools import partial
 
-from tests.faults.schedules import agents, crowd, leaders, mayhem, stores
+from tests.faults.schedules import agents, crowd, leaders, mayhem, operators, stores
 from tests.faults.schedules.scene import Scene
 
 SCHEDULES: dict[str, Callable[[Scene], None]] = {
@@ -32,6 +32,12 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "lost-commit": leaders.lost_commit,
     "calm-failover": leaders.calm_failover,
     "full-store": stores.full_store,
+    "rolling-restart": operators.rolling_restart,
+    "wrong-fence": operators.wrong_fence,
+    "restore": operators.restore,
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
+
+# An operator's word can undo some promises, as docs/promises.md says. The others must still hold.
+WAIVES = {"wrong-fence": {"P1", "P9"}, "restore": {"P1", "P9", "P10"}}

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Desired, Status
 from hocket.model.spec import new_key
-from tests.faults.history import read_starts
 from tests.faults.rig import Missed, expect
 from tests.faults.schedules.scene import BRIEF, RESIDENT, RESIDENT_GANG, Scene, launch_in
 from tests.faults.tap import Passage
@@ -132,7 +131,7 @@ def cancel_before_start(scene: Scene) -> None:
     start, stop = scene.sent(server, key)[0], scene.sent(server, key)[-1]
     launch = launch_in(start, key)
     assert launch
-    _refill(scene, server, launch.slots[0])
+    scene.refill(server, launch.slots[0])
     scene.faults.release()
     scene.faults.replay(start, stop, start)
 
@@ -145,19 +144,8 @@ def paused_and_orphaned(scene: Scene) -> None:
         if keeper_too:
             scene.faults.signal_job(started, signal.SIGSTOP, keeper=True)
         scene.cancel(job)
-        _refill(scene, started.server, started.slots[0])
+        scene.refill(started.server, started.slots[0])
         scene.until(job, "cancelled")
-
-
-def _refill(scene: Scene, server: int, slot: int) -> None:
-    since_s = time.monotonic()
-    scene.flood()
-
-    def is_taken() -> bool:
-        starts = read_starts(scene.rig.records)
-        return any(s.at_s > since_s and s.server == server and slot in s.slots for s in starts)
-
-    expect("another job on the slot", is_taken)
 
 
 def half_a_gang(scene: Scene) -> None:

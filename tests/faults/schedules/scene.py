@@ -78,6 +78,16 @@ class Scene:
         order, slots = Order(life_s), self.rig.view().accelerators
         list(self.helpers.map(lambda _: self.load.submit(order, steady=True), range(slots + 10)))
 
+    def refill(self, server: int, slot: int) -> None:
+        since_s = time.monotonic()
+
+        def is_taken() -> bool:
+            here = (start for start in read_starts(self.rig.records) if start.server == server)
+            return any(start.at_s > since_s and slot in start.slots for start in here)
+
+        self.flood()
+        expect("another job on the slot", is_taken)
+
     def timed_gang(self) -> tuple[Job, Seen]:
         """A resident that takes turns. The load's gangs come and go until one is its neighbour."""
         residents = [self.run(RESIDENT_GANG)[0] for _ in range(2)]
