@@ -80,6 +80,8 @@ def _racks_by_name(path: Path, file: _File) -> dict[str, int]:
             for name in hostlist.expand(group.names):
                 if name in racks:
                     raise ValueError(f"{name} is listed twice")
+                if name.isdecimal():
+                    raise ValueError(f"{name} would be taken for a server's number")
                 racks[name] = group.rack
         except ValueError as error:
             raise bad_field(path, ["servers", index, "names"], str(error)) from None

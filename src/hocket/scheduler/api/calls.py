@@ -1,5 +1,6 @@
 """A request once it is authenticated and decoded, and the table of who handles which route."""
 
+import re
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic
@@ -75,7 +76,9 @@ class Call(Generic[Takes]):
 
 def _find(given: str, count: int, name_of: Callable[[int], str]) -> int | None:
     """The last with this name or number, since a removed server's name may be used again."""
-    return next((n for n in reversed(range(count)) if given in (str(n), name_of(n))), None)
+    if re.fullmatch("[0-9]{1,9}", given):
+        return int(given) if int(given) < count else None
+    return next((n for n in reversed(range(count)) if given == name_of(n)), None)
 
 
 Handler = Callable[[Call[Takes]], Awaitable[Gives]]

@@ -10,9 +10,13 @@ from hocket.model import api
 from hocket.model.cluster import Cluster
 from hocket.model.flows import link_shares
 from hocket.model.plan import Turns
+from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.timeouts import now_s
+
+FRESH_S = 1.0
 
 
 class Load(NamedTuple):
@@ -20,17 +24,46 @@ class Load(NamedTuple):
     gbps: float  # during its burst
 
 
+class Survey(NamedTuple):
+    at_s: float
+    cluster: Cluster
+    marked_gbps: dict[int, float]  # of the links that an operator has marked
+    loads: dict[int, list[Load]]
+    links: list[api.LinkView]
+
+    def serves_for(self, state: State) -> bool:
+        ledger = state.ledger
+        same_links = self.cluster is ledger.cluster and self.marked_gbps == ledger.link_gbps
+        return same_links and now_s() - self.at_s < FRESH_S
+
+
 class LinkLoads:
-    """Worked out only when asked for, in a thread: one large all-to-all job can take a second."""
+    """Surveyed only when asked for, in a thread: one large all-to-all job can take a second.
+
+    All who ask within `FRESH_S` share one survey, unless the links themselves have changed.
+    """
 
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
         self._shares: dict[tuple[str, int], dict[int, float]] = {}  # by job and version
+        self._latest: Survey | None = None
 
-    async def by_link(self, state: State) -> dict[int, list[Load]]:
+    async def survey(self, state: State) -> Survey:
         async with self._lock:
-            jobs = [job for job in state.placed() if len(job.peers) > 1]
-            return await asyncio.to_thread(self._by_link, state.ledger.cluster, jobs)
+            if not (self._latest and self._latest.serves_for(state)):
+                self._latest = await self._take_survey(state)
+            return self._latest
+
+    async def _take_survey(self, state: State) -> Survey:
+        cluster, marked_gbps = state.ledger.cluster, dict(state.ledger.link_gbps)
+        jobs = [job for job in state.placed() if len(job.peers) > 1]
+        loads = await asyncio.to_thread(self._by_link, cluster, jobs)
+        links = [
+            _link(cluster, n, marked_gbps.get(n, cluster.link_gbps[n]), loads.get(n, []))
+            async for some in in_slices(range(len(cluster.link_gbps)))
+            for n in some
+        ]
+        return Survey(now_s(), cluster, marked_gbps, loads, links)
 
     def _by_link(self, cluster: Cluster, jobs: list[Job]) -> dict[int, list[Load]]:
         known, self._shares = self._shares, {}
@@ -46,15 +79,14 @@ class LinkLoads:
         return loads
 
 
-def link(state: State, number: int, loads: list[Load]) -> api.LinkView:
-    cluster = state.ledger.cluster
+def _link(cluster: Cluster, number: int, gbps: float, loads: list[Load]) -> api.LinkView:
     rack, spine = divmod(number // 2, cluster.spines)
     return api.LinkView(
         link=number,
         name=cluster.link_name(number),
         rack=rack,
         spine=spine,
-        gbps=state.ledger.link_gbps.get(number, cluster.link_gbps[number]),
+        gbps=gbps,
         built_gbps=cluster.link_gbps[number],
         jobs=[job.id for job, _ in loads],
         take_turns=_take_turns([job.plan.turns for job, _ in loads]),
@@ -72,12 +104,12 @@ def _take_turns(plans: list[Turns | None]) -> Literal["all", "some", "none"]:
 
 
 def circle(
-    replica: Replica, number: int, loads: list[Load], is_visible: Callable[[Job], bool]
+    replica: Replica, survey: Survey, number: int, is_visible: Callable[[Job], bool]
 ) -> api.Circle:
     arcs = []
-    for job, gbps in loads:
+    for job, gbps in survey.loads.get(number, []):
         track = replica.telemetry.tracks.get(job.id)
         measured = (track.latest.report, track.latest.last_burst_s) if track else (None, None)
         name = job.spec.name if is_visible(job) else ""
         arcs.append(api.Arc(job.id, name, gbps, job.profile, job.plan.turns, *measured))
-    return api.Circle(link(replica.state, number, loads), arcs)
+    return api.Circle(survey.links[number], arcs)

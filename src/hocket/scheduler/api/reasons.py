@@ -8,6 +8,7 @@ from hocket.model.api import FINISHED, JobDetail, Why
 from hocket.model.planning import Policy, Running, Waiting
 
 TOO_SMALL_TO_TELL = 0.0005
+LINKS_NAMED = 4
 
 
 class Circumstances(NamedTuple):
@@ -91,14 +92,10 @@ def _place(why: Why) -> str:
 def _company(why: Why) -> str:
     if not why.shared_links:
         return "It competes with no other job for a link."
-    links_with: dict[tuple[str, ...], list[str]] = {}
-    for link in why.shared_links:
-        links_with.setdefault(link.jobs, []).append(link.name)
-    shares = [
-        f"{words.listing(links, most=4)} with job{'s' * (len(jobs) > 1)} {words.listing(jobs)}"
-        for jobs, links in links_with.items()
-    ]
-    return f"It shares {'; '.join(shares)}."
+    links = [link.name for link in why.shared_links]
+    jobs = sorted({job for link in why.shared_links for job in link.jobs}, key=int)
+    where = words.listing(links) if len(links) <= LINKS_NAMED else words.count(len(links), "link")
+    return f"It shares {where} with job{'s' * (len(jobs) > 1)} {words.listing(jobs, most=12)}."
 
 
 def _timing(why: Why, cluster: Circumstances) -> str:

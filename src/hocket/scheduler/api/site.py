@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from hocket.model import api, routes
 from hocket.scheduler.api import cluster_views, link_views
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.timeouts import ELECTION_S, until
@@ -47,23 +46,15 @@ async def usage(call: Call[api.Input]) -> api.Usage:
 
 @handlers.of(routes.LINKS)
 async def links(call: Call[api.Input]) -> api.LinkList:
-    state = await call.replica.read()
-    loads = await call.services.link_loads.by_link(state)
-    numbers = range(len(state.ledger.cluster.link_gbps))
-    return api.LinkList(
-        [
-            link_views.link(state, n, loads.get(n, []))
-            async for some in in_slices(numbers)
-            for n in some
-        ]
-    )
+    survey = await call.services.link_loads.survey(await call.replica.read())
+    return api.LinkList(survey.links)
 
 
 @handlers.of(routes.CIRCLE)
 async def circle(call: Call[api.Input]) -> api.Circle:
     link = await call.link()
-    loads = await call.services.link_loads.by_link(call.replica.state)
-    return link_views.circle(call.replica, link, loads.get(link, []), call.may_touch)
+    survey = await call.services.link_loads.survey(call.replica.state)
+    return link_views.circle(call.replica, survey, link, call.may_touch)
 
 
 @handlers.of(routes.ADD_SERVER)

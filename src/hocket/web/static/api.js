@@ -25,13 +25,14 @@ export async function get(path, query = {}) {
   const token = localStorage.getItem(TOKEN);
   if (!token) throw new Problem({ code: "unauthenticated", message: "" });
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
+  const unanswered = () => {
+    throw new Problem({ code: "unavailable", message: "this replica does not answer" });
+  };
   const response = await fetch(`/v1/${path}?${new URLSearchParams(given)}`, {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(ANSWER_WITHIN_MS),
-  }).catch(() => {
-    throw new Problem({ code: "unavailable", message: "this replica does not answer" });
-  });
-  const body = await response.json();
+  }).catch(unanswered);
+  const body = await response.json().catch(unanswered);
   if (!response.ok) throw new Problem(body);
   return body;
 }

@@ -34,7 +34,8 @@ export function rackMap(cluster, links) {
       cluster.racks.map((rack, index) => tile(rack, linksOf[index], cluster))),
     h("p.caption",
       "The bar is the share of a rack's accelerators in use. ",
-      "Below it, a column for each spine: the link up, and under that the link down."));
+      "Below it, a column for each spine: the link up, and under that the link down. ",
+      "The deeper the red, the more that its jobs ask beyond what it carries."));
 }
 
 function tile(rack, links, cluster) {
@@ -50,6 +51,7 @@ function tile(rack, links, cluster) {
 function cell(link) {
   const kind = contention(link);
   const title = `${format.linkName(link.name)}: ${CONTENTION[kind]}`;
+  const excess = kind === "collides" ? link.peak_gbps / link.gbps - 1 : null;
   const degraded = link.gbps < link.built_gbps ? "degraded" : "";
-  return h("a", { href: `#/links/${link.link}`, class: `${kind} ${degraded}`, title });
+  return h("a", { href: `#/links/${link.link}`, class: `${kind} ${degraded}`, title, "--excess": excess });
 }
