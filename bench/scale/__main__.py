@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import gc
 import json
+import operator
 import secrets
 import sys
 import tempfile
@@ -30,7 +31,11 @@ async def _starts(rig: Rig, replicas: Replicas) -> Figures:
 
 async def _acks(rig: Rig, replicas: Replicas) -> Figures:
     await floods.queue_up(rig, floods.QUEUED)
-    figures = await floods.steady_acks(rig) | await floods.most_acks(rig)
+    began_s, before_s = time.time(), replicas.cpu_s()
+    figures = await floods.steady_acks(rig)
+    busiest_s = max(map(operator.sub, replicas.cpu_s(), before_s))
+    figures["busiest_replica_cores"] = round(busiest_s / (time.time() - began_s), 2)
+    figures |= await floods.most_acks(rig)
     await floods.queue_up(rig, floods.MOST_QUEUED)
     return figures | {"most_queued": (await rig.view()).jobs["queued"]}
 

@@ -111,7 +111,7 @@ class PretendRunner:
         loop, name = asyncio.get_running_loop(), RankId(launch.job, launch.attempt)
         rank = self._ranks[name] = _Rank(launch)
         servers = tuple(peer.server for peer in launch.peers)
-        place = launch.key, launch.user, launch.rank, servers, launch.slots
+        place = launch.key, launch.rank, servers, launch.slots
         self._recorder.write(Began(time.time(), self._server, name.job, name.attempt, *place))
         self._record_plan(launch)
         loop.call_soon(self._tell, RankStarted(name))

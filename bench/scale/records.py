@@ -28,7 +28,6 @@ class Began(_Record, frozen=True):
     job: str
     attempt: int
     key: str
-    user: str
     rank: int
     servers: tuple[int, ...]
     slots: tuple[int, ...]

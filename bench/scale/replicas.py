@@ -33,13 +33,17 @@ class Replicas:
         self.peak_mib |= self.memory_mib("VmHWM")
 
     def memory_mib(self, measure: str) -> Counter[str]:
-        """Of the largest replica, its planner included, and of the largest member of the store."""
+        """Of the largest replica, its planner included; planner; and member of the store."""
         most: Counter[str] = Counter()
         for number in self.nodes:
-            replica = sum(_mib(each, measure) for each in self.processes([number], store=False))
+            own = [_mib(each, measure) for each in self.processes([number], store=False)]
             store = sum(_mib(each, measure) for each in self._member(number))
-            most |= Counter(replica=replica, store=store)
+            most |= Counter(replica=sum(own), planner=sum(own[1:]), store=store)
         return most
+
+    def cpu_s(self) -> list[float]:
+        """Of each replica's own process."""
+        return [sum(node.process.cpu_times()[:2]) for node in self.nodes.values() if node.process]
 
     def store_disk_mib(self) -> int:
         def size_bytes(node: Node) -> int:

@@ -49,7 +49,7 @@ async def _free_exactly(rig: Rig, wanted: int) -> None:
     for job, rank in running.items():
         for server in rank.servers:
             jobs_on[server].add(job)
-    doomed: list[str] = []
+    owners, doomed = dict(rig.users.jobs), list[str]()
     for server in random.sample(range(rig.servers), rig.servers):
         if rig.servers - len(jobs_on) >= wanted:
             break
@@ -57,7 +57,7 @@ async def _free_exactly(rig: Rig, wanted: int) -> None:
             doomed.append(job)
             for other in running[job].servers:
                 jobs_on.pop(other, None)
-    await in_bulk(lambda job: rig.users.call(routes.CANCEL, running[job].user, job=job), doomed)
+    await in_bulk(lambda job: rig.users.call(routes.CANCEL, owners[job], job=job), doomed)
     await rig.witness.until(lambda: running.keys().isdisjoint(doomed), math.inf)
     await rig.run_all([rig.traffic.job(8) for _ in range(rig.servers - len(jobs_on) - wanted)])
     await rig.until_quiet()

@@ -70,7 +70,7 @@ class Users:
         self._room: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(CONNECTIONS_OF_A_USER)
         )
-        self.context = cache(self._context)
+        self._context = cache(self._make_context)
 
     async def submit(
         self, user: str, spec: JobSpec, intended_s: float | None = None
@@ -138,13 +138,15 @@ class Users:
 
     async def connect(self, user: str, replica: int) -> _Connection:
         address = self._site.replicas[replica]
-        return await asyncio.open_connection(address.host, address.api_port, ssl=self.context(user))
+        return await asyncio.open_connection(
+            address.host, address.api_port, ssl=self._context(user)
+        )
 
     def close(self) -> None:
         for _, writer in itertools.chain(*self._idle.values()):
             writer.transport.abort()
 
-    def _context(self, user: str) -> ssl.SSLContext:
+    def _make_context(self, user: str) -> ssl.SSLContext:
         identity = Identity("operator" if user == OPERATOR else "user", user)
         return client_context(self._site, identity)
 

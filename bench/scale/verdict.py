@@ -31,20 +31,25 @@ async def violations(rig: Rig) -> int:
     """Asks once more for every job that was ever acknowledged, and judges the whole run."""
     found = [call for user in USERS async for call in _last_look(rig, user)]
     rig.witness.catch_up()
-    calls = [*_client_records(rig.users.calls), *found]
-    calls += _missing(calls, found)
-    ended_s = {one.job: one.at_s for one in rig.witness.records if isinstance(one, records.Ended)}
-    calls = [
-        call
-        for call in calls
-        if call.code != "not_found" or call.sent_s < ended_s.get(call.job, math.inf) + REMEMBERED_S
-    ]
-    history = History([checked.Setup(()), *calls, *_server_records(rig.witness.records)])
-    broken = [f"{name}: {what}" for name in PROMISES for what in CHECKERS[name](history)]
+    broken = judge(rig.users.calls, found, rig.witness.records)
     for sentence in broken[:20]:
         say(sentence)
-    say(f"checked {len(calls)} calls and {len(history.processes)} ranks: {len(broken)} violations")
+    say(f"{len(broken)} violations in {len(rig.users.calls)} calls about {len(found)} jobs")
     return len(broken)
+
+
+def judge(
+    made: list[Call[Any]], found: list[checked.Call], seen: list[records.Record]
+) -> list[str]:
+    calls = [*_client_records(made), *found]
+    ended_s = {one.job: one.at_s for one in seen if isinstance(one, records.Ended)}
+    calls = [
+        call
+        for call in calls + _missing(calls, found)
+        if call.code != "not_found" or call.sent_s < ended_s.get(call.job, math.inf) + REMEMBERED_S
+    ]
+    history = History([checked.Setup(()), *calls, *_server_records(seen)])
+    return [f"{name}: {what}" for name in PROMISES for what in CHECKERS[name](history)]
 
 
 async def _last_look(rig: Rig, user: str) -> AsyncIterator[checked.Call]:

@@ -1,0 +1,48 @@
+"""The scale benchmark's records reach the checkers in a form in which they can fail."""
+
+import pytest
+
+from bench.scale.records import Audited, Began, Ended, Planned, Record
+from bench.scale.users import Call
+from bench.scale.verdict import judge
+from hocket.agent.events import Audit, AuditedLaunch
+from hocket.model import api, routes
+from hocket.model.plan import Plan, Turns
+from hocket.model.spec import JobSpec
+from tests.faults import records as checked
+
+SUBMITTED = Call(
+    routes.SUBMIT, "alice", api.Submission("key", JobSpec(("train",))), "", 1.0, 1.0, 2.0,
+    api.Acknowledgement("1", duplicate=False),
+)  # fmt: skip
+FOUND = checked.Call("find", "key", 8.0, 9.0, job="1", seen=checked.Seen("running"))
+
+
+def accepted(at_s: float, epoch: int, job: str = "1") -> Audited:
+    launch = AuditedLaunch(job, 1, 1, None, stop=False)
+    return Audited(at_s, 0, Audit("accept", "boot", epoch, 5, (launch,)))
+
+
+def began(at_s: float, job: str = "1", key: str = "key") -> Began:
+    return Began(at_s, 0, job, 1, key, 0, (0,), (0,))
+
+
+RUNNING: list[Record] = [accepted(3.0, epoch=2), began(4.0), Planned(4.0, 0, "1", 1, 1, Plan())]
+
+
+def test_a_sound_run_passes_and_a_lost_job_does_not() -> None:
+    assert judge([SUBMITTED], [FOUND], RUNNING) == []
+    assert judge([SUBMITTED], [], RUNNING)[0].startswith("P1")
+
+
+@pytest.mark.parametrize(
+    ("promise", "then"),
+    [
+        ("P2", [Ended(5.0, 0, "1", 1, 0), began(6.0)]),
+        ("P3", [accepted(5.0, 2, job="2"), began(6.0, job="2", key="other")]),
+        ("P4", [accepted(5.0, epoch=1)]),
+        ("P5", [Planned(5.0, 0, "1", 1, 1, Plan(Turns(400.0, 0.0, 40.0)))]),
+    ],
+)
+def test_a_broken_promise_is_named(promise: str, then: list[Record]) -> None:
+    assert {line.split(":")[0] for line in judge([SUBMITTED], [FOUND], RUNNING + then)} == {promise}
