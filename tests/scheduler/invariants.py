@@ -19,6 +19,11 @@ def validate(state: State) -> None:
             assert rank.lingering == job.disbanded
             ranks_of[job.id] += 1
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
+    present = [server for server in state.servers if not server.removed]
+    width, census = state.ledger.cluster.accelerators_per_server, state.census
+    assert +census.by_state == Counter(server.state for server in present)
+    assert census.busy_slots_of_rack.total() == sum(server.busy_slots for server in present)
+    assert census.free_slots == sum(width - s.busy_slots for s in present if s.usable)
     assert ranks_of == {job.id: len(job.peers) - job.gone_ranks for job in state.placed()}
     assert all(ranks_of[job.id] for job in state.placed())
 

@@ -25,6 +25,7 @@ from hocket.model.messages import (
 )
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
+from hocket.scheduler import sessions
 from hocket.scheduler.api import server as api_server
 from hocket.scheduler.api import shares
 from hocket.scheduler.store.gateway import StoreFull
@@ -184,3 +185,14 @@ def test_one_users_stuck_requests_leave_room_for_others(
     alice = served.http(ALICE)
     eventually(lambda: request(alice, "GET", "/v1/whoami")[0] == 429)
     served.client("bob").submit(PAIR)
+
+
+def test_a_replica_with_more_than_its_share_of_agents_sends_the_excess_on(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for server in range(4):
+        served.agent(server)
+    client = served.client()
+    assert [replica.agents for replica in client.cluster().replicas] == [4, 0]
+    monkeypatch.setattr(sessions, "LEAST_EXCESS", 0)
+    eventually(lambda: client.cluster().replicas[0].agents == 2)

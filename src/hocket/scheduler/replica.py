@@ -32,6 +32,7 @@ from hocket.scheduler.timeouts import now_s
 logger = logging.getLogger(__name__)
 
 SWEEP_S = 1.0
+ENTRIES_IN_STEP = 500  # a replica further behind is still catching up, and takes no agents
 
 
 class Replica:
@@ -186,10 +187,17 @@ class Replica:
             self.sessions.close_all()
             return
         self.sessions.sweep()
+        self.sessions.shed(len(self.state.servers) // (1 + self._others_in_step()))
         if self.leadership.leading:
             lost = [peer for peer in self.peers.others if not self.peers.reaches(peer)]
             for remedy in self._watchdog.overdue(self.state, lost, now_s()):
                 self.proposals.propose(remedy, timeouts.REQUEST_S)
+
+    def _others_in_step(self) -> int:
+        greetings = (
+            self.peers.greetings[peer] for peer in filter(self.peers.reaches, self.peers.others)
+        )
+        return sum(one.position > self.mirror.position - ENTRIES_IN_STEP for one in greetings)
 
 
 async def _every(period_s: float, action: Callable[[], None]) -> None:

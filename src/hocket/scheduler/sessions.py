@@ -5,6 +5,7 @@ import heapq
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -25,6 +26,8 @@ logger = logging.getLogger(__name__)
 REPORT_AGAIN_S = 3.0
 LOG_CHUNK_S = 3.0
 CLOCKS_NAMED = 5
+LEAST_EXCESS = 100
+SHED_A_SWEEP = 150
 
 
 class Connection(Protocol):
@@ -124,6 +127,17 @@ class Sessions:
             CLOCKS_NAMED, self._sessions.values(), key=lambda s: abs(s.clock_error_ms)
         )
         self.clock_errors_ms = {session.server: session.clock_error_ms for session in worst}
+
+    def shed(self, fair_share: int) -> None:
+        """Send a few agents on to another replica, if this one has far more than its share.
+
+        Nothing else would bring any to a replica that has come back. They are not reported as
+        gone unless the next sweep finds that they have not arrived.
+        """
+        excess = len(self._sessions) - fair_share - max(LEAST_EXCESS, fair_share // 20)
+        for session in list(islice(self._sessions.values(), min(max(0, excess), SHED_A_SWEEP))):
+            del self._sessions[session.server]
+            session.connection.close()
 
     async def read_log(self, server: int, read: ReadLog) -> LogChunk | None:
         if (session := self._sessions.get(server)) is None:
