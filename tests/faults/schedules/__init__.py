@@ -31,6 +31,8 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "16": crowd.reconnection_storm,
     "lost-commit": leaders.lost_commit,
     "calm-failover": leaders.calm_failover,
+    "slow-leader-clock": partial(leaders.wrong_leader_clock, by_s=-2 * 3600),
+    "fast-leader-clock": partial(leaders.wrong_leader_clock, by_s=30 * 86_400),
     "full-store": stores.full_store,
     "rolling-restart": operators.rolling_restart,
     "wrong-fence": operators.wrong_fence,

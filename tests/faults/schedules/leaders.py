@@ -110,3 +110,9 @@ def calm_failover(scene: Scene) -> None:
             scene.wait(2)
             faults.kill_planner(leader)
             scene.wait(FAILOVER_S / 2)
+
+
+def wrong_leader_clock(scene: Scene, by_s: float) -> None:
+    """Only the leader's clock is far off, and the log takes its dates from that."""
+    scene.faults.step_clock(scene.rig.lab.replicas[scene.rig.leader()], by_s)
+    scene.carry_on()
