@@ -6,17 +6,21 @@ BIN := .venv/bin
 setup: .venv/ready .venv/compiled
 
 .venv/ready: pyproject.toml requirements.lock
-	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --requirement requirements.lock
-	$(BIN)/pip install --quiet --no-deps --editable .
-	$(BIN)/python -m hocket.scheduler.store.programs
-	touch $@
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || \
+		{ echo "Hocket needs Python 3.11 or later. Name one, as in: make PYTHON=python3.11"; exit 1; }
+	@echo "Installing Hocket and what it needs into .venv. The first time, this takes a minute."
+	@$(PYTHON) -m venv .venv
+	@$(BIN)/pip install --quiet --requirement requirements.lock
+	@$(BIN)/pip install --quiet --no-deps --editable .
+	@$(BIN)/python -m hocket.scheduler.store.programs
+	@touch $@
 
 # Numba's cache does not notice a change to a function called from another file.
 .venv/compiled: .venv/ready $(shell grep -rlE '^@(compiled|vectorized)' --include='*.py' src/hocket/planner)
-	rm -f src/hocket/planner/__pycache__/*.nb[ci]
-	$(BIN)/python -m hocket.planner.warm
-	touch $@
+	@echo "Compiling the planner's inner loops. This takes about a minute."
+	@rm -f src/hocket/planner/__pycache__/*.nb[ci]
+	@$(BIN)/python -m hocket.planner.warm
+	@touch $@
 
 demo: setup
 	$(BIN)/hocket demo

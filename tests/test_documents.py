@@ -14,6 +14,7 @@ from hocket.cli.main import build_app
 
 ROOT = Path(__file__).parent.parent
 DOCUMENTS = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")])
+PAUSE = re.compile(r"<!-- The test goes on when: (.*) -->")
 
 # These tests are themselves run by `make test`, so make only says what it would do.
 PRELUDE = f"""
@@ -26,7 +27,8 @@ trap 'hocket down' EXIT
 
 def follow(document: str, folder: Path) -> str:
     """Run a document's `sh` blocks in one shell, as a reader with a new home folder would."""
-    blocks = re.findall(r"^```sh\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
+    text = PAUSE.sub(r"```sh\nuntil \1; do sleep 1; done\n```", (ROOT / document).read_text())
+    blocks = re.findall(r"^```sh\n(.*?)^```", text, re.M | re.S)
     script = PRELUDE + "".join(blocks).replace("/tmp/", f"{folder}/")
     (folder / "examples").symlink_to(ROOT / "examples")
     path = os.pathsep.join([sysconfig.get_path("scripts"), os.environ["PATH"]])
@@ -47,7 +49,13 @@ def test_the_readmes_commands_lead_to_the_demo_and_the_tests(tmp_path: Path) -> 
 @pytest.mark.usefixtures("namespaces")
 def test_the_tutorial_can_be_followed(tmp_path: Path) -> None:
     printed = " ".join(follow("docs/tutorial.md", tmp_path).split())
-    for expected in ("hello from rank 1 of 2", "Job 4 succeeded", "drained 0 - new fans"):
+    for expected in (
+        "hello from rank 1 of 2",
+        "It shares rack1>spine0 and spine0>rack1 with job 3.",
+        "Job 4 was submitted",
+        "Job 4 succeeded",
+        "new fans",
+    ):
         assert expected in printed
 
 

@@ -22,7 +22,7 @@ def test_a_drained_server_keeps_its_job_and_takes_no_more(hocket: Shell) -> None
     new = hocket.script("", "true")
     eventually(lambda: "the cluster has 0 free" in hocket.why(new))
     assert (hocket.state(old), hocket.state(new)) == ("running", "queued")
-    hocket.run("undrain server0 server1")
+    hocket.run("undrain server[0-1]")
     hocket.run(f"wait {new}")
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+import msgspec
 import pytest
 from playwright.sync_api import Browser, Page, expect
 
@@ -10,6 +11,8 @@ from hocket.cli.main import run
 from hocket.client import JobSpec, Profile
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import api, routes
+from hocket.model.job import Report
+from hocket.model.plan import Turns
 from tests.waiting import DEADLINE_S, eventually
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -104,6 +107,30 @@ def test_the_overview_leads_to_the_circle_of_two_jobs_taking_turns(page: Page, l
     for ring in ("job0", "job1"):
         expect(page.locator(f".circle .{ring} .planned")).not_to_have_count(0)
         expect(page.locator(f".circle .{ring} .measured")).not_to_have_count(0)
+
+
+def test_loops_of_60_and_40_ms_are_laid_on_a_circle_of_120(page: Page, lab: Lab) -> None:
+    origin_ms = 120 * 15_000_000_000
+
+    def arc(period_ms: float, shift_ms: float, late_ms: float) -> api.Arc:
+        profile, turns = Profile(period_ms, 10 / period_ms, 1), Turns(period_ms, shift_ms, 5)
+        report = Report(1, period_ms - 15, 0, 15, 15, 0)
+        return api.Arc("1", "", 1, profile, turns, report, (origin_ms + shift_ms + late_ms) / 1000)
+
+    page.goto(lab.site.replicas[0].api_url)
+    layout = page.evaluate(
+        "async (arcs) => (await import('/static/circle.js')).layOut(arcs)",
+        msgspec.to_builtins([arc(60, 0, late_ms=2), arc(40, 30, late_ms=0)]),
+    )
+
+    def bursts_ms(ring: int, kind: str) -> list[list[int]]:
+        return [[round(120 * end) for end in burst] for burst in layout["rings"][ring][kind]]
+
+    assert layout["spanMs"] == 120
+    assert bursts_ms(0, "planned") == [[0, 10], [60, 70]]
+    assert bursts_ms(0, "measured") == [[2, 17], [62, 77]]
+    assert bursts_ms(1, "planned") == [[30, 40], [70, 80], [110, 120]]
+    assert bursts_ms(1, "measured") == [[0, 5], [30, 45], [70, 85], [110, 120]]
 
 
 def test_a_jobs_page_has_its_reasons_loops_and_each_servers_log(page: Page, lab: Lab) -> None:

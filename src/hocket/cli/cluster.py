@@ -92,9 +92,8 @@ def dashboard(
         print_json({"url": url})
     else:
         typer.echo(url)
-        note(
-            f"Keep this link to yourself. A browser trusts it once given {find_site(site).ca_file}."
-        )
+        note("Keep this link to yourself: it signs you in.")
+        note(f"A browser will warn of the certificate until you import {find_site(site).ca_file}.")
     if browser:
         # Any account can read a browser's arguments, so the token goes by way of a private file.
         with tempfile.NamedTemporaryFile("w", suffix=".html", delete=False) as page:

@@ -8,13 +8,13 @@ from typing import Annotated, Literal
 import typer
 from typer import Argument, Option
 
-from hocket.cli.options import JobIds, SiteFolder, link_name
+from hocket.cli.options import JobIds, SiteFolder, host_names, link_name
 from hocket.cli.output import AsJson, print_json
 from hocket.client import Client
 from hocket.model import api, routes, words
 from hocket.model.routes import Route, Takes
 
-Servers = Annotated[list[str], Argument(metavar="SERVER", help="By name or by number.")]
+Servers = Annotated[list[str], Argument(metavar="SERVER", help="Names, numbers, or gpu[01-04].")]
 Reason = Annotated[str, Option("--reason", "-r", help="Shown by `hocket servers`.")]
 Link = Annotated[str, Argument(help="Such as rack3:spine0.")]
 OneWay = Annotated[bool, Option("--one-way", help="Leave the other direction as it is.")]
@@ -27,12 +27,12 @@ def drain(
     servers: Servers, reason: Reason = "", site: SiteFolder = None, as_json: AsJson = False
 ) -> None:
     """Place no more jobs on servers. The jobs there run on to their end."""
-    _change(site, as_json, routes.DRAIN, api.Reason(reason), server=servers)
+    _change(site, as_json, routes.DRAIN, api.Reason(reason), server=host_names(*servers))
 
 
 def undrain(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
     """Place jobs on servers again."""
-    _change(site, as_json, routes.UNDRAIN, api.Input(), server=servers)
+    _change(site, as_json, routes.UNDRAIN, api.Input(), server=host_names(*servers))
 
 
 def fence(
@@ -48,7 +48,7 @@ def fence(
     """
     if sys.stdin.isatty() and not yes:
         typer.confirm(f"Are you sure that no power is on in {words.listing(servers)}?", abort=True)
-    _change(site, as_json, routes.FENCE, api.Reason(reason), server=servers)
+    _change(site, as_json, routes.FENCE, api.Reason(reason), server=host_names(*servers))
 
 
 @server.command("add")
@@ -69,7 +69,7 @@ def add_server(
 @server.command("remove")
 def remove_server(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
     """Remove servers for good. Drain them first."""
-    _change(site, as_json, routes.REMOVE_SERVER, api.Input(), server=servers)
+    _change(site, as_json, routes.REMOVE_SERVER, api.Input(), server=host_names(*servers))
 
 
 @link.command("down")

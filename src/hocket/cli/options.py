@@ -6,6 +6,9 @@ from typing import Annotated
 
 import typer
 
+from hocket.model.errors import HocketError
+from hocket.site import hostlist
+
 SiteFolder = Annotated[
     Path | None,
     typer.Option("--site", help="The site folder. By default $HOCKET_SITE, or else ~/.hocket."),
@@ -26,6 +29,14 @@ def duration_s(text: str) -> float:
         parts = zip(clock.groups(), _UNIT_S.values(), strict=True)
         return sum(float(amount or 0) * unit_s for amount, unit_s in parts)
     raise typer.BadParameter(f"{text!r} is not a duration such as 90s, 30m, 1d12h or 04:30:00")
+
+
+def host_names(*lists: str) -> list[str]:
+    """Each may be a list in Slurm's form, such as gpu[01-04]."""
+    try:
+        return [name for each in lists for name in hostlist.expand(each)]
+    except ValueError as error:
+        raise HocketError(str(error)) from None
 
 
 def link_name(text: str) -> str:

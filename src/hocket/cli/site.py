@@ -7,11 +7,11 @@ import typer
 from msgspec import structs
 from typer import Argument, Option
 
-from hocket.cli.options import SiteFolder
+from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import note
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
-from hocket.site import door, hostlist
+from hocket.site import door
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.config import Replica, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
@@ -40,7 +40,7 @@ def init(
     from hocket.site.create import create_site
 
     shape = load_cluster(cluster)
-    hosts = _expand(replicas)
+    hosts = host_names(replicas)
     if len(set(hosts)) < len(hosts):
         raise HocketError("each replica needs a host of its own; for one machine, try `hocket up`")
     made = create_site(
@@ -120,7 +120,7 @@ def _identities(site: Site, role: Role, names: list[str]) -> list[Identity]:
 
 def _numbers(site: Site, role: Role, name: str) -> list[str]:
     if name.replace("-", "").replace(",", "").isdecimal():
-        numbers = [int(number) for number in _expand(f"[{name}]")]
+        numbers = [int(number) for number in host_names(f"[{name}]")]
     else:
         known = [replica.host for replica in site.replicas]
         if role == "server":
@@ -128,19 +128,12 @@ def _numbers(site: Site, role: Role, name: str) -> list[str]:
             known = [cluster.server_name(server) for server in range(cluster.servers)]
         number_of = {host: number for number, host in enumerate(known)}
         try:
-            numbers = [number_of[host] for host in _expand(name)]
+            numbers = [number_of[host] for host in host_names(name)]
         except KeyError as error:
             raise HocketError(f"the site's files name no {role} {error}; give a number") from None
     if role == "replica" and max(numbers) >= len(site.replicas):
         raise HocketError(f"{site.site_file} lists no replica {max(numbers)}")
     return [str(number) for number in numbers]
-
-
-def _expand(names: str) -> list[str]:
-    try:
-        return hostlist.expand(names)
-    except ValueError as error:
-        raise HocketError(str(error)) from None
 
 
 def _identity(role: Role, name: str) -> Identity:

@@ -33,8 +33,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     else:
         yield _place(why)
         if len(why.racks) > 1:
-            yield _company(why)
-            yield _timing(why, cluster)
+            yield from _network(why, cluster)
         if job.state == "starting" or any(rank.silent for rank in job.ranks):
             yield _awaited(job)
     if why.measured_loss is not None:
@@ -56,10 +55,11 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
         case Waiting("behind", behind):
             return (
                 f"{opening} behind job {behind}, which goes first. The free accelerators are kept "
-                "for that job. One with a short --time-limit may use them meanwhile."
+                "for that job."
             )
         case Waiting("fit", _, loss, until_s):
-            when = f"in {words.duration(until_s - cluster.now_s)}" if until_s else "as it waits"
+            left_s = (until_s or 0) - cluster.now_s
+            when = f"in {words.duration(left_s)}" if left_s >= 1 else "as it waits"
             return (
                 f"{opening} for a better place. It would fit now, but there the cluster would "
                 f"lose time worth {words.percent(loss or 0)} of the job's own. "
@@ -68,7 +68,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
         case Waiting("quota"):
             return (
                 f"{opening} because {needs} more would put the tenant {job.tenant} over its "
-                "quota. `hocket usage` shows the quota, and who holds it."
+                "quota. `hocket usage` shows the quota."
             )
         case _:
             return f"{opening} for the planner to look at it."
@@ -82,11 +82,21 @@ def _place(why: Why) -> str:
         return f"{opening}. It fits in one server, so it sends nothing over the network."
     if len(why.racks) == 1:
         return f"{opening}. These are all in rack {why.racks[0]}, so it needs no spine link."
-    pinned = f" {words.count(len(job.plan.pins), 'flow')} of its burst go by a chosen spine."
+    pinned = f" Hocket chose the spine for {len(job.plan.pins):,} of its flows."
     return (
         f"{opening}. These are in racks {words.listing(why.racks)}, so its bursts cross the "
         f"spines.{pinned if job.plan.pins else ''}"
     )
+
+
+def _network(why: Why, cluster: Circumstances) -> Iterator[str]:
+    if cluster.policy in ("best-fit", "first-fit"):
+        yield f"It runs free, because the policy, {cluster.policy}, knows nothing of bursts."
+    elif not isinstance(why.explanation, Running):
+        yield "The planner did not answer in time, so ask again for whom it shares links with."
+    else:
+        yield _company(why)
+        yield _timing(why, why.explanation, cluster)
 
 
 def _company(why: Why) -> str:
@@ -98,13 +108,12 @@ def _company(why: Why) -> str:
     return f"It shares {where} with job{'s' * (len(jobs) > 1)} {words.listing(jobs, most=12)}."
 
 
-def _timing(why: Why, cluster: Circumstances) -> str:
+def _timing(why: Why, expected: Running, cluster: Circumstances) -> str:
     job = why.job
-    expected = why.explanation if isinstance(why.explanation, Running) else None
     sentences = [_taking_turns(job, expected) if job.plan.turns else _running_free(why, cluster)]
-    if expected and not job.plan.turns and expected.planned_loss > TOO_SMALL_TO_TELL:
+    if not job.plan.turns and expected.planned_loss > TOO_SMALL_TO_TELL:
         sentences.append(f"Collisions should cost it {words.percent(expected.planned_loss)}.")
-    if expected and expected.own_loss > TOO_SMALL_TO_TELL:
+    if expected.own_loss > TOO_SMALL_TO_TELL:
         sentences.append(
             f"Even alone it sends more than its links carry, which costs it "
             f"{words.percent(expected.own_loss)}."
@@ -112,12 +121,10 @@ def _timing(why: Why, cluster: Circumstances) -> str:
     return " ".join(sentences)
 
 
-def _taking_turns(job: JobDetail, expected: Running | None) -> str:
+def _taking_turns(job: JobDetail, expected: Running) -> str:
     assert job.plan.turns
     text = f"It takes turns: one burst every {words.ms(job.plan.turns.period_ms)}"
     text += f", where its own loop is {words.ms(job.profile.iteration_ms)}." if job.profile else "."
-    if not expected:
-        return text
     saved = expected.free_loss - expected.planned_loss
     balance = (
         f"so timing saves it {words.percent(saved)}"
@@ -137,12 +144,12 @@ def _running_free(why: Why, cluster: Circumstances) -> str:
         cause = "timing is switched off for the whole cluster"
     elif not why.job.timing:
         cause = "timing is switched off for this job"
-    elif cluster.policy not in ("hocket", "cassini"):
+    elif cluster.policy == "hocket-untimed":
         cause = f"the scheduler's policy, {cluster.policy}, times nobody"
     elif not why.job.profile:
         cause = "its loop is not known yet; a job shows its loop by going through the gate"
     else:
-        cause = "taking turns would cost more than the collisions do"
+        cause = "taking turns with these neighbours would not pay"
     return f"It runs free, because {cause}."
 
 

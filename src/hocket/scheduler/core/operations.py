@@ -4,6 +4,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
 from hocket.scheduler.core import commands
@@ -31,7 +32,7 @@ def drain(state: State, command: commands.Drain) -> Done:
     state.put_server(command.server, replace(server, drained=command.reason))
     if command.reason is None:
         return Done(f"{name} is no longer drained.")
-    return Done(f"{name} takes no new jobs; {len(server.ranks)} still run there.")
+    return Done(f"{name} takes no new jobs, and still has {words.count(len(server.ranks), 'job')}.")
 
 
 def add_server(state: State, command: commands.AddServer) -> Done:

@@ -13,8 +13,8 @@ export function chart({ label, edges, layers, rule, xText, yText }) {
   const x = scale(edges[0], edges.at(-1), LEFT, WIDTH - RIGHT);
   const y = scale(ticks[0], ticks.at(-1), HEIGHT - BOTTOM, TOP);
   const across = (at) => ({ x1: LEFT, x2: WIDTH - RIGHT, y1: y(at), y2: y(at) });
-  const outline = (levels) =>
-    levels.flatMap((level, step) => [step, step + 1].map((edge) => `${x(edges[edge])},${y(level)}`));
+  const outline = (levels) => levels.flatMap((level, step) =>
+    [edges[step], edges[step + 1]].map((edge) => `${x(edge)},${y(level)}`));
   return h("svg.chart", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label },
     ticks.map((at) => [
       h("line.grid", across(at)),

@@ -29,7 +29,7 @@ export function layOut(arcs) {
       arc,
       colour: jobColour(index),
       planned: turns && profile ? bursts(turns.shift_ms, burstMs(profile)) : [],
-      measured: measured && arc.last_burst_s ? bursts(1000 * arc.last_burst_s, measured.burst_ms) : [],
+      measured: measured ? bursts(1000 * arc.last_burst_s, measured.burst_ms) : [],
     };
   });
   return { spanMs, rings };
@@ -37,8 +37,8 @@ export function layOut(arcs) {
 
 export function circle({ spanMs, rings }) {
   const width = Math.min(22, (OUTER_RADIUS - INNER_RADIUS) / rings.length);
-  const jobs = rings.map((ring) => ring.arc.job).join(", ");
-  return h("svg.circle", { viewBox: "-100 -100 200 200", role: "img", "aria-label": `Jobs ${jobs}` },
+  const label = `Jobs ${rings.map((ring) => ring.arc.job).join(", ")}`;
+  return h("svg.circle", { viewBox: "-100 -100 200 200", role: "img", "aria-label": label },
     rings.map((ring, index) => drawRing(ring, OUTER_RADIUS - (index + 0.5) * width, width)),
     h("text.span", { y: 3 }, spanMs ? format.ms(spanMs) : "not known"),
     h("text.unit", { y: 17 }, "once round"));

@@ -47,10 +47,11 @@ function history(job) {
 }
 
 function overTime(label, samples, kinds, rule) {
+  const valuesOf = (kind) => samples.slice(1).map((sample) => sample[`${kind}_ms`]);
   return chart({
     label,
     edges: samples.map((sample) => sample.at_s),
-    layers: kinds.map((kind) => ({ kind, values: samples.slice(1).map((each) => each[`${kind}_ms`]) })),
+    layers: kinds.map((kind) => ({ kind, values: valuesOf(kind) })),
     rule,
     xText: format.clock,
     yText: format.ms,
@@ -65,7 +66,7 @@ function loopCard({ profile }, samples) {
 
 function driftCard({ plan }, samples) {
   return card("Drift", "how long after its turn a burst began",
-    plan.turns ? overTime("Drift", samples, ["drift"]) : empty("A job that runs free has no turns."));
+    plan.turns ? overTime("Drift", samples, ["drift"]) : empty("This job runs free."));
 }
 
 async function logCard(job, rank) {

@@ -74,8 +74,9 @@ async function turnsCard(links, cluster) {
 }
 
 function queueCard({ jobs }, cluster) {
-  const all = h("a", { href: "#/jobs?state=queued" }, `${format.number(cluster.jobs.queued ?? 0)} queued`);
-  return card("Longest in the queue", all, jobs.length > 0 ? jobTable(jobs) : empty("No job that you may see is queued."));
+  return card("Longest in the queue",
+    h("a", { href: "#/jobs?state=queued" }, `${format.number(cluster.jobs.queued ?? 0)} queued`),
+    jobs.length > 0 ? jobTable(jobs) : empty("No job that you may see is queued."));
 }
 
 function replicasCard(cluster) {

@@ -52,6 +52,7 @@ function cell(link) {
   const kind = contention(link);
   const title = `${format.linkName(link.name)}: ${CONTENTION[kind]}`;
   const excess = kind === "collides" ? link.peak_gbps / link.gbps - 1 : null;
-  const degraded = link.gbps < link.built_gbps ? "degraded" : "";
-  return h("a", { href: `#/links/${link.link}`, class: `${kind} ${degraded}`, title, "--excess": excess });
+  const degraded = link.gbps < link.built_gbps && "degraded";
+  const href = `#/links/${link.link}`;
+  return h(`a.${kind}`, { href, class: degraded, title, "--excess": excess });
 }

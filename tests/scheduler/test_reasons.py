@@ -1,0 +1,82 @@
+"""The words of `hocket why`, in the cases that a small cluster seldom meets."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.api import JobDetail, JobState, RankView, SharedLink, Why
+from hocket.model.job import Profile
+from hocket.model.plan import Plan, Turns
+from hocket.model.planning import Explanation, Running, Waiting
+from hocket.model.spec import JobSpec
+from hocket.scheduler.api.reasons import Circumstances, explain
+
+NOW = Circumstances(now_s=100.0, free_accelerators=20, policy="hocket", timing=True)
+TIMED = Plan(Turns(440, 0, 50))
+SHARED = [SharedLink(2, "rack1>spine0", ("9", "10"))]
+
+
+def told(
+    state: JobState, explanation: Explanation | None, plan: Plan = TIMED, now: Circumstances = NOW
+) -> str:
+    job = JobDetail(
+        job="7",
+        key="key",
+        name="",
+        user="alice",
+        tenant="speech",
+        accelerators=16,
+        priority=0,
+        state=state,
+        reason="",
+        cancelled=False,
+        attempt=1,
+        exit_code=None,
+        timed=bool(plan.turns),
+        submitted_s=10.0,
+        started_s=20.0,
+        finished_s=None,
+        spec=JobSpec(("true",), 16),
+        ranks=[RankView(number, f"server{number}", "running", False) for number in (0, 1)],
+        slots=tuple(range(8)),
+        timing=True,
+        version=1,
+        plan=plan,
+        profile=Profile(400, 0.45, 100),
+        measured=None,
+        history=[],
+    )
+    why = Why(job, explanation, [0, 1], [], None)
+    if isinstance(explanation, Running) and explanation.neighbours:
+        why = replace(why, shared_links=SHARED)
+    return " ".join(explain(why, now))
+
+
+@pytest.mark.parametrize(
+    ("waiting", "expected"),
+    [
+        (Waiting("slots"), "has 20 free, but in pieces that it cannot use"),
+        (Waiting("behind", behind="3"), "1m30s ago, and waits behind job 3"),
+        (
+            Waiting("fit", loss=0.25, until_s=160),
+            "25.0% of the job's own. It stops being choosy in 1m",
+        ),
+    ],
+)
+def test_a_wait_is_explained(waiting: Waiting, expected: str) -> None:
+    assert expected in told("queued", waiting)
+
+
+@pytest.mark.parametrize(
+    ("free_loss", "expected"), [(0.17, "timing saves it 8.0%"), (0.05, "it gives up 4.0% for its")]
+)
+def test_what_timing_saves_or_costs_is_told(free_loss: float, expected: str) -> None:
+    words = told("running", Running({2: ("9", "10")}, free_loss=free_loss, planned_loss=0.09))
+    assert "It shares rack1>spine0 with jobs 9 and 10." in words
+    assert expected in words
+
+
+def test_a_job_is_said_to_be_alone_only_by_a_planner_that_would_know() -> None:
+    alone = "competes with no other job"
+    assert alone in told("running", Running({}), Plan())
+    assert alone not in told("running", None)
+    assert alone not in told("running", Running({}), Plan(), NOW._replace(policy="best-fit"))
