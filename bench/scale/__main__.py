@@ -15,6 +15,7 @@ from pathlib import Path
 import uvloop
 
 from bench.scale import failovers, floods, starts
+from bench.scale.dashboard import dashboard
 from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
 from bench.scale.soak import soak
@@ -61,6 +62,7 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
     "failovers": _failovers,
     "overload": _overload,
     "soak": soak,
+    "dashboard": dashboard,
 }
 
 
@@ -88,7 +90,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=3000)
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
-    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-1])
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-2])
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--keep", type=Path, help="a new folder, to keep the sites and logs in")
     options = parser.parse_args()
