@@ -27,7 +27,9 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     named = [name for name in SCHEDULES if name not in ("16", *RANDOM, *WAIVES)] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
-    of_five = Campaign(["1", "3", "14", "15"], seed + clusters, 60 * minutes, replicas=5)
+    of_five = Campaign(
+        ["1", "3", "13-empty", "13-old", "14", "15"], seed + clusters, 60 * minutes, replicas=5
+    )
     operated = Campaign([*WAIVES] * 2, seed + clusters + 1)
     return [[*of_three, of_five, operated], [Campaign(["16"], seed, crowd=CROWD)]]
 

@@ -19,6 +19,10 @@ def entering(replica: int) -> list[str]:
     return ["nsenter", f"--net=/run/netns/replica{replica}"]
 
 
+def both_ways(these: Iterable[int], those: Iterable[int]) -> list[tuple[int, int]]:
+    return [pair for a, b in itertools.product(these, those) for pair in [(a, b), (b, a)]]
+
+
 class Network:
     def __init__(self, replicas: int) -> None:
         self._rules: dict[int, tuple[int, int]] = {}

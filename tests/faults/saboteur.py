@@ -18,10 +18,13 @@ from hocket.model.messages import Desired
 from tests.faults import ballast
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
+from tests.faults.network import both_ways
 from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.tap import Hold
 from tests.faults.tripwires import Point
+
+RUNNING_S = 0.05  # between the stops of a stutter
 
 Part = Literal["scheduler", "member", "machine"]  # of a replica; the last is both the others
 Amnesia = Literal["old disk", "empty disk"]
@@ -108,17 +111,17 @@ class Saboteur:
         family = processes.with_descendants(self._process_of(self._lab.replicas[replica]))
         processes.kill([each for each in family[1:] if each not in self._rig.member(replica)])
 
-    def stutter_members(self, stopped_s: float = 0.15, running_s: float = 0.05) -> None:
-        """It stands in for slow disks, which a file system in memory cannot be."""
-        self.note("stutter", replicas=self._rig.replicas)
-        members = [each for replica in self._rig.replicas for each in self._rig.member(replica)]
+    def stutter(self, replicas: Collection[int], part: Part, stopped_s: float) -> None:
+        """It stands in for a slow disk or a starved machine, by running only now and then."""
+        self.note("stutter", replicas=replicas, detail=f"{part}, {stopped_s:g} s at a time")
+        targets = [each for replica in replicas for each in self._parts(replica, part)]
         healed = threading.Event()
 
         def stutter() -> None:
-            while not healed.wait(running_s):
-                processes.send_signal(members, signal.SIGSTOP)
+            while not healed.wait(RUNNING_S):
+                processes.send_signal(targets, signal.SIGSTOP)
                 time.sleep(stopped_s)
-                processes.send_signal(members, signal.SIGCONT)
+                processes.send_signal(targets, signal.SIGCONT)
 
         threading.Thread(target=stutter).start()
         self._undos.append(healed.set)
@@ -179,8 +182,7 @@ class Saboteur:
 
     def isolate(self, replica: int) -> None:
         """From the other replicas. Its agents and clients still reach it."""
-        others = self._rig.others(replica)
-        self.part([pair for other in others for pair in [(replica, other), (other, replica)]])
+        self.part(both_ways([replica], self._rig.others(replica)))
 
     def hold(self, hold: Hold, servers: Iterable[int] | None = None) -> None:
         """Holds back the agents' messages that match, and all that follows on their connections."""

@@ -49,7 +49,7 @@ def reconnection_storm(scene: Scene) -> None:
     faults.lose_telemetry()
     for node in *lab.replicas, *scene.draws.sample(lab.agents, 3):
         faults.step_clock(node, scene.draws.uniform(-30, 30))
-    faults.stutter_members()
+    faults.stutter(rig.replicas, "member", stopped_s=0.15)
     faults.drop_every_agent()
     faults.restart(*lab.replicas)
 

@@ -39,7 +39,7 @@ class Mayhem:
         """Whatever is done to just one, the others must carry on before it is healed."""
         self._suspects = [self._forgetful]
         strikes = [self._kill_replica, self._pause_replica, self._forget_replica]
-        strikes += [self._part] * 3 + [self._fill_disk, self._step_clock]
+        strikes += [self._part] * 3 + [self._fill_disk, self._step_clock] + [self._stutter] * 2
         for strike in self._draws.choices(strikes, k=self._draws.randint(1, 2)):
             strike()
         self._scene.carry_on()
@@ -49,7 +49,7 @@ class Mayhem:
             *[self._kill_replica, self._pause_replica, self._part, self._forget_replica] * 2,
             *[self._kill_agent, self._cut_agents, self._cut_power],
             *[self._pause_agent, self._fill_disk, self._step_clock, self._strike_job],
-            *[self._faults.stutter_members, self._kill_planner],
+            *[self._stutter, self._slow_store, self._kill_planner],
         ]
         if self._draws.random() < 0.4:
             self._faults.remember_disk(self._lab.replicas[self._forgetful])
@@ -79,6 +79,13 @@ class Mayhem:
 
     def _pause_replica(self) -> None:
         self._faults.pause_replica(self._replica(), self._draws.choice(PARTS))
+
+    def _stutter(self) -> None:
+        stopped_s = self._draws.choice([0.3, 0.6, 1.2, 2.5])
+        self._faults.stutter([self._replica()], self._draws.choice(PARTS), stopped_s)
+
+    def _slow_store(self) -> None:
+        self._faults.stutter(self._rig.replicas, "member", stopped_s=0.15)
 
     def _kill_planner(self) -> None:
         self._faults.kill_planner(self._leader)

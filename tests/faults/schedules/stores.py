@@ -4,6 +4,7 @@ import time
 from functools import partial
 
 from hocket.model import api, routes
+from tests.faults.network import both_ways
 from tests.faults.rig import Missed, expect
 from tests.faults.saboteur import Amnesia
 from tests.faults.schedules.scene import BRIEF, Scene
@@ -11,25 +12,29 @@ from tests.faults.schedules.scene import BRIEF, Scene
 ELECTIONS_S = 12.0  # many times what a restart and an election take
 
 
-def forgetful_voter(scene: Scene, how: Amnesia) -> None:
-    """13. A and B commit, B forgets, A is cut off, and B and C are left to elect a leader."""
+def forgetful_voters(scene: Scene, how: Amnesia) -> None:
+    """13. A and B commit, B forgets, A is cut off, and B and C are left to elect a leader.
+
+    Of five members, B and C are two each.
+    """
     rig, faults = scene.rig, scene.faults
-    if len(rig.replicas) != 3:
-        raise Missed("a store of three")
-    a, b, c = scene.draws.sample(rig.replicas, 3)
-    faults.remember_disk(rig.lab.replicas[b])
-    faults.isolate(c)
+    a, *rest = scene.draws.sample(rig.replicas, len(rig.replicas))
+    b, c = rest[::2], rest[1::2]
+    forgetful = [rig.lab.replicas[replica] for replica in b]
+    for node in forgetful:
+        faults.remember_disk(node)
+    faults.part(both_ways(c, [a, *b]))
     scene.wait(0.5)
     jobs = [scene.submit(BRIEF) for _ in range(5)]
     faults.isolate(a)
-    faults.kill_replica(b)
-    faults.swap_disks([rig.lab.replicas[b]], how)
-    rig.network.heal([(b, c), (c, b)])
-    faults.restart(rig.lab.replicas[b])
+    faults.cut_power(replicas=b)
+    faults.swap_disks(forgetful, how)
+    rig.network.heal(both_ways(b, c))
+    faults.restart(*forgetful)
     end_s = time.monotonic() + ELECTIONS_S
     while time.monotonic() < end_s:
         with faults.window("no quorum"):
-            for replica in b, c:
+            for replica in b[0], c[0]:
                 scene.load.look(scene.draws.choice(jobs), replica)
                 scene.load.submit(BRIEF, replica=replica)
             scene.wait(0.5)
@@ -38,11 +43,11 @@ def forgetful_voter(scene: Scene, how: Amnesia) -> None:
 def blackout(scene: Scene, full_disks: bool) -> None:
     """14. All power goes right after acknowledgements, and the agents' disks lose some writes.
 
-    A file system in memory keeps what was not synced. So the agents, and one store member, are
-    rolled back to an earlier moment, which loses more than a power cut could.
+    A file system in memory keeps what was not synced. So the agents, and a minority of members,
+    are rolled back to an earlier moment, which loses more than a power cut could.
     """
     rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
-    forgetful = [*lab.agents, scene.draws.choice(lab.replicas)]
+    forgetful = [*lab.agents, *scene.draws.sample(lab.replicas, len(lab.replicas) // 2)]
     for node in forgetful:
         faults.remember_disk(node)
     list(scene.helpers.map(lambda _: scene.submit(BRIEF), range(16)))
