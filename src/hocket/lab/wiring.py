@@ -10,9 +10,9 @@ with a better metric, so deleting it brings back the hashed one. Spraying overri
 packet by packet, by the low bits of the IP identification field.
 
 Only the links between racks and spines are limited, as in the model. A busy link serves its source
-servers in turn. Bare acknowledgements and other tiny packets skip the queue, as congestion notices
-do on a RoCE fabric. Rates are true, with no scale factor: a link of 0.1 Gbit/s in the cluster file
-carries 100 Mbit/s of payload.
+servers in turn. Emulated jobs' acknowledgements and other tiny packets skip the queue, as congestion
+notices do on a RoCE fabric. Rates are true, with no scale factor: a link of 0.1 Gbit/s in the
+cluster file carries 100 Mbit/s of payload.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -21,6 +21,9 @@ from ipaddress import IPv4Address
 from hocket.model.cluster import Cluster
 
 SERVER_INTERFACE = "fabric0"
+# Only sockets with this type of service have their tiny packets skip the queue. On a connection
+# that sends both ways, as gloo's do, TCP drops data that its own acknowledgements have overtaken.
+PROMPT_TOS = 0x10
 
 _FIRST_ADDRESS = IPv4Address("10.77.0.1")
 _END = "address 02:00:00:00:00:01 mtu 9000 gso_max_size 16000"
@@ -129,7 +132,8 @@ def _limit(end: str, gbps: float, sources: Sequence[int]) -> Iterator[str]:
     classify = f"filter add dev {end} parent 1: protocol ip"
     yield f"qdisc add dev {end} root handle 1: htb"
     yield f"class add dev {end} parent 1: classid 1:1 htb rate {rate} burst 16000 {ceiling}"
-    yield f"{classify} prio 1 u32 match u16 0 0xff80 at 2 flowid 1:0"
+    tiny_and_prompt = f"match u16 0 0xff80 at 2 match ip tos {PROMPT_TOS:#x} 0xfc"
+    yield f"{classify} prio 1 u32 {tiny_and_prompt} flowid 1:0"
     for number, source in enumerate(sources, start=2):
         queue = f"1:{number:x}"
         yield f"class add dev {end} parent 1:1 classid {queue} htb rate 8kbit burst 1 {ceiling}"

@@ -17,6 +17,7 @@ import struct
 import time
 from collections.abc import Sequence
 
+from hocket.lab.wiring import PROMPT_TOS
 from hocket.model.job import Profile
 
 MEETING_TIMEOUT_S = 120.0
@@ -43,7 +44,7 @@ class Gang:
         self._members: list[socket.socket] = []
         self._master = _connect(master) if rank else None
         host = self._master.getsockname()[0] if self._master else master[0]
-        self.listener = socket.create_server((host, 0), backlog=size)
+        self.listener = _prompt(socket.create_server((host, 0), backlog=size))
         self.listener.settimeout(MEETING_TIMEOUT_S)
         if self._master:
             self._join(self._master)
@@ -159,6 +160,7 @@ def _connect(address: tuple[str, int]) -> socket.socket:
 
 def _prompt(connection: socket.socket) -> socket.socket:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, PROMPT_TOS)
     return connection
 
 
