@@ -10,9 +10,9 @@ with a better metric, so deleting it brings back the hashed one. Spraying overri
 packet by packet, by the low bits of the IP identification field.
 
 Only the links between racks and spines are limited, as in the model. A busy link serves its source
-servers in turn. Emulated jobs' acknowledgements and other tiny packets skip the queue, as congestion
-notices do on a RoCE fabric. Rates are true, with no scale factor: a link of 0.1 Gbit/s in the
-cluster file carries 100 Mbit/s of payload.
+servers in turn. Emulated jobs' acknowledgements and other tiny packets skip the queue, as
+congestion notices do on a RoCE fabric. Rates are true, with no scale factor: a link of 0.1 Gbit/s
+in the cluster file carries 100 Mbit/s of payload.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
