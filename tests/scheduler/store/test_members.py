@@ -49,11 +49,12 @@ def test_a_disk_that_changes_while_its_member_waits_is_read_again(tmp_path: Path
         async with running_members(tmp_path) as members:
             old = members.copy_disk(A)
             await members.write(1)
-            await members.until_voting(A, B, C)
             await members.kill(A, B, C)
             await members.start(A, B)
             await members.until_saying(A, "replica 2 may hold writes")
+            before = (await members.peers.view())[A]
             members.swap_disk(A, old)
+            await members.until(lambda view: view[A] not in (before, None))
             await members.start(C)
             assert await members.written() == [1]
 

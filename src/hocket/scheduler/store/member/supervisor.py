@@ -258,7 +258,8 @@ class Supervisor:
         current = self._disk.current()
         if not (current and self._life and self._life.roll == request.match_info["roll"]):
             raise web.HTTPNotFound
-        return web.FileResponse(current / SEED)
+        # Not a FileResponse, which over TLS may send 16 KiB at a time, each by way of a thread.
+        return web.Response(body=(current / SEED).open("rb"))
 
     async def _serve_order(self, request: web.Request) -> web.Response:
         self._order = msgspec.json.decode(await request.read(), type=Order)
