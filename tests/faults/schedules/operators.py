@@ -6,7 +6,7 @@ from functools import partial
 from hocket.model import api
 from hocket.scheduler.store.operator import operate
 from tests.faults.rig import expect
-from tests.faults.schedules.scene import RESIDENT, RESIDENT_GANG, Scene
+from tests.faults.schedules.scene import BRIEF, RESIDENT, RESIDENT_GANG, Scene
 
 
 def rolling_restart(scene: Scene) -> None:
