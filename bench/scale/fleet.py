@@ -15,7 +15,7 @@ from msgspec import Struct, json
 from bench.scale.pretence import PretendRunner
 from bench.scale.records import Audited, Recorder
 from hocket.agent.agent import Agent
-from hocket.model.messages import TELEMETRY_EVERY_S
+from hocket.model.messages import PING_EVERY_S
 from hocket.site.config import load_site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
@@ -44,7 +44,7 @@ async def serve(orders: Orders) -> None:
         )
 
     async def boot(agent: Agent) -> None:
-        await asyncio.sleep(random.uniform(0, TELEMETRY_EVERY_S))
+        await asyncio.sleep(random.uniform(0, PING_EVERY_S))
         await agent.run()
 
     await asyncio.gather(recorder.keep_flushed(), *map(boot, map(make, orders.servers)))

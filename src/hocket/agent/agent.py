@@ -29,7 +29,6 @@ from hocket.agent.state import AgentState
 from hocket.model.messages import (
     PING_EVERY_S,
     REPLICA_SILENT_S,
-    TELEMETRY_EVERY_S,
     Desired,
     LogChunk,
     Measurement,
@@ -110,18 +109,16 @@ class Agent:
 
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""
-        pings_per_telemetry = round(TELEMETRY_EVERY_S / PING_EVERY_S)
-        pings = itertools.count(random.randrange(pings_per_telemetry))
+        answer_s = REPLICA_SILENT_S - PING_EVERY_S
         while not connection.closed.done():
             connection.heard = False
-            loops = self._runner.measure() if next(pings) % pings_per_telemetry == 0 else ()
+            loops = self._runner.measure()
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
             connection.send(ping, *([Telemetry(tuple(loops))] if loops else []))
-            await asyncio.wait([connection.closed], timeout=PING_EVERY_S)
-            if not connection.heard:
-                await asyncio.wait([connection.closed], timeout=REPLICA_SILENT_S - 2 * PING_EVERY_S)
+            await asyncio.wait([connection.closed], timeout=answer_s)
             if not connection.heard:
                 connection.close("it has gone silent")
+            await asyncio.wait([connection.closed], timeout=PING_EVERY_S - answer_s)
         return connection.closed.result()
 
     def _receive(self, connection: Connection, message: ToAgent) -> None:

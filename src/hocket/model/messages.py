@@ -29,10 +29,9 @@ from hocket.model.job import Report
 from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec, Line, Name
 
-PING_EVERY_S = 1.0
-REPLICA_SILENT_S = 2.5  # an agent that has heard nothing for this long tries another replica
+PING_EVERY_S = 2.0  # and telemetry with it; at 12,000 servers these are most of a replica's work
+REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries another replica
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
-TELEMETRY_EVERY_S = 2.0
 
 MAX_LOG_CHUNK_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
