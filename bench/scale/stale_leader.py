@@ -18,10 +18,11 @@ from hocket.lab.keeper import Keeper
 from hocket.lab.processes import is_alive
 from hocket.model.frames import frame
 from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.records import Ledger
 from hocket.scheduler.core.state import State
+from hocket.scheduler.listening import listen
 from hocket.scheduler.log import Log, encode_entry
 from hocket.scheduler.mirror import Mirror
-from hocket.scheduler.service import BACKLOG
 from hocket.scheduler.store.client import Store
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.timeouts import RETRY_S, until
@@ -45,18 +46,21 @@ async def push(site: Site, port: int, folder: Path) -> None:
     gateway = Gateway(store_context(site, 0))
     log = Log(Store(gateway, [replica.store_url for replica in site.replicas]))
     state = await _read_state(log)
-    ledger = state.ledger
     (folder / "loaded").touch()
     await until((folder / "go").exists, math.inf)
 
-    async def tell(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if identity := identity_of(writer.get_extra_info("peercert")):
-            writer.write(frame(desired(state, identity.number)))
-        with suppress(OSError):
-            await reader.read()
-        writer.close()
+    class Telling(asyncio.Protocol):
+        def connection_made(self, transport: asyncio.BaseTransport) -> None:
+            identity = identity_of(transport.get_extra_info("peercert"))
+            assert identity and isinstance(transport, asyncio.Transport)
+            transport.write(frame(desired(state, identity.number)))
 
-    await asyncio.start_server(tell, HOST, port, ssl=server_context(site, 0), backlog=BACKLOG)
+    await asyncio.gather(
+        listen(HOST, port, server_context(site, 0), Telling), _append(log, state.ledger)
+    )
+
+
+async def _append(log: Log, ledger: Ledger) -> None:
     entry = encode_entry(ledger.epoch, ledger.position + 1, ledger.leader or 0, time.time(), [])
     while True:
         with suppress(OutcomeUnknown):

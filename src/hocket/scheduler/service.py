@@ -7,8 +7,9 @@ import secrets
 import signal
 import time
 from collections.abc import Callable
-from contextlib import AsyncExitStack, closing, suppress
+from contextlib import AsyncExitStack, ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -21,13 +22,13 @@ from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.server import make_runner
 from hocket.scheduler.connections import AgentConnection, Mesh
 from hocket.scheduler.core.commands import HandOver, Refused
+from hocket.scheduler.listening import listen
 from hocket.scheduler.log import Keys, Log
 from hocket.scheduler.peers import Peers
 from hocket.scheduler.planner_process import PlannerProcess
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.store.client import StoreReplaced
 from hocket.scheduler.store.opening import open_store
-from hocket.scheduler.threaded_tls import HANDSHAKE_S, ThreadedTls
 from hocket.scheduler.timeouts import ELECTION_S, until
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
@@ -36,8 +37,6 @@ from hocket.site.identity import Identity
 from hocket.site.tls import client_context, server_context
 
 logger = logging.getLogger(__name__)
-
-BACKLOG = 4096
 
 
 @dataclass(frozen=True)
@@ -107,34 +106,24 @@ async def _listen(
     stack.push_async_callback(runner.cleanup)
     assert runner.server
     stack.callback(asyncio.create_task(thin_crowds(runner.server)).cancel)
+    for_people, for_nodes = server_context(site, me, browsers=True), server_context(site, me)
 
-    for port, protocol in (address.api_port, runner.server), (address.peer_port, mesh.connection):
-        server = await asyncio.get_running_loop().create_server(
-            protocol,
-            address.host,
-            port,
-            ssl=server_context(site, me, browsers=port == address.api_port),
-            ssl_handshake_timeout=HANDSHAKE_S,
-            backlog=BACKLOG,
-        )
-        stack.callback(server.close)
-    stack.callback(tasks.create_task(_admit_agents(settings, replica, door)).cancel)
+    async def admit_agents() -> None:
+        """Only while ready: handshakes with agents that are then sent away delay getting ready."""
+        agents = partial(AgentConnection, replica, door)
+        while True:
+            await until(lambda: replica.ready, math.inf)
+            with ExitStack() as while_ready:
+                listening = listen(address.host, address.agent_port, for_nodes, agents)
+                while_ready.callback(tasks.create_task(listening).cancel)
+                await until(lambda: not replica.ready, math.inf)
 
-
-async def _admit_agents(settings: Settings, replica: Replica, door: Door) -> None:
-    """Only while ready: handshakes with agents that are then sent away delay getting ready."""
-    address = settings.site.replicas[settings.replica]
-    tls = server_context(settings.site, settings.replica)
-    while True:
-        await until(lambda: replica.ready, math.inf)
-        server = await asyncio.get_running_loop().create_server(
-            lambda: ThreadedTls(tls, AgentConnection(replica, door)),
-            address.host,
-            address.agent_port,
-            backlog=BACKLOG,
-        )
-        with closing(server):
-            await until(lambda: not replica.ready, math.inf)
+    for work in (
+        listen(address.host, address.api_port, for_people, runner.server),
+        listen(address.host, address.peer_port, for_nodes, mesh.connection),
+        admit_agents(),
+    ):
+        stack.callback(tasks.create_task(work).cancel)
 
 
 async def _hand_over(replica: Replica) -> None:

@@ -1,6 +1,6 @@
 """The server's end of TLS, with the handshake's arithmetic done in other threads.
 
-When a replica dies, thousands of agents come to each of the others at once. A handshake takes a
+When a replica dies, thousands of callers come to each of the others at once. A handshake takes a
 millisecond, nearly all of it inside OpenSSL and outside Python's lock. The event loop's own TLS
 would spend it in the one thread that also has to commit entries and answer everyone else.
 """
@@ -8,10 +8,10 @@ would spend it in the one thread that also has to commit entries and answer ever
 import asyncio
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any, cast
 
-HANDSHAKE_S = 10.0
-MOST_HANDSHAKE_BYTES = 64 * 1024
+PATIENCE_S = 10.0  # for a handshake, and for a farewell
 RECORD_BYTES = 16 * 1024
 
 _threads = ThreadPoolExecutor(4, "handshake")
@@ -26,14 +26,15 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._open = False
-        self._early = bytearray()  # kept out of `_incoming`, which a thread may be reading
+        self._certificate: object = None
+        self._early = b""  # kept out of `_incoming`, which a thread may be reading
         self._step: asyncio.Future[bool] | None = None
         self._socket: asyncio.Transport
         self._deadline: asyncio.TimerHandle
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
-        self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.abort)
+        self._deadline = asyncio.get_running_loop().call_later(PATIENCE_S, self.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._deadline.cancel()
@@ -47,14 +48,36 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
             self._decrypt(data)
             return
         self._early += data
-        if len(self._early) > MOST_HANDSHAKE_BYTES:
-            self.abort()
-        elif self._step is None:
+        if self._step is None:
             self._begin_step()
+        else:
+            self._socket.pause_reading()
+
+    def pause_writing(self) -> None:
+        self._above.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._above.resume_writing()
+
+    def pause_reading(self) -> None:
+        self._socket.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._socket.resume_reading()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        self._tls.write(data)
-        self._socket.write(self._outgoing.read())
+        if not self.is_closing():
+            self._tls.write(data)
+            self._socket.write(self._outgoing.read())
+
+    def close(self) -> None:
+        """Once all that was written has gone, which a caller who reads nothing may not put off."""
+        if not self.is_closing():
+            with suppress(ssl.SSLError):
+                self._tls.unwrap()
+            self._socket.write(self._outgoing.read())
+            self._socket.close()
+            self._deadline = asyncio.get_running_loop().call_later(PATIENCE_S, self.abort)
 
     def abort(self) -> None:
         self._socket.abort()
@@ -66,11 +89,16 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
         return self._socket.get_write_buffer_size()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        return self._tls.getpeercert() if name == "peercert" else default
+        if name == "peercert":
+            return self._certificate
+        return self._tls.context if name == "sslcontext" else default
+
+    def _take_early(self) -> bytes:
+        early, self._early = self._early, b""
+        return early
 
     def _begin_step(self) -> None:
-        self._incoming.write(self._early)
-        self._early.clear()
+        self._incoming.write(self._take_early())
         self._step = asyncio.get_running_loop().run_in_executor(_threads, self._shake)
         self._step.add_done_callback(self._end_step)
 
@@ -88,13 +116,14 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
         if self.is_closing():
             return
         self._socket.write(self._outgoing.read())
+        self._socket.resume_reading()
         if failed:
             self.abort()
         elif step.result():
-            self._open = True
+            self._open, self._certificate = True, self._tls.getpeercert()
             self._deadline.cancel()
             self._above.connection_made(self)
-            self._decrypt(bytes(self._early))
+            self._decrypt(self._take_early())
         elif self._early:
             self._begin_step()
 
