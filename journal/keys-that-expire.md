@@ -18,8 +18,12 @@ None of this was a question of speed, so only the last was built.
    keys that have been forgotten. An unknown key at or below it is refused. No clock has to be right.
 
 The horizon is kept for each user. With one horizon, one client with a fast clock would get everyone
-else refused. A key dated over an hour ahead is refused, so that a user cannot lock themselves out
-for long.
+else refused. A key dated over an hour ahead must not raise the horizon either, or its user
+would be locked out. Such keys were at first refused. That was a mistake, which an independent check
+found: with only the leader's clock two hours behind, 147 of 147 submissions were refused. Now they
+are accepted, and kept like undated ones if they are still ahead when their job is forgotten. The
+same check pointed out that a leader eight days ahead would forget all history at once. So history
+and usage now go by the log's own uptime, which moves at most two minutes between entries.
 
 Option 4 alone would forbid keys that people choose, which they expect to work. Those are remembered
 for good, 300,000 at most. When a user's share is used up, they are told to use dated keys.

@@ -27,10 +27,14 @@ desired state again, named the wrong incarnation to replace, and was never corre
 replica sent the desired state only when it changed. TCP would not have replayed it. But waiting for
 ever is a poor answer to being wrong, so a replica now says it again on the next ping.
 
-Five planted bugs are each caught in `make test`: an append with no guard, slots freed on silence,
-reads with no barrier, any boot allowed to register, and an empty disk trusted.
+Six planted bugs are each caught in `make test`: an append with no guard, slots freed on silence,
+jobs stopped on silence, reads with no barrier, any boot allowed to register, and an empty disk trusted.
 
 ## What it missed
+
+An independent review found that any job that ended as failed was excused. So was any refusal: the
+simulation stepped the leader's clock, saw submissions refused for it, and passed. Now a failure
+needs a cause, and a refusal must be of a kind that ends with its fault.
 
 It checks progress only after healing. Reading the code again showed a cut that it could not flag: a
 leader that reaches the store but no other replica went on leading for ever, and the other two

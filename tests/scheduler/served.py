@@ -113,9 +113,13 @@ class Served:
         plain = socket.create_connection((self.site.replicas[0].host, port), DEADLINE_S)
         return client_context(self.site, who).wrap_socket(plain)
 
-    def agent(self, server: int, replica: int = 0) -> "FakeAgent":
+    def agent(
+        self, server: int, replica: int = 0, boots_with: Sequence[RankStatus] = ()
+    ) -> "FakeAgent":
         port = self.site.replicas[replica].agent_port
-        return FakeAgent(self.stack.enter_context(self.connect(Identity.server(server), port)))
+        return FakeAgent(
+            self.stack.enter_context(self.connect(Identity.server(server), port)), boots_with
+        )
 
     def contents(self) -> object:
         with self.store.lock:
@@ -151,13 +155,13 @@ def request(
 class FakeAgent:
     """Speaks the protocol by hand."""
 
-    def __init__(self, connection: ssl.SSLSocket) -> None:
+    def __init__(self, connection: ssl.SSLSocket, ranks: Sequence[RankStatus]) -> None:
         self._connection = connection
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._unread: deque[ToAgent] = deque()
         self._replaces = self.expect(Desired).incarnation
         self._incarnation = secrets.token_hex(4)
-        self.report()
+        self.report(*ranks)
         self.expect(Desired, lambda desired: desired.incarnation == self._incarnation)
         self._replaces = self._incarnation
 

@@ -12,9 +12,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from hocket.agent.state import AgentState
 from hocket.model import api, messages, routes
-from hocket.model.frames import frame
+from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.job import Profile, Report
+from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request
@@ -134,5 +136,37 @@ def test_the_agent_protocol(served: Served) -> None:
                 pass
 
     attack()
+    served.agent(2, boots_with=[messages.RankStatus(job, 1, messages.Exit("exited", 1))])
     assert admin.status(job) == before
-    admin.cluster()
+
+
+def test_the_peer_port_survives_what_is_not_its_protocol(served: Served) -> None:
+    """A replica's credentials are trusted, so only the form of what they send is attacked."""
+    before, port = served.contents(), served.site.replicas[0].peer_port
+
+    @settings(repeatable, max_examples=50)
+    @given(values)
+    def attack(value: object) -> None:
+        with served.connect(Identity.replica(0), port) as connection, suppress(ConnectionError):
+            connection.sendall(frame(value))
+            assert not connection.recv(1)
+
+    attack()
+    served.client().cluster()
+    assert served.contents() == before
+
+
+@settings(repeatable, max_examples=300)
+@given(st.data())
+def test_an_agent_takes_whatever_decodes(data: st.DataObject) -> None:
+    agent = AgentState("boot", "host", 9000)
+    reader = FrameReader(messages.TO_AGENT, messages.MAX_TO_AGENT_BYTES)
+    launch = messages.Launch("1", 1, 0, "key", "alice", SPEC, (0,), (), 1, Plan())
+    honest = [messages.Desired(1, 1, 0, agent.incarnation, (launch,)), messages.Pong(0.0, 0.0, 1)]
+    with suppress(FrameError):
+        for message in honest * 2:
+            sent = frame(mutate(data, msgspec.to_builtins(message))) + frame(message)
+            for heard in reader.feed(sent):
+                if not isinstance(heard, messages.ReadLog):
+                    agent.handle(heard)
+                    agent.validate()

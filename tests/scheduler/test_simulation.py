@@ -82,6 +82,16 @@ def free_slots_on_silence(patch: pytest.MonkeyPatch) -> None:
     patch.setitem(machine._HANDLERS, commands.Detached, detach)
 
 
+def stop_jobs_on_silence(patch: pytest.MonkeyPatch) -> None:
+    def detach(state: State, command: commands.Detached) -> None:
+        presence.detach(state, command)
+        for number in command.servers:
+            for rank in state.servers[number].ranks:
+                lifecycle._stop(state, state.jobs[rank.job], "its server is silent")
+
+    patch.setitem(machine._HANDLERS, commands.Detached, detach)
+
+
 def read_without_a_barrier(patch: pytest.MonkeyPatch) -> None:
     async def read(replica: Replica) -> State:
         return replica.state
@@ -112,9 +122,10 @@ def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
     ("plant", "promise"),
     [
         (append_without_a_guard, "P10"),
-        (free_slots_on_silence, "P3"),
+        (free_slots_on_silence, "P[37]"),
+        (stop_jobs_on_silence, "P7"),
         (read_without_a_barrier, "P[19]"),
-        (register_any_boot, "P3"),
+        (register_any_boot, "P[37]"),
         (trust_an_empty_disk, "P2"),
     ],
 )

@@ -16,13 +16,14 @@ def test_a_key_makes_one_job(site: Driver) -> None:
     assert site.submit(SPEC, "key", user="bob") != job
 
 
-@pytest.mark.parametrize("key", ["plain", dated_key(START_S), dated_key(START_S + 1000)])
+@pytest.mark.parametrize("key", ["plain", *(dated_key(START_S + s) for s in (0, 1000, 10**8))])
 def test_the_key_of_a_forgotten_job_is_refused_even_if_the_clock_goes_back(
     site: Driver, key: str
 ) -> None:
     site.do(Cancel(site.submit(SPEC, key), "alice"))
-    site.now_s += admission.HISTORY_S + 1
-    site.do()
+    while site.state.jobs and site.now_s < START_S + 2 * admission.HISTORY_S:
+        site.now_s += 100
+        site.do()
     assert not site.state.jobs
     site.now_s = START_S
     assert site.refusal(Submit("alice", key, SPEC)) == "key_expired"
@@ -30,8 +31,13 @@ def test_the_key_of_a_forgotten_job_is_refused_even_if_the_clock_goes_back(
     site.submit(SPEC, key, user="bob")
 
 
-def test_a_key_from_the_future_is_refused(site: Driver) -> None:
-    assert site.refusal(Submit("alice", dated_key(START_S + 86_400), SPEC)) == "conflict"
+@pytest.mark.parametrize("error_s", [-(10**7), 10**7])
+def test_a_wrong_clock_refuses_and_forgets_nothing(site: Driver, error_s: float) -> None:
+    finished = site.submit(SPEC)
+    site.do(Cancel(finished, "alice"))
+    site.now_s += error_s
+    site.submit(SPEC, dated_key(START_S))
+    assert finished in site.state.jobs
 
 
 def test_history_is_bounded_in_size_and_spares_active_jobs(

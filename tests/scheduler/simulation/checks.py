@@ -3,11 +3,13 @@
 from collections import Counter, defaultdict
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from hocket.agent.events import Audit
 from hocket.model.messages import Launch
 from hocket.model.plan import Plan
 from hocket.scheduler.core import snapshot
+from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
 from hocket.scheduler.log import decode_entry
@@ -25,6 +27,8 @@ class Checks:
         self.refused: set[str] = set()
         self.cancelled: set[str] = set()
         self.progress: dict[str, tuple[int, int]] = {}  # the furthest that any answer has shown
+        self.agents: dict[int, str] = {}  # the incarnation of each that is running
+        self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
         self._alive: defaultdict[int, dict[tuple[str, int], Launch]] = defaultdict(dict)
@@ -38,11 +42,33 @@ class Checks:
         entry, ledger = decode_entry(put.value), self.truth.ledger
         assert entry.position == ledger.position + 1, "P10: the log was overwritten"
         assert entry.epoch >= ledger.epoch, "P4: a deposed leader wrote"
+        self._apply(replace(entry, proposals=()))
+        for proposal in entry.proposals:
+            self._apply(replace(entry, proposals=(proposal,)))
+
+    def _apply(self, entry: Entry) -> None:
+        self._note_harm()
+        attempts = {job.id: job.attempt for job in self.truth.placed()}
         if apply(self.truth, entry).results:
             validate(self.truth)
+        for job_id, attempt in attempts.items():
+            job = self.truth.jobs[job_id]
+            unwell = job.state in ("stopping", "failed", "queued") or job.attempt > attempt
+            excused = job.cancelled or (job_id, attempt) in self._harmed
+            assert excused or not unwell, f"P7: a sound job was stopped: {job.reason}"
         for server, launches in self._alive.items():
             held = {(rank.job, rank.attempt) for rank in self.truth.servers[server].ranks}
             assert held >= launches.keys(), "P3: slots were freed under a live process"
+
+    def _note_harm(self) -> None:
+        """A rank that is not alive may be lost with its agent, or given up on a silent server."""
+        for number, server in enumerate(self.truth.servers):
+            for rank in server.ranks:
+                attempt = rank.job, rank.attempt
+                rebooted = self.agents.get(number) != server.incarnation
+                lost = rebooted and attempt not in self._alive[number]
+                if lost or (server.replica is None and not rank.started):
+                    self._harmed.add(attempt)
 
     def started(self, server: int, launch: Launch) -> None:
         self.counts["ranks"] += 1
@@ -60,8 +86,10 @@ class Checks:
                 assert not shared, "P3: a slot holds two jobs"
         self._alive[server][launch.job, attempt] = launch
 
-    def exited(self, server: int, launch: Launch) -> None:
+    def exited(self, server: int, launch: Launch, failed: bool) -> None:
         del self._alive[server][launch.job, launch.attempt]
+        if failed:
+            self._harmed.add((launch.job, launch.attempt))
 
     def planned(self, server: int, launch: Launch) -> None:
         self.counts["plans"] += 1

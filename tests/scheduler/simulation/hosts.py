@@ -100,6 +100,7 @@ class Host:
         if self.agent is not None:
             return
         self.agent = AgentState(f"{self._random.getrandbits(64):x}", self.name, 29_500)
+        self._checks.agents[self.number] = self.agent.incarnation
         found = {
             name: Survivor(name, record.slots, record.version, record.exit or Exit("lost"))
             for name, record in self.disk.items()
@@ -112,11 +113,13 @@ class Host:
         if self._link and self.network.timeline.chance(0.7):
             self._link.hang_up()
         self.agent = self._link = None
+        self._checks.agents.pop(self.number, None)
 
     def power_off(self) -> None:
         self.agent = self._link = None
+        self._checks.agents.pop(self.number, None)
         for name in list(self.processes):
-            self._checks.exited(self.number, self.processes.pop(name).launch)
+            self._checks.exited(self.number, self.processes.pop(name).launch, failed=True)
 
     def replay(self) -> None:
         """Hear again something that a replica once said, to this boot or an earlier one."""
@@ -187,7 +190,7 @@ class Host:
 
     def _end(self, name: RankId, code: int) -> None:
         if process := self.processes.pop(name, None):
-            self._checks.exited(self.number, process.launch)
+            self._checks.exited(self.number, process.launch, failed=code == 1)
             exit_ = Exit("exited", code)
             self.disk[name] = Survivor(name, process.launch.slots, process.version, exit_)
             self._handle(events.RankGone(name, exit_))

@@ -103,6 +103,8 @@ class World:
             try:
                 result = await replica.write(commands.Submit("alice", key, spec))
             except Refused as refusal:
+                excuses = "unknown", "unavailable", "store_full"
+                assert refusal.problem.code in excuses, f"P11: refused for good: {refusal}"
                 if tries == 1 and refusal.problem.code != "unknown":
                     self.checks.refused.add(key)
             else:
@@ -181,7 +183,7 @@ class World:
 
     def _step_clock(self) -> Undo:
         node = self.network.nodes[self._some_replica()]
-        node.clock_error_s = self.random.uniform(-10_000, 10_000)
+        node.clock_error_s = self.random.uniform(-1e6, 1e6)
         return partial(setattr, node, "clock_error_s", 0.0)
 
     def _hand_over(self) -> None:

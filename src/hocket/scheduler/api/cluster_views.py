@@ -56,7 +56,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
 
 
 async def usage(replica: Replica, only_user: str | None) -> api.Usage:
-    ledger, at_s = replica.state.ledger, replica.state.ledger.at_s
+    ledger, uptime_s = replica.state.ledger, replica.state.ledger.uptime_s
     totals = {
         (tenant, user): [spent.accelerator_s, spent.lost_accelerator_s, 0]
         for user, account in ledger.accounts.items()
@@ -66,7 +66,7 @@ async def usage(replica: Replica, only_user: str | None) -> api.Usage:
     async for jobs in in_slices(replica.state.placed()):
         for job in jobs:
             if total := totals.get((job.spec.tenant, job.user)):
-                accelerator_s = job.spec.accelerators * max(0.0, at_s - job.placed_s)
+                accelerator_s = job.accelerator_s(uptime_s)
                 total[0] += accelerator_s
                 total[1] += accelerator_s * (replica.telemetry.loss(job.id) or 0.0)
                 total[2] += job.spec.accelerators

@@ -1,8 +1,9 @@
 """Which submissions become jobs, and when a finished job is forgotten.
 
 A key makes at most one job, ever. While the job is remembered, its key finds it. Forgetting it
-either raises its user's horizon to the key's date, below which unknown keys are refused, or, for a
-key with no date, leaves the key behind for good. No clock has to be right for this to hold.
+raises its user's horizon to the key's date, below which unknown keys are refused. A key with no
+date is instead left behind for good, and so is one dated so far ahead that the horizon would shut
+out the user's next keys. No clock has to be right for any of this.
 """
 
 from msgspec.structs import replace
@@ -21,7 +22,7 @@ JOB_BYTES = 1_200
 STRING_BYTES = 60
 
 KEY_AHEAD_S = 3600.0
-PLAIN_KEYS = 300_000
+KEPT_KEYS = 300_000
 TENANTS_OF_A_USER = 100
 
 
@@ -51,7 +52,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
     if key_date_s(key) is None:
-        account.plain_keys.add(key)
+        account.kept_keys.add(key)
     job_id = str(ledger.next_job)
     ledger.next_job += 1
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
@@ -63,11 +64,14 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 def forget_old_jobs(state: State) -> None:
     while state.finished:
         job = state.jobs[next(iter(state.finished))]
-        recent = (job.finished_s or 0.0) > state.ledger.at_s - HISTORY_S
+        recent = job.finished_uptime_s > state.ledger.uptime_s - HISTORY_S
         if recent and state.finished_bytes <= HISTORY_BYTES:
             return
         account = state.ledger.accounts[job.user]
-        account.forgotten_until_s = max(account.forgotten_until_s, key_date_s(job.key) or 0.0)
+        if (date_s := _credible_date_s(state, job.key)) is None:
+            account.kept_keys.add(job.key)
+        else:
+            account.forgotten_until_s = max(account.forgotten_until_s, date_s)
         state.forget(job)
 
 
@@ -83,17 +87,20 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
 
 
 def _check_key(state: State, account: Account, key: str) -> None:
+    if key in account.kept_keys:
+        raise Refused("key_expired", f"the key {key} made a job that finished long ago")
     date_s = key_date_s(key)
-    if date_s is None:
-        if key in account.plain_keys:
-            raise Refused("key_expired", f"the key {key} made a job that finished long ago")
-        all_held = sum(len(other.plain_keys) for other in state.ledger.accounts.values())
-        if not has_room(len(account.plain_keys), 1, all_held, PLAIN_KEYS):
-            raise Refused("conflict", "no more undated keys can be remembered; use dated ones")
-    elif date_s <= max(account.forgotten_until_s, state.ledger.restored_s + 1):
+    if date_s is not None and date_s <= max(account.forgotten_until_s, state.ledger.restored_s + 1):
         raise Refused("key_expired", f"the key {key} is too old to tell whether it made a job")
-    elif date_s > state.ledger.at_s + KEY_AHEAD_S:
-        raise Refused("conflict", f"the key {key} is dated in the future; check the clocks")
+    if _credible_date_s(state, key) is None:
+        all_held = sum(len(other.kept_keys) for other in state.ledger.accounts.values())
+        if not has_room(len(account.kept_keys), 1, all_held, KEPT_KEYS):
+            raise Refused("conflict", "no more keys can be kept for good; use ones dated now")
+
+
+def _credible_date_s(state: State, key: str) -> float | None:
+    date_s = key_date_s(key)
+    return date_s if date_s is not None and date_s <= state.ledger.at_s + KEY_AHEAD_S else None
 
 
 def _check_fit(state: State, spec: JobSpec) -> None:

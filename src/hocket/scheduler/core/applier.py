@@ -63,6 +63,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
         peers=tuple(peers),
         placed_s=ledger.at_s,
+        placed_uptime_s=ledger.uptime_s,
         started_ranks=0,
         gone_ranks=0,
         exit_code=None,

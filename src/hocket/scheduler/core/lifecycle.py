@@ -148,14 +148,15 @@ def _queue(state: State, job: Job, event: str) -> None:
 
 
 def _finish(state: State, job: Job, outcome: JobState) -> None:
-    job = replace(job, state=outcome, finished_s=state.ledger.at_s, plan=Plan(job.plan.turns))
+    job = replace(job, state=outcome, plan=Plan(job.plan.turns))
+    job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
     state.put_job(job, "was cancelled" if outcome == "cancelled" else outcome)
 
 
 def _charge(state: State, job: Job) -> None:
     spent = state.ledger.accounts[job.user].spent
     before = spent[job.spec.tenant]
-    accelerator_s = job.spec.accelerators * max(0.0, state.ledger.at_s - job.placed_s)
+    accelerator_s = job.accelerator_s(state.ledger.uptime_s)
     spent[job.spec.tenant] = Spent(
         before.accelerator_s + accelerator_s, before.lost_accelerator_s + accelerator_s * job.loss
     )

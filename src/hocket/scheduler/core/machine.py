@@ -16,6 +16,8 @@ from hocket.scheduler.core import (
 from hocket.scheduler.core.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state import Changes, State
 
+LONGEST_STEP_S = 120.0  # more between two entries is an outage, or a clock that was stepped
+
 _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Submit: admission.submit,
     commands.Decided: applier.carry_out,
@@ -45,6 +47,7 @@ def apply(state: State, entry: Entry) -> Changes:
     if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
+    ledger.uptime_s += min(max(entry.at_s - ledger.at_s, 0.0), LONGEST_STEP_S)
     ledger.position, ledger.at_s = entry.position, entry.at_s
     for proposal in entry.proposals:
         try:

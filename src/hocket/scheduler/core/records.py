@@ -31,12 +31,14 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     cancelled: bool = False
     restored: bool = False  # it comes from a backup, and may have run since
     finished_s: float | None = None
+    finished_uptime_s: float = 0.0
     history: tuple[JobEvent, ...] = ()
 
     attempt: int = 0
     placements: tuple[tuple[int, Placement], ...] = ()  # of the last few attempts, numbered
     peers: tuple[Peer, ...] = ()
     placed_s: float = 0.0
+    placed_uptime_s: float = 0.0
     started_ranks: int = 0
     gone_ranks: int = 0
     exit_code: int | None = None
@@ -59,6 +61,10 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_finished(self) -> bool:
         return self.state in FINISHED
+
+    def accelerator_s(self, uptime_s: float) -> float:
+        """What its latest attempt has taken by then."""
+        return self.spec.accelerators * (uptime_s - self.placed_uptime_s)
 
     @property
     def request(self) -> Request:
@@ -131,7 +137,7 @@ class Account(Struct):
     """What outlives a user's jobs."""
 
     forgotten_until_s: float = 0.0  # a key dated up to here may have made a forgotten job
-    plain_keys: set[str] = set()
+    kept_keys: set[str] = set()  # those that no horizon can stand for
     spent: dict[str, Spent] = {}  # by tenant
 
 
@@ -142,7 +148,8 @@ class Ledger(Struct):
     position: int = 0
     leader: int | None = None
     successor: int | None = None  # the replica that has been asked to take over
-    at_s: float = 0.0
+    at_s: float = 0.0  # by the leader's clock, which may be wrong
+    uptime_s: float = 0.0  # for measuring how long things last, since it never jumps
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1
