@@ -1,0 +1,69 @@
+# Making real TCP share links as the model does
+
+## The problem
+
+The lab's figures mean something only if its links behave like the model's: bursts at a set rate,
+one speed for all the flows of a job, and fair shares of a full link. `bench/run fabric` checks this
+with hand-made plans and no scheduler, against burst times worked out by hand.
+
+## No scale factor
+
+I first meant to scale model Gbit/s down to lab Mbit/s. Then either jobs report false byte counts,
+which PyTorch's hook would not do, or the planner must know the factor. Instead the lab's cluster file
+states its true rates, such as 0.1 Gbit/s, and the planner uses only ratios. Links are given 0.7% extra
+for headers, so that the stated rate is payload.
+
+## The queue on a link
+
+Mean burst in ms, for jobs whose burst alone is 180 ms:
+
+| case | model | htb, a class for each source | one tbf queue |
+| --- | --- | --- | --- |
+@ROWS
+
+Both are close wherever sources want the same rate. I kept htb, because its shares do not depend on
+the senders' TCP windows, which we do not control for real jobs.
+
+Both miss the last two cases. The model slows every job on a link by the same share of its own rate.
+A real queue gives sources equal bytes, so the job that asks for less from each server gets off more
+lightly. The slowest job is still foretold well. I left this alone: bending the lab towards the model
+would hide a place where the model is doubtful. The benchmarks' jobs have equal or near-equal rates.
+
+Packets under 128 bytes skip the queues. Otherwise a ring's acknowledgements wait behind its own data
+on the way back, which the model knows nothing of.
+
+## Spraying
+
+Linux balances by flow, never by packet, and this kernel has no bonding. Merging the spines into one
+fat link would have been exact, but no packet would be sprayed. So a `tc` filter redirects each packet
+by the low bits of its IP identification field.
+
+With two spines that worked at once. With three, 64 buckets split 22, 21 and 21. One spine's queue
+grew, packets overtook each other, and TCP took that for loss. Bursts of two colliding jobs, which the
+model puts at 360 ms:
+
+| setting | bursts |
+| --- | --- |
+| 64 buckets, reordering limit 300, RACK off | 367 to 546 ms |
+| the same, RACK on | 248 to 477 ms |
+| the same, selective acknowledgements off | 364 to 375 ms |
+| 256 buckets, selective acknowledgements off (kept) | mean 357 ms, deviation 2 ms |
+
+## The emulated job
+
+The kernel paces each flow. The process hands it the burst in steps, and stays three steps ahead of
+what it has received, which couples the flows. A low-water mark on the socket wakes it once a step.
+(With a blocking read of a whole step, that mark hung every rank: the kernel took part of a step, and
+then never had enough for another wake-up. It now waits with `select` first.)
+
+For the demo's 24 ranks on two cores, with bursts of 135 ms, one run each:
+
+| step | rate | cores used | burst, median | burst, 99th percentile |
+| --- | --- | --- | --- | --- |
+| 4 ms | 100 Mbit/s | 0.45 | 134.8 | 140.1 |
+| 4 ms | 50 Mbit/s | 0.44 | 133.7 | 136.6 |
+| up to 12 ms | 100 Mbit/s | 0.47 | 135.2 | 139.1 |
+| 12 ms | 50 Mbit/s | 0.28 | 133.6 | 137.6 |
+
+The demo and the benchmarks use the last. Its bursts are about one packet short, 1.4 ms, with timing
+and without.
