@@ -127,15 +127,14 @@ def _welcome(lab: "Lab", first_step: str) -> str:
 
 def _watch(lab: "Lab") -> None:
     """Start again any node that dies, as a service manager would, until the lab is taken down."""
+    ended_s: dict[str, float] = {}
     while lab.running:
-        dead = [node for node in lab.nodes if not node.alive]
-        time.sleep(0.5)
-        if dead and lab.running:
-            names = ", ".join(node.name for node in dead)
-            note(f"Restarting {names} in {RESTART_AFTER_S:g} s, because it has ended.")
-            time.sleep(RESTART_AFTER_S)
-            for node in dead:
+        for node in (node for node in lab.nodes if not node.alive):
+            if time.monotonic() - ended_s.setdefault(node.name, time.monotonic()) > RESTART_AFTER_S:
+                note(f"Starting {node.name} again, because it ended.")
+                del ended_s[node.name]
                 node.start()
+        time.sleep(0.5)
 
 
 def _fork() -> Callable[[], None]:

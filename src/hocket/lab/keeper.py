@@ -39,7 +39,7 @@ class Keeper:
     def __init__(self, environment: Mapping[str, str] = {}, delete: Sequence[Path] = ()) -> None:
         self._lock = threading.Lock()
         self._process = subprocess.Popen(
-            [sys.executable, "-m", __name__, *delete],
+            [sys.executable, "-P", "-m", __name__, *delete],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,

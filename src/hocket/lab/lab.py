@@ -32,7 +32,7 @@ from hocket.site.create import create_site, local_replicas
 READY_TIMEOUT_S = 180.0
 
 _SERVER_VARIABLE = "HOCKET_SERVER"
-_HOCKET = [sys.executable, "-m", "hocket"]
+_HOCKET = [sys.executable, "-P", "-m", "hocket"]
 
 
 def lab_cluster(

@@ -16,7 +16,7 @@ from hocket.model.flows import link_shares
 from hocket.model.job import Profile
 
 GBPS = 0.05  # for links and jobs alike: slow enough that two cores carry 36 servers with ease
-START_TIMEOUT_S = 300.0
+PATIENCE_S = 300.0  # for a job to be placed, or to finish its next loop
 POLL_S = 1.0
 
 
@@ -80,10 +80,10 @@ class Trial:
         """Submit them one by one, each once the last has been placed."""
         for job in jobs:
             self.submit(job)
-            deadline_s = time.monotonic() + START_TIMEOUT_S
+            deadline_s = time.monotonic() + PATIENCE_S
             while self.status(job).state == "queued":
                 if time.monotonic() > deadline_s:
-                    raise HocketError(f"job {job.name} was not placed in {START_TIMEOUT_S:g} s")
+                    raise HocketError(f"job {job.name} was not placed in {PATIENCE_S:g} s")
                 time.sleep(0.05)
 
     def run(self, *, timing: bool, until: Callable[[Loops], bool]) -> Loops:
@@ -100,6 +100,9 @@ class Trial:
             loops = {job: self._loops(job, since_ms, timing) for job in self.ids}
             if all(loops.values()) and until(loops):
                 return loops
+            quiet_ms = min(each[-1].began_ms if each else since_ms for each in loops.values())
+            if time.time() - quiet_ms / 1000 > PATIENCE_S:
+                raise HocketError(f"a job has not looped for {PATIENCE_S:g} s")
 
     def record(self, job: Emulation) -> Record | None:
         """Its first rank's."""
