@@ -19,8 +19,8 @@ from hocket.gate.channel import CHANNEL_BYTES, CHANNEL_VARIABLE, Timing, pack_ti
 from hocket.lab import wiring
 from hocket.lab.emulated.record import Record, read_records
 from hocket.lab.fabric import Fabric
-from hocket.lab.keeper import Keeper
 from hocket.lab.lab import lab_cluster
+from hocket.lab.warden import Warden
 from hocket.model.cluster import Cluster
 
 EMULATE = str(Path(sysconfig.get_path("scripts")) / "hocket-emulate")
@@ -62,10 +62,10 @@ CASES: dict[str, tuple[Cluster, list[Job]]] = {
 class BareFabric:
     """A lab's network with no scheduler or agents, on which jobs are started by hand."""
 
-    def __init__(self, cluster: Cluster, folder: Path, keeper: Keeper) -> None:
-        self.fabric = Fabric(cluster, keeper, folder / "fabric.log")
+    def __init__(self, cluster: Cluster, folder: Path, warden: Warden) -> None:
+        self.fabric = Fabric(cluster, warden, folder / "fabric.log")
         self._folder = folder
-        self._keeper = keeper
+        self._warden = warden
         self._ranks: list[psutil.Process] = []
 
     def start(self, name: str, servers: Sequence[int], options: str, timing: Timing) -> None:
@@ -81,7 +81,7 @@ class BareFabric:
                 "MASTER_ADDR": wiring.address(servers[0]),
             }
             in_server = [*self.fabric.enter(f"server{server}"), *command]
-            self._ranks.append(self._keeper.spawn(in_server, self._folder / "log", environment))
+            self._ranks.append(self._warden.spawn(in_server, self._folder / "log", environment))
 
     def finish(self) -> dict[str, Record]:
         """Wait for every job. By name, the records of their first ranks."""
@@ -95,11 +95,11 @@ class BareFabric:
 @contextmanager
 def bare_fabric(cluster: Cluster) -> Iterator[BareFabric]:
     folder = Path(tempfile.mkdtemp(prefix="hocket-fabric-"))
-    keeper = Keeper(delete=[folder])
+    warden = Warden(delete=[folder])
     try:
-        yield BareFabric(cluster, folder, keeper)
+        yield BareFabric(cluster, folder, warden)
     finally:
-        keeper.stop()
+        warden.stop()
 
 
 def burst_ms(cluster: Cluster, jobs: list[Job]) -> list[float]:

@@ -6,18 +6,21 @@ links with two other jobs. Which two is the scheduler's choice. Each family of l
 job: its fastest, its middle or its slowest, one of each in every run. That matters, because a job
 that is faster than both its neighbours falls into step with them by itself, and timing gains less.
 
-One lab under `hocket` runs them with timing off, and then on. Another runs them under `best-fit`.
-Every figure comes from the jobs' own records, and counts every loop from the moment of the switch.
+There are three runs, each in a lab of its own: timed; placed in the same way but with timing then
+switched off; and under `best-fit`. Every figure comes from the jobs' own records.
 """
 
 import argparse
 import json
+import operator
 import os
 import random
+import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -34,8 +37,7 @@ from hocket.sim.workload import JobSpec
 CLUSTER = lab_cluster(racks=12, servers_per_rack=3, link_gbps=GBPS)
 FAMILIES_MS = (300, 500, 800)
 STRETCH_LOOPS = 100
-CORES_FOR_TWO_LABS = 4
-POLICIES: tuple[Policy, ...] = ("hocket", "best-fit")
+CORES_FOR_A_LAB = 2
 
 Result = TypeVar("Result")
 Placements = Mapping[Emulation, tuple[int, ...]]
@@ -44,8 +46,7 @@ Placements = Mapping[Emulation, tuple[int, ...]]
 class Run(NamedTuple):
     placements: Placements
     neighbours: list[tuple[Emulation, Emulation]]
-    free: Loops
-    timed: Loops
+    loops: Loops
 
 
 def draw_jobs(seed: int) -> list[Emulation]:
@@ -76,22 +77,22 @@ def open_trial(cluster: Cluster, policy: Policy) -> Iterator[Trial]:
         yield Trial(lab)
 
 
-def side_by_side(measure: Callable[[Policy], Result]) -> list[Result]:
-    """For `hocket` and for `best-fit`: at once if there are cores enough, and otherwise in turn."""
-    with ThreadPoolExecutor(2 if len(os.sched_getaffinity(0)) >= CORES_FOR_TWO_LABS else 1) as pool:
-        return list(pool.map(measure, POLICIES))
+def side_by_side(*runs: Callable[[], Result]) -> list[Result]:
+    """As many at once as there are cores for."""
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_LAB)) as pool:
+        return list(pool.map(operator.call, runs))
 
 
-def run(policy: Policy, jobs: list[Emulation], loops: int) -> Run:
+def run(policy: Policy, timing: bool, jobs: list[Emulation], loops: int) -> Run:
     with open_trial(CLUSTER, policy) as trial:
         trial.start(jobs)
-        free = trial.run(timing=False, until=at_least(loops))
-        timed = trial.run(timing=True, until=at_least(loops)) if policy == "hocket" else free
-        return Run({job: trial.servers(job) for job in jobs}, list(trial.neighbours()), free, timed)
+        measured = trial.run(timing=timing, until=at_least(loops))
+        return Run({job: trial.servers(job) for job in jobs}, list(trial.neighbours()), measured)
 
 
-def simulated_mean(placements: Placements, measured: Loops, seed: int) -> float:
+def simulated_mean(run: Run, seed: int) -> float:
     """The simulator's mean slowdown for the same placement, plans and length of time."""
+    placements, _, measured = run
     specs = [
         JobSpec(job.name, 0, 1, 10**9, profile.iteration_ms, profile.comm_fraction, profile.gbps)
         for job in placements
@@ -117,14 +118,13 @@ def _plans(measured: Loops, from_ms: float) -> Iterator[tuple[float, int, Plan]]
             yield at_ms, index, Plan(turns if loop.period_ms else None)
 
 
-def figures(hocket: Run, best_fit: Run, seed: int) -> dict[str, float]:
-    free, timed, rival = map(Slowdown.of, (hocket.free, hocket.timed, best_fit.free))
+def figures(runs: list[Run], seed: int) -> dict[str, float]:
+    timed, free, rival = (Slowdown.of(run.loops) for run in runs)
     first, last = (
-        Slowdown.of({job: loops[stretch] for job, loops in hocket.timed.items()})
+        Slowdown.of({job: loops[stretch] for job, loops in runs[0].loops.items()})
         for stretch in (slice(STRETCH_LOOPS), slice(-STRETCH_LOOPS, None))
     )
-    simulated = simulated_mean(hocket.placements, hocket.timed, seed)
-    simulated_free = simulated_mean(hocket.placements, hocket.free, seed)
+    simulated, simulated_free = (simulated_mean(run, seed) for run in runs[:2])
     return {
         "mean_gain": free.mean / timed.mean,
         "p99_gain": free.p99 / timed.p99,
@@ -141,21 +141,20 @@ def figures(hocket: Run, best_fit: Run, seed: int) -> dict[str, float]:
         "free_simulated": simulated_free,
         "best_fit_mean": rival.mean,
         "best_fit_p99": rival.p99,
-        "loops": min(map(len, hocket.timed.values())),
+        "loops": min(map(len, runs[0].loops.values())),
     }
 
 
-def print_jobs(hocket: Run, best_fit: Run) -> None:
-    print("job   loop ms  burst   mean and p99: free        timed     best-fit  plans  shares with")
-    for job in sorted(hocket.placements):
-        slowdowns = [
-            Slowdown.of({job: loops[job]}) for loops in (hocket.free, hocket.timed, best_fit.free)
-        ]
-        others = [b if a == job else a for a, b in hocket.neighbours if job in (a, b)]
+def print_jobs(runs: list[Run]) -> None:
+    timed = runs[0]
+    print("job   loop ms  burst  mean, p99: timed         free     best-fit  plans  shares with")
+    for job in sorted(timed.placements):
+        slowdowns = (Slowdown.of({job: run.loops[job]}) for run in runs)
+        others = [b if a == job else a for a, b in timed.neighbours if job in (a, b)]
         print(
-            f"{job.name} {job.profile.iteration_ms:8.1f} {job.profile.comm_fraction:6.2f} {'':7}",
+            f"{job.name} {job.profile.iteration_ms:8.1f} {job.profile.comm_fraction:6.2f} {'':4}",
             *(f"{mean:6.3f} {p99:5.3f}" for mean, p99 in slowdowns),
-            f"{len({loop.version for loop in hocket.timed[job]}):6} ",
+            f"{len({loop.version for loop in timed.loops[job]}):6} ",
             *(other.name for other in others),
         )
 
@@ -166,9 +165,12 @@ def main() -> None:
     parser.add_argument("--loops", type=int, default=500, help="of the slowest job, in each run")
     options = parser.parse_args()
     jobs = draw_jobs(options.seed)
-    hocket, best_fit = side_by_side(lambda policy: run(policy, jobs, options.loops))
-    print_jobs(hocket, best_fit)
-    result = figures(hocket, best_fit, options.seed)
+    ways: list[tuple[Policy, bool]] = [("hocket", True), ("hocket", False), ("best-fit", False)]
+    runs = side_by_side(*(partial(run, *way, jobs, options.loops) for way in ways))
+    print_jobs(runs)
+    if runs[0].neighbours != runs[1].neighbours:
+        sys.exit("The timed and the free jobs were placed differently, so they cannot be compared.")
+    result = figures(runs, options.seed)
     print(json.dumps({"seed": options.seed} | {key: round(x, 4) for key, x in result.items()}))
 
 

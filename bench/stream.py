@@ -110,7 +110,7 @@ def main() -> None:
             key: round(x, 4) for key, x in (measured | {"simulated_goodput": simulated}).items()
         }
 
-    hocket, best_fit = side_by_side(figures)
+    hocket, best_fit = side_by_side(lambda: figures("hocket"), lambda: figures("best-fit"))
     gain = round(hocket["goodput"] / best_fit["goodput"], 4)
     about = {"seed": options.seed, "jobs": len(workload.jobs), "goodput_gain": gain}
     print(json.dumps(about | {"hocket": hocket, "best_fit": best_fit}))

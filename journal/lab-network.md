@@ -15,13 +15,28 @@ for headers, so that the stated rate is payload.
 
 ## The queue on a link
 
-Mean burst in ms, for jobs whose burst alone is 180 ms:
+Each job's mean burst in ms, for jobs whose burst alone is 180 ms:
 
 | case | model | htb, a class for each source | one tbf queue |
 | --- | --- | --- | --- |
-@ROWS
+| alone | 180 | 180 | 182 |
+| inside a rack | 180 | 181 | 181 |
+| twice the link's rate | 360 | 359 | 362 |
+| grid | 180 | 179 | 180 |
+| all to all | 240 | 240 | 236 |
+| two taking turns | 180 | 181, 180 | 181, 180 |
+| two half over each other | 270 | 267, 270 | 264, 270 |
+| two at once | 360 | 359, 359 | 359, 362 |
+| three at once | 540 | 538, 539, 539 | 529, 537, 536 |
+| rings of four and two | 360 | 358, 358 | 355, 356 |
+| a triangle of racks | 360 | 358, 358, 358 | 362, 362, 361 |
+| sprayed alone | 180 | 180 | 182 |
+| two sprayed at once | 360 | 359, 359 | 348, 350 |
+| unequal rates | 270 | 269, 182 | 266, 205 |
+| all to all beside a ring | 420 | 362, 419 | 291, 426 |
 
-Both are close wherever sources want the same rate. I kept htb, because its shares do not depend on
+Wherever sources want the same rate, htb is within 1% and tbf within 4%. I kept htb, also because its
+shares do not depend on
 the senders' TCP windows, which we do not control for real jobs.
 
 Both miss the last two cases. The model slows every job on a link by the same share of its own rate.

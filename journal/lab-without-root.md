@@ -24,18 +24,18 @@ the fabric cannot cut an agent off from the replicas. Fault tests need another w
 
 A process group misses jobs, which have sessions of their own. A process-id namespace would kill
 everything, but then the process ids in jobs' records would mean nothing outside it, and the loopback
-fallback would need a second method. So one small keeper process is the ancestor of everything, and a
+fallback would need a second method. So one small warden process is the ancestor of everything, and a
 subreaper. It reads requests from a pipe. The kernel closes that pipe however the lab dies, and the
-keeper then kills its descendants and deletes the folder. Each namespace is held by a sleeping child
-of the keeper, so the network needs no clean-up and no mounts.
+warden then kills its descendants and deletes the folder. Each namespace is held by a sleeping child
+of the warden, so the network needs no clean-up and no mounts.
 
 ## What went wrong
 
-The first keeper was stopped by closing its pipe and sending SIGTERM. The signal could arrive in the
+The first warden was stopped by closing its pipe and sending SIGTERM. The signal could arrive in the
 middle of the clean-up that the closed pipe had begun, and end it. A test caught this within minutes.
 But the earlier trials had by then leaked 96 emulated ranks, which I did not look for. They sent for
 half an hour on the cores that I was measuring on, and I blamed the emulated job for the noise. The
-keeper now ignores SIGTERM, and `hocket down` also finds a lab whose keeper was killed.
+warden now ignores SIGTERM, and `hocket down` also finds a lab whose warden was killed.
 
 Running the tests as a real non-root user, with Debian's own Python, found two more faults:
 

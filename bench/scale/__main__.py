@@ -69,12 +69,12 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
 async def measure(part: str, options: argparse.Namespace) -> Figures:
     """On a new site."""
     folder = options.keep / part if options.keep else Path(tempfile.mkdtemp(prefix="hocket-scale"))
-    keeper = claim_folder(folder, keep_folder=bool(options.keep))
+    warden = claim_folder(folder, keep_folder=bool(options.keep))
     try:
         site = make_site(folder, options.servers, local_replicas(options.replicas))
-        replicas = Replicas(site, range(options.replicas), folder, keeper)
+        replicas = Replicas(site, range(options.replicas), folder, warden)
         replicas.start()
-        rig = Rig(site, options.servers, folder, keeper, options.seed)
+        rig = Rig(site, options.servers, folder, warden, options.seed)
         figures = await rig.fill()
         say(f"{part} begins with {figures}")
         figures |= await PARTS[part](rig, replicas)
@@ -83,7 +83,7 @@ async def measure(part: str, options: argparse.Namespace) -> Figures:
         rig.users.close()
         return figures | {f"{name}_mib": mib for name, mib in replicas.peak_mib.items()}
     finally:
-        keeper.stop()
+        warden.stop()
 
 
 def main() -> None:

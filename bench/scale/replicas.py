@@ -9,18 +9,18 @@ from pathlib import Path
 
 import psutil
 
-from hocket.lab.keeper import Keeper
 from hocket.lab.node import Node
 from hocket.lab.processes import with_descendants
+from hocket.lab.warden import Warden
 from hocket.scheduler.store.member.process import Etcd
 from hocket.site.config import Site
 
 
 class Replicas:
-    def __init__(self, site: Site, numbers: Sequence[int], folder: Path, keeper: Keeper) -> None:
+    def __init__(self, site: Site, numbers: Sequence[int], folder: Path, warden: Warden) -> None:
         command = [sys.executable, "-m", "hocket", "scheduler", f"--site={site.folder}"]
         self.nodes = {
-            number: Node(folder / f"replica{number}", [*command, f"--replica={number}"], keeper)
+            number: Node(folder / f"replica{number}", [*command, f"--replica={number}"], warden)
             for number in numbers
         }
         self.peak_mib: Counter[str] = Counter()

@@ -18,7 +18,7 @@ from bench.scale.records import Witness
 from bench.scale.stale_leader import StaleLeader
 from bench.scale.traffic import USERS, Traffic
 from bench.scale.users import Call, Users
-from hocket.lab.keeper import Keeper
+from hocket.lab.warden import Warden
 from hocket.model import api, routes
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
@@ -57,15 +57,15 @@ def percentile(values: Iterable[float], share: float) -> float:
 
 
 class Rig:
-    def __init__(self, site: Site, servers: int, folder: Path, keeper: Keeper, seed: int) -> None:
+    def __init__(self, site: Site, servers: int, folder: Path, warden: Warden, seed: int) -> None:
         self.site = site
         self.servers = servers
         self.traffic = Traffic(seed)
         self.users = Users(site)
         self.witness = Witness(folder)
         self._folder = folder
-        self._keeper = keeper
-        self.stale_leader = StaleLeader(site, folder / "stale", keeper)
+        self._warden = warden
+        self.stale_leader = StaleLeader(site, folder / "stale", warden)
         self.fleets: list[psutil.Process] = []
 
     async def fill(self) -> dict[str, float]:
@@ -165,7 +165,7 @@ class Rig:
             records = self._folder / f"fleet{some[0]}.records"
             orders = fleet.Orders(str(self.site.folder), str(records), some, addresses)
             command = [sys.executable, "-m", fleet.__name__, json.encode(orders).decode()]
-            self.fleets.append(self._keeper.spawn(command, records.with_suffix(".log")))
+            self.fleets.append(self._warden.spawn(command, records.with_suffix(".log")))
 
 
 async def in_bulk(

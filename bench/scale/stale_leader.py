@@ -14,8 +14,8 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from hocket.lab.keeper import Keeper
 from hocket.lab.processes import is_alive
+from hocket.lab.warden import Warden
 from hocket.model.frames import frame
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.records import Ledger
@@ -72,11 +72,11 @@ async def _append(log: Log, ledger: Ledger) -> None:
 class StaleLeader:
     """Its address is in every agent's list from the start, and refuses until it is unleashed."""
 
-    def __init__(self, site: Site, folder: Path, keeper: Keeper) -> None:
+    def __init__(self, site: Site, folder: Path, warden: Warden) -> None:
         self.address = HOST, site.replicas[0].agent_port
         self._site = site
         self._folder = folder
-        self._keeper = keeper
+        self._warden = warden
         self._process: psutil.Process | None = None
 
     @property
@@ -87,7 +87,7 @@ class StaleLeader:
         self._folder.mkdir()
         arguments = map(str, (self._site.folder, self.address[1], self._folder))
         command = [sys.executable, "-m", __name__, *arguments]
-        self._process = self._keeper.spawn(command, self._folder / "log")
+        self._process = self._warden.spawn(command, self._folder / "log")
         await until((self._folder / "loaded").exists, LOADING_S)
 
     def unleash(self) -> None:

@@ -6,6 +6,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from statistics import mean
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -88,14 +89,12 @@ def demo(
     free, timed, neighbours = run_demo(seconds, loopback, note)
     rows = []
     for job in sorted(free):
-        ideal_ms = job.profile.iteration_ms
-        before, after = (Slowdown.of({job: loops[job]}) for loops in (free, timed))
-        times_ms = [
-            ideal_ms * ratio for ratio in (1, before.mean, after.mean, before.p99, after.p99)
-        ]
-        rows.append([job.name, *(f"{time_ms:.0f} ms" for time_ms in times_ms)])
+        free_ms, timed_ms = (mean(loop.loop_ms for loop in each[job]) for each in (free, timed))
+        held_ms = mean(loop.hold_ms for loop in timed[job])
+        times = (f"{ms:.0f} ms" for ms in (job.profile.iteration_ms, free_ms, timed_ms, held_ms))
+        rows.append([job.name, job.servers, *times, f"{free_ms / timed_ms:.2f}"])
     note("")
-    print_table(["job", "ideal loop", "mean free", "mean timed", "p99 free", "p99 timed"], rows)
+    print_table(["job", "servers", "loop alone", "free", "timed", "of which held", "gain"], rows)
     before, after = Slowdown.of(free), Slowdown.of(timed)
     typer.echo(
         f"\nRunning free, the mean loop took {before.mean / after.mean:.2f} times as long as "

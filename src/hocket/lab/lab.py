@@ -74,11 +74,11 @@ class Lab:
     ) -> None:
         self.cluster = cluster
         self.folder = folder = folder.absolute()
-        self._keeper = claim_folder(folder, keep_folder)
+        self._warden = claim_folder(folder, keep_folder)
         try:
             addresses = local_replicas(replicas) if isinstance(replicas, int) else replicas
             self.site = create_site(folder, cluster, addresses, users=users)
-            self.fabric = None if loopback else Fabric(cluster, self._keeper, folder / "fabric.log")
+            self.fabric = None if loopback else Fabric(cluster, self._warden, folder / "fabric.log")
             self.replicas = [self._replica(number, policy) for number in range(len(addresses))]
             self.agents = [self.agent_for(server) for server in range(cluster.servers)]
         except BaseException:
@@ -103,7 +103,7 @@ class Lab:
     @property
     def running(self) -> bool:
         """False once `stop` or `hocket down` has ended it."""
-        return self._keeper.running
+        return self._warden.running
 
     def start(self) -> None:
         """Start every node that is not running, and wait until the whole cluster is up."""
@@ -119,7 +119,7 @@ class Lab:
                 time.sleep(0.2)
 
     def stop(self) -> None:
-        self._keeper.stop()
+        self._warden.stop()
 
     def client(self, user: str = "admin", within_s: float = 30.0) -> Client:
         return Client.for_site(self.folder, user, within_s)
@@ -131,7 +131,7 @@ class Lab:
 
     def processes(self) -> list[psutil.Process]:
         """All of the lab's, those of its jobs included."""
-        return self._keeper.process.children(recursive=True)
+        return self._warden.process.children(recursive=True)
 
     def power_off(self, server: int) -> None:
         """Kill a server's agent and all its jobs' processes. Its disk stays as it is."""
@@ -181,4 +181,4 @@ class Lab:
     def _node(self, name: str, command: str, **options: object) -> Node:
         flags = [f"--{option}={value}" for option, value in options.items()]
         line = [*_HOCKET, command, f"--site={self.folder}", *flags]
-        return Node(self.folder / "nodes" / name, line, self._keeper)
+        return Node(self.folder / "nodes" / name, line, self._warden)

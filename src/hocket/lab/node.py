@@ -6,15 +6,15 @@ from pathlib import Path
 
 import psutil
 
-from hocket.lab.keeper import Keeper
 from hocket.lab.processes import is_alive, kill, send_signal, with_descendants
 from hocket.lab.teardown import store_members
+from hocket.lab.warden import Warden
 
 
 class Node:
     """`command` and `environment` may be changed, and then hold from the next start."""
 
-    def __init__(self, folder: Path, command: Sequence[str], keeper: Keeper) -> None:
+    def __init__(self, folder: Path, command: Sequence[str], warden: Warden) -> None:
         folder.mkdir(parents=True)
         self.name = folder.name
         self.data = folder / "data"  # its disk
@@ -23,7 +23,7 @@ class Node:
         self.environment: dict[str, str] = {}
         self.process: psutil.Process | None = None
         self._pid_file = folder / "pid"
-        self._keeper = keeper
+        self._warden = warden
 
     @property
     def alive(self) -> bool:
@@ -31,7 +31,7 @@ class Node:
 
     def start(self) -> None:
         if not self.alive:
-            self.process = self._keeper.spawn(self.command, self.log, self.environment)
+            self.process = self._warden.spawn(self.command, self.log, self.environment)
             self._pid_file.write_text(f"{self.process.pid}\n")
 
     def kill(self, *, children: bool = False) -> None:

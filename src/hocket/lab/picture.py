@@ -24,12 +24,14 @@ def draw(free: Loops, timed: Loops, pairs: Sequence[Pair], path: Path) -> None:
     figure = Figure(figsize=(11, 8), layout="constrained")
     panels = figure.subplot_mosaic("FF;TT;ft", height_ratios=(1, 1, 1))
     colours = dict(zip(sorted(free), COLOURS, strict=True))
-    collisions = list(_collisions(free, pairs))
-    worst_ms = max(collisions, key=lambda found: found[1][1] - found[1][0])[1][0]
+    collisions = (span for _, span in _collisions(free, pairs))
+    worst_ms, _ = max(collisions, key=lambda span: span[1] - span[0], default=(0.0, 0.0))
     latest_ms = min(loops[-1].began_ms for loops in timed.values())
     _close_up(panels["F"], free, pairs, colours, _within(free, worst_ms - CLOSE_UP_MS / 2))
     _close_up(panels["T"], timed, pairs, colours, latest_ms - CLOSE_UP_MS)
-    panels["F"].set_title("Running free: bursts collide (the worst 4 seconds)", loc="left")
+    panels["F"].set_title(
+        "Running free: bursts collide (4 seconds around the longest collision)", loc="left"
+    )
     panels["T"].set_title("Timed: the same jobs take turns (the last 4 seconds)", loc="left")
     _every_loop(panels["f"], free, colours, "running free")
     _every_loop(panels["t"], timed, colours, "timed")

@@ -5,9 +5,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from hocket.lab.keeper import Keeper
 from hocket.lab.processes import is_alive
 from hocket.lab.teardown import claim_folder, take_down
+from hocket.lab.warden import Warden
 from hocket.model.errors import HocketError
 from tests.waiting import eventually
 
@@ -18,8 +18,8 @@ LAB = f"""
 import sys, time
 from pathlib import Path
 from hocket.lab.teardown import claim_folder
-keeper = claim_folder(Path(sys.argv[1]), keep_folder=False)
-keeper.spawn(["sh", "-c", {ESCAPE!r}], Path(sys.argv[1], "log"))
+warden = claim_folder(Path(sys.argv[1]), keep_folder=False)
+warden.spawn(["sh", "-c", {ESCAPE!r}], Path(sys.argv[1], "log"))
 time.sleep(600)
 """
 
@@ -29,10 +29,10 @@ def escaped_orphan(log: Path) -> psutil.Process:
 
 
 def test_stopping_ends_even_an_orphan_that_hides(tmp_path: Path) -> None:
-    keeper = Keeper()
-    child = keeper.spawn(["sh", "-c", ESCAPE], tmp_path / "log")
+    warden = Warden()
+    child = warden.spawn(["sh", "-c", ESCAPE], tmp_path / "log")
     orphan = escaped_orphan(tmp_path / "log")
-    keeper.stop()
+    warden.stop()
     assert not is_alive(child)
     assert not is_alive(orphan)
 
@@ -48,17 +48,17 @@ def test_a_lab_that_is_killed_leaves_nothing_behind(tmp_path: Path) -> None:
     assert not folder.exists()
 
 
-def test_a_lab_that_lost_its_keeper_can_be_taken_down(tmp_path: Path) -> None:
+def test_a_lab_that_lost_its_warden_can_be_taken_down(tmp_path: Path) -> None:
     folder, other_folder = tmp_path / "lab", tmp_path / "other"
-    keeper, other_keeper = claim_folder(folder, False), claim_folder(other_folder, False)
-    child = keeper.spawn(["sleep", "600"], folder / "log")
-    keeper.process.kill()
+    warden, other_warden = claim_folder(folder, False), claim_folder(other_folder, False)
+    child = warden.spawn(["sleep", "600"], folder / "log")
+    warden.process.kill()
     assert take_down(folder)
     assert not is_alive(child)
     assert not folder.exists()
-    assert other_keeper.running
-    keeper.stop()
-    other_keeper.stop()
+    assert other_warden.running
+    warden.stop()
+    other_warden.stop()
 
 
 def test_a_folder_that_is_not_a_labs_is_left_alone(tmp_path: Path) -> None:
@@ -70,7 +70,7 @@ def test_a_folder_that_is_not_a_labs_is_left_alone(tmp_path: Path) -> None:
 
 
 def test_a_missing_program_is_named(tmp_path: Path) -> None:
-    keeper = Keeper()
+    warden = Warden()
     with pytest.raises(HocketError, match="cannot start no-such-program: No such file"):
-        keeper.spawn(["no-such-program"], tmp_path / "log")
-    keeper.stop()
+        warden.spawn(["no-such-program"], tmp_path / "log")
+    warden.stop()

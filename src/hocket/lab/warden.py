@@ -1,6 +1,6 @@
 """The parent of every process in a lab, which sees to it that none outlives the lab.
 
-Jobs are built to survive their agent, so killing a process group would miss them. The keeper is
+Jobs are built to survive their agent, so killing a process group would miss them. The warden is
 a subreaper instead: the kernel hands it every orphan among its descendants. It starts what it is
 asked to on its standard input. When that closes, which the kernel does however the lab dies, it
 kills all its descendants and deletes the folders named in its arguments.
@@ -29,12 +29,12 @@ _STOP = b"\n"
 
 class Spawn(msgspec.Struct):
     command: list[str]
-    environment: dict[str, str]  # added to the keeper's own
+    environment: dict[str, str]  # added to the warden's own
     log: str
 
 
-class Keeper:
-    """Starts a keeper process, and speaks to it."""
+class Warden:
+    """Starts a warden process, and speaks to it."""
 
     def __init__(self, environment: Mapping[str, str] = {}, delete: Sequence[Path] = ()) -> None:
         self._lock = threading.Lock()
@@ -73,7 +73,7 @@ class Keeper:
             self._process.communicate(_STOP)
 
 
-def _keep(folders: Sequence[str]) -> None:
+def _serve(folders: Sequence[str]) -> None:
     ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     signal.signal(signal.SIGCHLD, _reap)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
@@ -115,4 +115,4 @@ def _reap(*_: object) -> None:
 
 
 if __name__ == "__main__":
-    _keep(sys.argv[1:])
+    _serve(sys.argv[1:])
