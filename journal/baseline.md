@@ -36,4 +36,8 @@ bench/run lab
 
 Seed 0, 500 loops. Loop times are over their ideal, with every hold counted.
 
-@BASE
+| run | mean_gain | p99_gain | sim_error | timed mean | timed p99 | free mean | free p99 | best-fit mean | first 100 | last 100 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| busy machine | 1.227 | 0.866 | 1.7% | 1.057 | 1.816 | 1.297 | 1.573 | 1.287 | 1.137 | 1.046 |
+
+The baseline misses the p99 target of 1.26. [The lab's results](lab-results.md) say why.
