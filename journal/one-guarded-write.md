@@ -29,6 +29,11 @@ it skipped, so it says "unknown".
 **Reads.** Ask the leader, or ask the store for the head. Asking the store needs no leader, so reads
 go on through a failover, and through a full store.
 
+**Gaps.** A follower that missed an entry at first dropped all later ones until its next poll of the
+store, 0.4 s on. Under load, the entries that came during that reading made a new gap. In simulation
+(500 commands a second, a cut of 50 ms, 30 seeds) it stayed behind for a median of 0.56 s, and 1.49 s
+at worst. Now it reads at once, and keeps what comes meanwhile: 0.025 s, and 0.035 s at worst.
+
 ## Numbers
 
 Three replicas and three members on one machine, TLS and fsync on, 8 cores that were busy with other

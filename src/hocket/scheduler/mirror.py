@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -16,6 +17,7 @@ logger = logging.getLogger(__name__)
 
 ENTRY_OVERHEAD_BYTES = 2_000
 MOST_ENTRIES_A_READ = 512
+EARLY_ENTRIES = 32
 BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers starves the catching up
 
 
@@ -30,23 +32,31 @@ class Mirror:
         self._log = log
         self._changed = changed
         self._entries_a_read = 16
+        self._early: deque[bytes] = deque(maxlen=EARLY_ENTRIES)
         self._readers: dict[asyncio.Future[None], None] = {}
-        self._reader_came = asyncio.Event()
+        self._wanted = asyncio.Event()
 
     @property
     def position(self) -> int:
         return self.state.ledger.position
 
     def absorb(self, data: bytes) -> None:
-        """Take an entry that has just been committed."""
+        """Take an entry that has just been committed.
+
+        After a gap it is kept while the store is read. Otherwise, under load, the entries that
+        came during each reading would make the next gap.
+        """
         if self._apply_if_next(data):
             self.current_s = now_s()
+        elif decode_entry(data).position > self.position:
+            self._early.append(data)
+            self._wanted.set()
 
     async def barrier(self) -> None:
         """Return once the state holds everything that was committed before this call."""
         reader = asyncio.get_running_loop().create_future()
         self._readers[reader] = None
-        self._reader_came.set()
+        self._wanted.set()
         try:
             await reader
         finally:
@@ -55,11 +65,11 @@ class Mirror:
     async def serve_barriers(self) -> None:
         """One reading of the head serves all who were waiting before it began."""
         while True:
-            await self._reader_came.wait()
-            self._reader_came.clear()
+            await self._wanted.wait()
+            self._wanted.clear()
             readers = list(self._readers)
-            if readers and not await self._catch_up():
-                self._reader_came.set()
+            if (readers or self._early) and not await self._catch_up():
+                self._wanted.set()
                 await asyncio.sleep(RETRY_S)
                 continue
             for reader in readers:
@@ -92,6 +102,8 @@ class Mirror:
             while self.position < head:
                 if not (await self._read_entries() or await self._read_snapshot()):
                     return False
+            while self._early:
+                self._apply_if_next(self._early.popleft())
             if self.position == position + 1:
                 # A leader that died while appending leaves one entry, which is no sign of life.
                 self.advanced_s = max(advanced_s, self.current_s)

@@ -9,7 +9,8 @@ from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
 from hocket.model.planning import Decision, Explanation, Fact, Policy
 
-HUNG_S = 180.0  # the first round may have to wait for the compiler
+FIRST_ROUND_S = 180.0  # it may have to wait for the compiler
+HUNG_S = 20.0
 _HOST = "hocket.scheduler.planner_host"  # not imported, so that a replica loads no NumPy
 
 
@@ -39,7 +40,7 @@ class PlannerProcess:
     async def play(self, round_: Round) -> Outcome:
         """After `PlannerFailed`, the next round finds a new planner that knows nothing."""
         try:
-            async with asyncio.timeout(HUNG_S):
+            async with asyncio.timeout(HUNG_S if self._process else FIRST_ROUND_S):
                 return await self._exchange(round_)
         except (OSError, EOFError) as error:
             await self.close()
