@@ -16,7 +16,7 @@ from typing import NoReturn
 from hocket.scheduler.threaded_tls import ThreadedTls
 
 BACKLOG = 4096
-ACCEPTS_A_TURN = 128
+ACCEPTS_A_TURN = 16  # with many more, turns grow so long that the leader cannot commit
 OUT_OF_FILES_S = 0.1
 
 logger = logging.getLogger(__name__)

@@ -17,7 +17,7 @@ from hocket.scheduler.core.state import State
 
 HISTORY_S = 7 * 86_400.0
 HISTORY_BYTES = 150_000_000
-ACTIVE_BYTES = 400_000_000
+ACTIVE_BYTES = 300_000_000
 JOB_BYTES = 1_200
 STRING_BYTES = 60
 
