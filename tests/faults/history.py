@@ -67,16 +67,17 @@ class History:
 
     def struck(
         self, servers: Iterable[int], from_s: float, to_s: float, kinds: Collection[FaultKind]
-    ) -> bool:
-        """Whether such a fault was in force on one of the servers at some time in between."""
+    ) -> list[Fault]:
+        """The faults of these kinds in force on one of the servers at some time in between."""
         wanted = set(servers)
-        return any(
-            fault.kind in kinds
+        return [
+            fault
+            for fault in self.faults
+            if fault.kind in kinds
             and fault.began_s <= to_s + self.setup.slack_s
             and fault.ended_s >= from_s - self.setup.slack_s
             and not wanted.isdisjoint(fault.servers)
-            for fault in self.faults
-        )
+        ]
 
 
 def grouped(items: Iterable[Item], label: Callable[[Item], Label]) -> dict[Label, list[Item]]:

@@ -71,6 +71,7 @@ OTHER = replace(FIRST, process="c", key="other", job="2", at_s=6.0)
 RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
+POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
 CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
 
 # The promise, what its checker must say, the lines that are taken out, and those that are put in.
@@ -82,6 +83,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P1", "nobody asked", [END], [shown(100.5, "cancelled")]),
     ("P1", "none was lost", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(1,))]),
     ("P1", "none was lost", [END], [FAILED, CUT_OFF]),
+    ("P1", "none was lost", [END], [FAILED, POWER_CUT, Window("forewarned", 0.5, 2.0)]),
     ("P1", "restarts left", [SUBMIT, END], [RESTARTABLE, FAILED]),
     ("P2", "rank 0 2 times", [], [replace(FIRST, process="c", at_s=6.0)]),
     ("P2", "ran as jobs", [], [replace(OTHER, key="k")]),
@@ -137,7 +139,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
 
 # What looks wrong, and is allowed.
 EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
-    ("P1", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(2,))]),
+    ("P1", [END], [FAILED, POWER_CUT]),
     ("P1", [END, RUNNING], [FAILED, CUT_OFF]),
     ("P3", [], [OTHER]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),

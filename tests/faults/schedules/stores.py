@@ -9,6 +9,7 @@ from tests.faults.rig import Missed, expect
 from tests.faults.saboteur import Amnesia
 from tests.faults.schedules.scene import BRIEF, Scene
 
+PLANNERS_LOAD_S = 10.0
 ELECTIONS_S = 12.0  # many times what a restart and an election take
 
 
@@ -60,6 +61,23 @@ def blackout(scene: Scene, full_disks: bool) -> None:
         scene.wait(8)
     else:
         faults.swap_disks(forgetful, "old disk")
+
+
+def cold_start(scene: Scene) -> None:
+    """After a blackout the replicas are up before the servers, which the log says are up too."""
+    rig, faults = scene.rig, scene.faults
+    *early, last = scene.draws.sample(rig.lab.replicas, len(rig.replicas))
+
+    def submit_as_soon_as_possible(replica: int) -> None:
+        expect("an acknowledgement", lambda: scene.load.submit(BRIEF, replica=replica).job)
+
+    faults.cut_power(rig.servers, rig.replicas)
+    faults.restart(*early)
+    scene.wait(PLANNERS_LOAD_S)
+    with faults.window("forewarned"):
+        faults.restart(last)
+        list(scene.helpers.map(submit_as_soon_as_possible, [*rig.replicas] * 10))
+        scene.wait(3)
 
 
 def far_behind(scene: Scene) -> None:
