@@ -93,7 +93,7 @@ class Timetable(NamedTuple):
                 yield node, None
                 continue
             shift_ms = float(self.shift_ms[index]) % period_ms
-            _, slip_ms = outlook(part, self.period_ms, self.shift_ms, index)
+            *_, slip_ms = outlook(part, self.period_ms, self.shift_ms, index)
             turns = Turns(period_ms, round(shift_ms, 3), round(slip_ms, 1))
             yield node, node.turns if _much_the_same(node.turns, turns) else turns
 

@@ -16,7 +16,9 @@ from hocket.planner.circle import in_step, overlap_ms, small_circle_ms
 from hocket.planner.compiled import Floats, compiled
 
 COLLISION_SPREAD = 1.5  # jitter from a free rival per ms of mean delay; it comes in runs of loops
-OVERSHOOT = 1.17  # deviations by which a walk in whole steps passes its two barriers
+OVERSHOOT = 2.0  # deviations added to the gap, fitted to simulated pairs: steps overshoot it
+TAIL_COST = 1.5  # periods, on top of the one that a skip loses: it also shows in the tail
+RARE = 0.015  # skips a loop, beyond which the tail is no worse
 SLIP_DEVIATIONS = 3.0
 MOST_SLIP = 0.4  # of the period
 
@@ -37,14 +39,16 @@ def lost_servers(part: Part, period_ms: Floats, shift_ms: Floats) -> float:
     """The servers' worth of time that these jobs lose. A period of 0 runs free."""
     lost = 0.0
     for job in range(len(period_ms)):
-        mean_ms, _ = outlook(part, period_ms, shift_ms, job)
-        lost += part.servers[job] * (1 - part.loop_ms[job] / mean_ms)
+        mean_ms, skips, _ = outlook(part, period_ms, shift_ms, job)
+        lost += part.servers[job] * (1 - part.loop_ms[job] / mean_ms + TAIL_COST * min(skips, RARE))
     return lost
 
 
 @compiled
-def outlook(part: Part, period_ms: Floats, shift_ms: Floats, job: int) -> tuple[float, float]:
-    """A job's mean loop under a timetable, and the slip that suits it."""
+def outlook(
+    part: Part, period_ms: Floats, shift_ms: Floats, job: int
+) -> tuple[float, float, float]:
+    """A job's mean loop under a timetable, its skips a loop, and the slip that suits it."""
     burst_ms, own_period_ms = part.burst_ms[job], period_ms[job]
     random_ms, steady_ms = part.outside_ms[job], 0.0
     gap_ms, next_clash = own_period_ms, 1.0
@@ -63,14 +67,14 @@ def outlook(part: Part, period_ms: Floats, shift_ms: Floats, job: int) -> tuple[
             gap_ms, next_clash = offset_ms - burst_ms, clash
     busy_ms = part.loop_ms[job] + random_ms + steady_ms
     if own_period_ms == 0:
-        return busy_ms, 0.0
+        return busy_ms, 0.0, 0.0
     pad_ms = own_period_ms - busy_ms
     deviation_ms = math.hypot(part.jitter_ms[job], COLLISION_SPREAD * random_ms)
     gap_ms = max(0.0, gap_ms - random_ms)
     absorbed_ms = max(0.0, pad_ms) / next_clash  # the overlap whose delay the padding wins back
     skips = _skip_rate(pad_ms, deviation_ms, gap_ms + absorbed_ms / 2)
     slip_ms = gap_ms + absorbed_ms + SLIP_DEVIATIONS * deviation_ms
-    return max(busy_ms, own_period_ms * (1 + skips)), min(slip_ms, MOST_SLIP * own_period_ms)
+    return max(busy_ms, own_period_ms * (1 + skips)), skips, min(slip_ms, MOST_SLIP * own_period_ms)
 
 
 @compiled

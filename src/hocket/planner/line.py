@@ -98,6 +98,7 @@ class Line:
         if entry is None or entry.request is not request:
             job = self._placer.applicant(request, request.declared)
             entry = self._entries[request.name] = Entry(request, job, now_s)
+            self._placer.note(job)
         return entry
 
     def _set_patience(self, window: list[Entry]) -> bool:

@@ -81,6 +81,7 @@ class Network:
         self.traffic.burst_ms[sender.row] = node.burst_ms
         self.traffic.may_time[sender.row] = node.may_time
         self.traffic.cover[sender.row] = job.cover
+        self.traffic.aloof[sender.row] = job.aloof
         self._first_server[sender.row] = servers[0]
         self.redraw(node.group())
         return sender

@@ -48,6 +48,8 @@ class Placer:
         self._random = np.random.default_rng(seed)
         self._share_gbps = sum(cluster.link_gbps) / 2 / cluster.servers
         self._quiet = empty_traffic(network.fabric.lane_gbps, 0, 0)
+        self._seen = np.ones((200, 2)) * 1e9
+        self._count = 0
         self._surveyed = (-1, -1, -1)
 
     def applicant(self, request: Request, profile: Profile | None) -> Applicant:
@@ -69,7 +71,24 @@ class Placer:
             need=self._prices.frag
             * max(0.03, 1 - self._share_gbps / max(1e-9, profile.gbps)) ** self._prices.need_power,
             cover=spines_used * (2 * self._prices.blind / spines) ** 0.5 if blind else 1.0,
+            aloof=self._aloof(profile) if may_time else 1.0,
             confidence=self.lifetimes.confidence(request),
+        )
+
+    def note(self, job: Applicant) -> None:
+        if job.servers > 1:
+            self._seen[self._count % 200] = job.loop_ms, job.burst_ms
+            self._count += 1
+
+    def _aloof(self, profile: Profile) -> float:
+        loop_ms, burst_ms = self._seen[: max(1, self._count)].T
+        period_ms = np.maximum(
+            np.maximum(loop_ms, profile.iteration_ms), burst_ms + profile.burst_ms
+        )
+        padding = 1 - (loop_ms + profile.iteration_ms) / 2 / period_ms
+        return max(
+            0.1,
+            1 - self._prices.social * float(np.exp(-padding / self._prices.social_scale).mean()),
         )
 
     def survey(self, now_s: float, sizes: list[int]) -> bool:
@@ -182,8 +201,19 @@ class Placer:
         return racks.fragments_cost(fabric, traffic, self._prices, self.holes, job, pieces)
 
     def _timed(self, job: Applicant, candidate: Candidate) -> Candidate:
-        if candidate.route is None or candidate.timed_share >= 1:
+        if candidate.route is None:
             return candidate
-        saved = self._network.timing_saves(job, candidate.route)
-        saved *= candidate.collisions
+        left = (
+            1.0
+            if candidate.timed_share >= 1
+            else 1 - self._network.timing_saves(job, candidate.route)
+        )
+        saved = candidate.collisions * (
+            1
+            - left
+            * (
+                self._prices.timed_weight
+                + (self._prices.free_weight - self._prices.timed_weight) * left
+            )
+        )
         return candidate._replace(cost=candidate.cost - saved, lost=candidate.lost - saved)

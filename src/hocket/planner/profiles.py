@@ -12,8 +12,10 @@ from collections import deque
 from collections.abc import Sequence
 from statistics import median
 
+from msgspec.structs import replace
+
 from hocket.model.cluster import Cluster
-from hocket.model.job import Profile, Report
+from hocket.model.job import DEFAULT_JITTER, Profile, Report
 
 LOOPS_PER_STRETCH = 12
 STRETCHES = 24  # remembered
@@ -27,6 +29,9 @@ _LOOP_TOLERANCE = 0.003
 _BURST_TOLERANCE = 0.015  # of the loop
 _RATE_TOLERANCE = 0.05
 _JITTER_TOLERANCE = 1.35  # a ratio
+_MOST_SKIPS = 0.015  # of the loops
+_MOST_CARE = 2.4  # times the measured jitter
+_ALONE = 1.25  # a hindrance so small that bursts which differ do so by themselves
 _UNHINDERED = 1.1  # a mean burst this close to the fastest met no collisions
 
 
@@ -42,8 +47,9 @@ class Learner:
         self._steady: deque[Report] = deque(maxlen=STRETCHES)
         self._whole: Report  # all of the steady stretches as one
         self._wander_ms = 0.0  # jitter as it adds up over many loops, which may be correlated
+        self._since_change: deque[Report] = deque(maxlen=STRETCHES)
         self._odd: list[Report] = []  # the latest stretches, if they are unlike the steady ones
-        self._bursts_ms: deque[tuple[float, float]] = deque(maxlen=RECENT)  # least and most
+        self._bursts_ms: deque[tuple[float, ...]] = deque(maxlen=RECENT)  # least, most and spread
 
     def learn(self, report: Report, known: Profile | None, hindrance: float) -> Profile | None:
         """A new profile, if the known one is now shown to be wrong.
@@ -56,9 +62,16 @@ class Learner:
         stretch, self._pending = _joined(self._pending), []
         unhindered = stretch.burst_ms <= _UNHINDERED * stretch.fastest_burst_ms
         most_ms = stretch.burst_ms if unhindered else stretch.fastest_burst_ms
-        self._bursts_ms.append((most_ms / hindrance, most_ms))
+        least_ms = stretch.burst_ms / hindrance
+        spread_ms = stretch.burst_ms - stretch.fastest_burst_ms if hindrance < _ALONE else 0.0
+        self._bursts_ms.append((least_ms, max(least_ms, most_ms), spread_ms))
         self._file(stretch)
-        return None if self._odd else self._judge(known)
+        if self._odd:
+            return None
+        self._since_change.append(stretch)
+        if profile := self._judge(known):
+            self._since_change.clear()
+        return profile
 
     def _file(self, stretch: Report) -> None:
         if self._steady and _unlike(stretch, self._whole, self._wander_ms):
@@ -78,7 +91,7 @@ class Learner:
     def _judge(self, known: Profile | None) -> Profile | None:
         whole, wander_ms = self._whole, self._wander_ms
         sent_bytes = median(stretch.sent_bytes for stretch in list(self._steady)[-RECENT:])
-        least_ms, burst_ms = map(min, zip(*self._bursts_ms, strict=True))
+        least_ms, burst_ms, spread_ms = map(min, zip(*self._bursts_ms, strict=True))
         if known and (sent_bytes == 0 or _close(_bytes(known), sent_bytes)):
             burst_ms = min(burst_ms, max(least_ms, known.burst_ms))
         if burst_ms < _LEAST_BURST_MS:
@@ -87,20 +100,31 @@ class Learner:
         gbps = sent_bytes / BYTES_PER_GBIT_MS / burst_ms or (
             known.gbps if known else self._usual_gbps
         )
-        jitter = max(LEAST_JITTER, math.sqrt(whole.compute_sd_ms * wander_ms) / loop_ms)
-        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, jitter)
-        return None if known and _agree(known, seen, wander_ms, whole.loops) else seen
+        jitter_ms = math.hypot(math.sqrt(whole.compute_sd_ms * wander_ms), spread_ms)
+        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, max(LEAST_JITTER, jitter_ms / loop_ms))
+        if known is None or not _agree(known, seen, wander_ms, whole.loops):
+            return seen
+        return self._more_careful(known, seen)
+
+    def _more_careful(self, known: Profile, seen: Profile) -> Profile | None:
+        """A job that keeps missing turns is less steady than it looks, whatever the reason."""
+        skips = sum(stretch.skips for stretch in self._since_change)
+        loops = sum(stretch.loops for stretch in self._since_change)
+        jitter = 1.5 * max(known.jitter, seen.jitter)
+        if skips < 4 + _MOST_SKIPS * loops or jitter > _MOST_CARE * seen.jitter:
+            return None
+        return replace(known, jitter=jitter)
 
 
 def _agree(known: Profile, seen: Profile, wander_ms: float, loops: int) -> bool:
     loop_ms, chance = known.iteration_ms, _DEVIATIONS / math.sqrt(loops)
-    wander_ms = max(wander_ms, known.jitter * loop_ms)
-    jitter_ratio = _JITTER_TOLERANCE * math.exp(chance)
+    wander_ms = max(wander_ms, min(known.jitter, DEFAULT_JITTER) * loop_ms)
+    rougher = seen.jitter / max(LEAST_JITTER, known.jitter)
     return (
         abs(seen.compute_ms - known.compute_ms) <= _LOOP_TOLERANCE * loop_ms + chance * wander_ms
         and abs(seen.burst_ms - known.burst_ms) <= _BURST_TOLERANCE * loop_ms
         and _close(known.gbps, seen.gbps)
-        and 1 / jitter_ratio <= seen.jitter / max(LEAST_JITTER, known.jitter) <= jitter_ratio
+        and math.exp(-chance) / _MOST_CARE <= rougher <= math.exp(chance) * _JITTER_TOLERANCE
     )
 
 
@@ -133,5 +157,6 @@ def _joined(reports: Sequence[Report]) -> Report:
         compute_sd_ms=math.sqrt(squares / loops),
         burst_ms=sum(report.loops * report.burst_ms for report in reports) / loops,
         fastest_burst_ms=min(report.fastest_burst_ms for report in reports),
+        skips=sum(min(report.skips, 1 + report.loops // 4) for report in reports),
         sent_bytes=sum(report.loops * report.sent_bytes for report in reports) / loops,
     )

@@ -51,8 +51,12 @@ def piece_costs(
             if crossing != priced:
                 used = _lay_piece(fabric, traffic, job, rack, taken, lanes, gbps)
                 cost = cost_of(traffic, job, lanes[:used], gbps[:used])
-                own = cost.own + cost.suffered * cost.timed_share
-                priced, shared = crossing, cost.inflicted * cost.timed_share
+                share = cost.timed_share * (
+                    prices.timed_weight
+                    + (prices.free_weight - prices.timed_weight) * cost.timed_share
+                )
+                own = cost.own + cost.suffered * share
+                priced, shared = crossing, cost.inflicted * share
             # An all-to-all job is as slow as its worst rack, however many are bad.
             blame = math.sqrt(taken / job.servers) if job.pattern == ALL_TO_ALL else 1.0
             costs[hole, taken] = own * blame + shared
@@ -93,7 +97,9 @@ def estimate(
             rack = holes.rack[hole]
             used += _lay_piece(fabric, traffic, job, rack, taken, lanes[used:], gbps[used:])
     cost = cost_of(traffic, job, lanes[:used], gbps[:used])
-    lost = prices.own_weight * cost.own + (cost.suffered + cost.inflicted) * cost.timed_share
+    lost = prices.own_weight * cost.own + (cost.suffered + cost.inflicted) * cost.timed_share * (
+        prices.timed_weight + (prices.free_weight - prices.timed_weight) * cost.timed_share
+    )
     return lost + fragments_cost(fabric, traffic, prices, holes, job, pieces)
 
 
@@ -125,15 +131,38 @@ def _fragment_cost(
     for spine in range(fabric.width):
         lane = lane_at(fabric, rack, spine, UP)
         capacity_gbps += traffic.lane_gbps[lane]
-        used_gbps += traffic.lane_gbps[lane] * traffic.peak[lane]
+        used_gbps += traffic.lane_gbps[lane] * traffic.claimed[lane]
     before = min(1.0, used_gbps / capacity_gbps)
-    after = min(1.0, (used_gbps + _crossing_gbps(job, taken)) / capacity_gbps)
+    after = min(
+        1.0,
+        (used_gbps + _crossing_gbps(job, taken) * (job.aloof if used_gbps == 0 else 1))
+        / capacity_gbps,
+    )
     roomy = size / holes.typical_servers
     scale = prices.hole_scale * size / roomy**prices.hole_power
     cost = _waste(prices, scale, idle - taken, after) - _waste(prices, scale, idle, before)
     cost += prices.unfilled * (
         holes.unfilled[idle - taken] * after**2 - holes.unfilled[idle] * before**2
     )
+    cost += (
+        (prices.broken + prices.broken_busy * after) * (idle - taken) * (size - idle + taken) / size
+    )
+    cost -= (prices.broken + prices.broken_busy * before) * idle * (size - idle) / size
+    cost -= prices.exact * ((idle == taken) - (idle == size))
+    if taken == job.servers:
+        cost += prices.local * (1 - before)
+    if idle < size:
+        late = max(-2.0, min(2.0, math.log(job.lifetime_s / holes.left_s[hole])))
+        weight = job.confidence / roomy**prices.align_power
+        cost += weight * (
+            prices.late * taken * late
+            + (size - idle)
+            / roomy
+            * (
+                prices.late_others * (max(0, late) - 0.5)
+                + prices.early_others * (max(0, -late) - 0.2)
+            )
+        )
     if taken < job.servers:
         cost += prices.piece * roomy**prices.piece_power + prices.link * (after - before) * (
             size - taken

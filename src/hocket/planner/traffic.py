@@ -32,6 +32,7 @@ class Applicant(NamedTuple):
     may_time: bool
     lifetime_s: float
     cover: float  # two jobs on a lane are on the same link with the product of their covers
+    aloof: float
     need: float  # how much scattering it would matter to the network, from 0 to 1
     confidence: float  # in that lifetime, from 0 to 1
 
@@ -54,6 +55,8 @@ class Traffic(NamedTuple):
     burst_ms: Floats
     may_time: Flags
     cover: Floats
+    aloof: Floats
+    claimed: Floats
     left_s: Floats  # how much longer it is expected to run
 
 
@@ -92,6 +95,8 @@ def empty_traffic(lane_gbps: Floats, most_senders: int, rows: int) -> Traffic:
         burst_ms=np.zeros(rows),
         may_time=np.zeros(rows, np.bool_),
         cover=np.ones(rows),
+        aloof=np.ones(rows),
+        claimed=np.zeros(lanes),
         left_s=np.ones(rows),
     )
 
@@ -120,10 +125,13 @@ def sum_loads(traffic: Traffic, lanes: Ints) -> None:
     for lane in lanes:
         traffic.load[lane] = 0
         traffic.exposed[lane] = 0
-        traffic.peak[lane] = 0
+        traffic.peak[lane] = traffic.claimed[lane] = 0
         for sender in range(traffic.senders[lane]):
             row, sent = traffic.rows[lane, sender], traffic.sent[lane, sender]
             traffic.peak[lane] += sent
+            traffic.claimed[lane] += sent * (
+                traffic.aloof[row] if traffic.senders[lane] == 1 else 1
+            )
             for moment in range(MOMENTS):
                 traffic.load[lane, moment] += sent * traffic.bursting[row, moment]
                 traffic.exposed[lane, moment] += (
