@@ -1,44 +1,34 @@
-"""Which waiting job goes next."""
+"""Which waiting job goes next.
+
+On a full cluster the holes come a few at a time, and some waiting job suits each far better than
+the first in line does. So every job near the front is priced for the holes that there are, and
+those under a bar may start, the largest and oldest first. The bar rises with the idle servers and
+with the job's wait. A job that is due, or outranks the rest, has idle servers gathered for it.
+"""
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
-from itertools import islice, takewhile
+from itertools import islice
 
 from hocket.model.job import Request
 from hocket.model.planning import Waiting
+from hocket.planner.patience import Entry, set_patience, worth_waiting_s
 from hocket.planner.placement import Candidate, Placer
 from hocket.planner.prices import Prices
-from hocket.planner.traffic import Applicant
 from hocket.planner.twin import Twin
 
-WINDOW = 200
-ESTIMATES = 4000  # pairs of a job and a rack priced in one round
-PLACEMENTS = 6  # jobs placed in full in one round
-
-
-@dataclass(eq=False, slots=True)
-class Entry:
-    request: Request
-    job: Applicant
-    seen_s: float  # when it came into the window
-    patience_s: float = math.inf
-    floor: float | None = None
-    cost: float | None = None
-    candidate: Candidate | None = None
-
-    @property
-    def due_s(self) -> float:
-        return self.seen_s + self.patience_s
+WINDOW = 200  # jobs at the front of the queue that are considered
+FLOOD = 50  # waiting jobs that all have room, and are started in order with little search
+ESTIMATES = 4000  # pairs of a job and a rack priced for one start
+PLACEMENTS = 6  # jobs placed in full for one start
 
 
 class Line:
-    def __init__(self, placer: Placer, prices: Prices, twin: Twin) -> None:
-        self._twin = twin
-        self._placer, self._prices = placer, prices
+    def __init__(self, placer: Placer, twin: Twin, prices: Prices) -> None:
+        self._placer, self._slots, self._twin, self._prices = placer, placer.slots, twin, prices
         self._entries: dict[str, Entry] = {}
-        self._reserved: Entry | None = None
-        self._passed: tuple[Entry | None, int] = (None, 0)
+        self._gathering: Entry | None = None
+        self._passed = 0  # servers taken by others while these are being gathered
 
     def forget(self, name: str) -> None:
         self._entries.pop(name, None)
@@ -48,137 +38,115 @@ class Line:
             entry.job = self._placer.applicant(entry.request, entry.request.declared)
             entry.cost = entry.candidate = None
 
-    def next(self, waiting: Iterable[Request], now_s: float) -> tuple[Request, Candidate] | None:  # noqa: C901
-        placer, slots = self._placer, self._placer.slots
-        self._reserved = None
-        if slots.free_accelerators == 0:
+    def next(self, waiting: Iterable[Request], now_s: float) -> tuple[Request, Candidate] | None:
+        if self._slots.free_accelerators == 0:
             return None
-        window = [self._entry(request, now_s) for request in islice(waiting, WINDOW)]
-        if not window:
+        window = []
+        for request in islice(waiting, WINDOW):
+            if shared := self._placer.shared(request):
+                return request, shared
+            window.append(self._entry(request, now_s))
+        if not window or self._slots.idle_servers == 0:
             return None
-        if placer.survey(now_s, [entry.job.servers for entry in window]):
+        if self._placer.survey(now_s):
             for entry in self._entries.values():
                 entry.cost = entry.candidate = None
-        for entry in window:
-            if shared := placer.shared(entry.request):
-                return entry.request, shared
-        if slots.idle_servers == 0:
-            return None
-        crowded = self._set_patience(window)
-        foremost = list(
-            takewhile(lambda e: e.request.priority == window[0].request.priority, window)
-        )
-        first = min(foremost, key=lambda entry: entry.due_s)
-        if not crowded:
-            loss = self._place(first).lost / first.job.servers
-            first.patience_s += min(1500, self._prices.rent * loss * first.job.lifetime_s)
-            if first.due_s <= now_s + placer.next_departure_s:
-                return first.request, self._place(first)
-        allowed = [entry for entry in window if entry.job.servers <= slots.idle_servers]
-        if first.due_s <= now_s or len(foremost) < len(window):
-            self._reserved = first
-            if self._passed[0] is not first:
-                self._passed = (first, 0)
-            allowed = self._harmless(first, allowed, now_s)
-        chosen = self._choose(allowed[: max(4, ESTIMATES // len(placer.holes.rack))], window, now_s)
-        if chosen and self._reserved:
-            self._passed = (first, self._passed[1] + chosen.job.servers)
+        chosen = self._choose(window, now_s)
         return (chosen.request, self._place(chosen)) if chosen else None
 
     def why(self, request: Request) -> Waiting | None:
         entry = self._entries.get(request.name)
-        if self._reserved and self._reserved is not entry:
-            return Waiting("behind", behind=self._reserved.request.name)
+        first = self._gathering
+        if first and first is not entry and first.request.name in self._entries:
+            return Waiting("behind", behind=first.request.name)
         if entry is None or entry.cost is None:
             return None
-        return Waiting("fit", loss=max(0.0, entry.cost / entry.job.servers), until_s=entry.due_s)
+        lost = entry.candidate.lost if entry.candidate else None
+        return Waiting("fit", loss=lost and lost / entry.job.servers, until_s=entry.due_s)
 
     def _entry(self, request: Request, now_s: float) -> Entry:
         entry = self._entries.get(request.name)
         if entry is None or entry.request is not request:
             job = self._placer.applicant(request, request.declared)
             entry = self._entries[request.name] = Entry(request, job, now_s)
-            self._placer.note(job)
         return entry
 
-    def _set_patience(self, window: list[Entry]) -> bool:
-        slots, prices = self._placer.slots, self._prices
-        wanted = sum(entry.job.servers for entry in window)
-        work = sum(entry.job.servers * entry.job.lifetime_s for entry in window)
-        backlog_s = work * max(0, 1 - slots.idle_servers / wanted) / slots.usable_servers
-        for entry in window:
-            size = entry.request.accelerators / 8
-            bulk = (
-                1
-                + (size / prices.bulk) ** prices.patience_size
-                + (prices.small / min(size, 1e9)) ** 3 * 3
-            )
-            entry.patience_s = min(prices.base_s, 0.05 * entry.job.lifetime_s)
-            entry.patience_s += (
-                (prices.patience + prices.patience_need * entry.job.need) * backlog_s / bulk
-            )
-            if (fair_s := self._twin.fair_wait_s(entry.request)) is not None:
-                due_s = entry.request.submit_s + prices.fair * fair_s + prices.fair_s
-                due_s += prices.fair_age * self._twin.usual_wait_s(entry.request)
-                entry.patience_s = max(60.0, min(entry.patience_s, due_s - entry.seen_s))
-        return wanted > slots.idle_servers
+    def _choose(self, window: list[Entry], now_s: float) -> Entry | None:
+        room_for_all = sum(entry.job.servers for entry in window) <= self._slots.idle_servers
+        if room_for_all and len(window) >= FLOOD:
+            for entry in window:
+                entry.hurried = True
+        if window[0].hurried and window[0].job.servers <= self._slots.idle_servers:
+            return window[0]
+        set_patience(window, self._slots, self._twin, self._prices)
+        priority = window[0].request.priority
+        first = min((e for e in window if e.request.priority == priority), key=lambda e: e.due_s)
+        if room_for_all:
+            first.patience_s = worth_waiting_s(first, self._place(first), self._prices)
+            if first.due_s <= now_s + self._placer.next_departure_s:
+                return first
+        outranks = window[-1].request.priority < priority
+        self._gather_for(first if outranks or first.due_s <= now_s else None)
+        chosen = self._best(self._allowed(window, now_s), now_s)
+        self._passed += chosen.job.servers if chosen else 0
+        return chosen
 
-    def _harmless(self, first: Entry, entries: list[Entry], now_s: float) -> list[Entry]:
-        """Those that cannot delay `first`: they leave it room, or their limits end in time."""
-        idle = self._placer.slots.idle_servers
-        passed = self._passed[1]
-        sure_s = self._placer.sure_to_fit_s(first.job.servers)
+    def _gather_for(self, first: Entry | None) -> None:
+        if first is not self._gathering:
+            self._gathering, self._passed = first, 0
+
+    def _allowed(self, window: list[Entry], now_s: float) -> list[Entry]:
+        """The jobs that have room, and would hardly delay the one that servers are gathered for."""
+        first, idle = self._gathering, self._slots.idle_servers
+        fitting = [entry for entry in window if entry.job.servers <= idle]
+        if first is None:
+            return fitting
+        spare = idle - 2 * first.job.servers
+        share = 1 + self._prices.passing * (idle + self._passed) - self._passed
+        gone_by_s = self._placer.sure_to_fit_s(first.job.servers) - now_s
         return [
             entry
-            for entry in entries
+            for entry in sorted(fitting, key=lambda entry: entry is not first)
             if entry is first
-            or idle - entry.job.servers >= 2 * first.job.servers
-            or (
-                entry.request.priority == first.request.priority
-                and passed + entry.job.servers <= 1 + self._prices.passing * (idle + passed)
-            )
-            or now_s + (entry.request.time_limit_s or math.inf) < sure_s
+            or entry.job.servers <= spare
+            or (entry.job.servers <= share and entry.request.priority == first.request.priority)
+            or (entry.request.time_limit_s or math.inf) < gone_by_s
         ]
 
-    def _choose(self, entries: list[Entry], window: list[Entry], now_s: float) -> Entry | None:
-        slots, prices = self._placer.slots, self._prices
-        bar = prices.bar_flat + prices.bar_idle * slots.idle_servers / slots.usable_servers
-        typical_s = sum(entry.job.lifetime_s for entry in window) / len(window)
-        typical = self._placer.typical_servers
-
-        def merit(entry: Entry) -> tuple[bool, int, float]:
-            if entry.cost is None:
-                entry.cost = self._placer.estimate(entry.job)
-            if entry.floor is None:
-                entry.floor = self._placer.unavoidable(entry.job)
-            servers = entry.job.servers
-            age = (now_s - entry.seen_s) / entry.patience_s
-            surplus = (
-                bar
-                + prices.bar * entry.job.need
-                + prices.bar_age * min(age, 1)
-                + prices.overdue * max(0, age - 1)
-                - (entry.cost - prices.floor * entry.floor) / servers
-            )
-            surplus += prices.size_bonus * math.log(servers / typical)
-            surplus += prices.short_bonus * math.log(typical_s / entry.job.lifetime_s)
-            surplus -= prices.part * (1 - entry.request.accelerators / servers / 8)
-            weight = math.pow(servers, prices.size_power) * math.exp(prices.age_order * min(age, 2))
-            urgency = 3 * entry.request.priority + (entry is self._reserved) + (age >= 1)
-            return surplus >= 0, urgency, surplus * weight
-
-        merits = {entry: merit(entry) for entry in entries}
+    def _best(self, entries: list[Entry], now_s: float) -> Entry | None:
+        """Place the jobs whose estimates are best in full, until one still is the best."""
+        most = max(4, ESTIMATES // len(self._placer.holes.rack))
+        merits = {entry: self._merit(entry, now_s) for entry in entries[:most]}
         for _ in range(PLACEMENTS):
             best = max(merits, key=merits.__getitem__, default=None)
             if best is None or best.candidate or not merits[best][0]:
                 break
             self._place(best)
-            merits[best] = merit(best)
+            merits[best] = self._merit(best, now_s)
         placed = (entry for entry in merits if entry.candidate and merits[entry][0])
         return max(placed, key=merits.__getitem__, default=None)
 
+    def _merit(self, entry: Entry, now_s: float) -> tuple[bool, int, bool, bool, float]:
+        """Whether the job is under the bar, and then what orders those that are."""
+        prices, job, age = self._prices, entry.job, entry.age(now_s)
+        if entry.cost is None:
+            entry.cost = self._placer.estimate(job)
+        if entry.unavoidable is None:
+            entry.unavoidable = self._placer.unavoidable(job)
+        bar = (
+            prices.bar * job.scarcity
+            + prices.bar_idle * self._slots.idle_servers / self._slots.usable_servers
+            + prices.bar_age * min(age, 1)
+            + prices.bar_overdue * max(0, age - 1)
+            - prices.unshared * (1 - entry.request.accelerators / job.servers / self._slots.width)
+        )
+        margin = bar - (entry.cost - prices.forgiven * entry.unavoidable) / job.servers
+        weight = math.pow(job.servers, prices.size_power) * math.exp(prices.age_power * min(age, 2))
+        gathering = entry is self._gathering
+        return margin >= 0, entry.request.priority, gathering, age >= 1, margin * weight
+
     def _place(self, entry: Entry) -> Candidate:
         if entry.candidate is None:
-            entry.candidate = self._placer.best(entry.request, entry.job)
+            entry.candidate = self._placer.best(entry.request, entry.job, entry.hurried)
             entry.cost = entry.candidate.cost
         return entry.candidate

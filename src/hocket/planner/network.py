@@ -9,12 +9,13 @@ from hocket.model.cluster import Cluster
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.planner import affinity, traffic
 from hocket.planner.affinity import Node
+from hocket.planner.applicant import Applicant
 from hocket.planner.circle import in_step
+from hocket.planner.collisions import Cost, cost_of
 from hocket.planner.compiled import Floats, Ints
 from hocket.planner.fabric import UNKNOWN, fabric_of, lane_capacities
-from hocket.planner.racks import pins
-from hocket.planner.ranks import Flows, Route, route
-from hocket.planner.traffic import MOMENTS, Applicant, Cost
+from hocket.planner.ranks import Flows, Route, pins, route
+from hocket.planner.traffic import MOMENTS
 
 GRAZE = 0.1  # the share of their bursts by which jobs in step may be planned to overlap
 LEAST_CLASH = 0.01  # a smaller overload makes no edge
@@ -54,7 +55,7 @@ class Network:
         return route(self.fabric, self.traffic, job, flows, servers, spines)
 
     def cost(self, job: Applicant, way: Route) -> Cost:
-        return traffic.cost_of(self.traffic, job, way.lanes, way.gbps)
+        return cost_of(self.traffic, job, way.lanes, way.gbps)
 
     def timing_saves(self, job: Applicant, way: Route) -> float:
         """The share of a job's collisions that timing would save if it came this way."""
@@ -81,7 +82,6 @@ class Network:
         self.traffic.burst_ms[sender.row] = node.burst_ms
         self.traffic.may_time[sender.row] = node.may_time
         self.traffic.cover[sender.row] = job.cover
-        self.traffic.aloof[sender.row] = job.aloof
         self._first_server[sender.row] = servers[0]
         self.redraw(node.group())
         return sender

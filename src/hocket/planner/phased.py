@@ -45,7 +45,7 @@ class Phased(Planner):
         self._placer = Placer(cluster, self.slots, self._network, prices, seed)
         self._placer.may_time = may_time
         self._twin = Twin(cluster, self._placer)
-        self._line = Line(self._placer, prices, self._twin)
+        self._line = Line(self._placer, self._twin, prices)
         self._upkeep = Upkeep(self._network)
         self._learners = defaultdict[str, Learner](lambda: Learner(usual_profile(cluster).gbps))
         self._relearned: list[str] = []

@@ -1,55 +1,41 @@
-"""The prices by which idle servers, collisions, fragments and waiting are weighed as one cost."""
+"""The prices by which idle servers, collisions, fragments and waiting are weighed as one cost.
+
+They are the same for every site. `bench/run tune` found them on generated workloads of many kinds,
+and journal/prices.md says what each is worth.
+"""
 
 from typing import NamedTuple
 
 
 class Prices(NamedTuple):
-    hole: float = 0.922
-    hole_scale: float = 0.138
-    hole_power: float = 0.218
-    stranded: float = 0.155
-    link: float = 0.0228
-    piece: float = 1.91
-    piece_power: float = 0.0705
-    align: float = 0.205
-    align_power: float = 1.13
-    align_zero: float = 0.202
-    bar: float = 0.189
-    bar_idle: float = 0.643
-    bar_age: float = 0.0849
-    size_power: float = 5.61
-    size_bonus: float = -0.0324
-    patience: float = 9.2
-    patience_size: float = 1.2
-    base_s: float = 120.0
-    own_weight: float = 0.985
-    short_bonus: float = -0.011
-    age_order: float = 3.83
-    part: float = 0.258
-    cross: float = 0.0
-    unfilled: float = 0.143
-    blind: float = 0.664
-    fair: float = 1.15
-    fair_s: float = 920.0
-    fair_age: float = 0.396
-    social: float = 1.1
-    social_scale: float = 0.06
-    broken: float = 0.0789
-    broken_busy: float = 0.0678
-    late: float = 0.0797
-    late_others: float = 0.166
-    early_others: float = -0.0664
-    local: float = 0.242
-    timed_weight: float = 1.15
-    free_weight: float = 3.85
-    exact: float = 0.265
-    floor: float = 0.872
-    patience_need: float = 0.0
-    frag: float = 0.887
-    need_power: float = 3.06
-    passing: float = 0.246
-    small: float = 1.12
-    rent: float = 2.07
-    bar_flat: float = 0.0
-    bulk: float = 35.8
-    overdue: float = 0.159
+    # What a placement costs, in servers. All but the first count only as far as links are scarce.
+    collision: float = 3.85  # a server's worth of time lost by chance; lost to padding, it costs 1
+    piece: float = 1.7  # each rack of a job that spans racks
+    hole: float = 0.45  # a rack left partly idle
+    stranded: float = 0.13  # an idle server behind full links
+    apart: float = 1.6  # a whole rack, for ending e times sooner or later than those beside it
+    outlast: float = 1.6  # a whole rack, for keeping it from falling idle e times longer
+    usually_apart: float = 0.2  # so a job that lines up better than this earns by it
+    roomy: float = 0.3  # how fast lining up matters less as racks grow
+    scarcity: float = 3.0  # how fast the above fade as links grow
+
+    # The bar: what a job may cost, for each of its servers, and still start.
+    bar: float = 0.17
+    bar_idle: float = 0.65  # more, if the whole cluster were idle
+    bar_age: float = 0.08  # more, once it is due
+    bar_overdue: float = 0.16  # more, for each time that it waits as long again
+    forgiven: float = 0.87  # the share not counted of what it would cost on an empty cluster
+    unshared: float = 0.25  # less, for a whole server that a smaller job would open
+
+    # Which of the jobs under the bar goes first.
+    size_power: float = 5.0
+    age_power: float = 3.8
+
+    # When a job is due.
+    backlogs: float = 9.2  # at most this many times the time to work off the queue
+    bulky_servers: float = 36.0  # half as many for a job this large, which needs longer to gather
+    fair: float = 1.15  # at most this many times its fair wait,
+    usual: float = 0.4  # plus this share of the usual one for its size,
+    grace_s: float = 900.0  # plus this
+    rent: float = 2.0  # with room for all, this many times the time that it would lose
+    passing: float = 0.25  # the share of the servers gathered for it that others may still take

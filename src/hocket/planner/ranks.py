@@ -14,10 +14,13 @@ import numpy as np
 
 from hocket.model.flows import flows as pattern_flows
 from hocket.model.job import Pattern
+from hocket.planner.applicant import ALL_TO_ALL, RING, Applicant
+from hocket.planner.collisions import lane_cost
 from hocket.planner.compiled import Floats, Ints, compiled
 from hocket.planner.fabric import (
     DOWN,
     HASHED,
+    PINNED,
     UNKNOWN,
     UP,
     Fabric,
@@ -25,12 +28,12 @@ from hocket.planner.fabric import (
     hashed_spine,
     lane_at,
 )
-from hocket.planner.racks import pins
-from hocket.planner.traffic import ALL_TO_ALL, Applicant, Traffic, lane_cost
+from hocket.planner.traffic import Traffic
 
 MOST_MOVES = 600
 EFFORT = 60_000  # flows routed in one search
 MOST_PEERS = 255  # a larger all-to-all job is modelled by a sample of its flows
+MOST_PINNED_ALL_TO_ALL = 64  # servers
 PACKING = 1e-3  # in servers: breaks ties towards fewer and fuller lanes
 
 
@@ -64,6 +67,13 @@ def flows_of(pattern: Pattern, ranks: int, stages: int) -> Flows:
 
 
 @compiled
+def pins(fabric: Fabric, job: Applicant) -> bool:
+    """Whether a job's flows are pinned. A hash spreads very many flows about as well."""
+    too_many = job.pattern == ALL_TO_ALL and job.servers > MOST_PINNED_ALL_TO_ALL
+    return fabric.steering == PINNED and not too_many
+
+
+@compiled
 def arrange(
     fabric: Fabric,
     traffic: Traffic,
@@ -88,7 +98,7 @@ def arrange(
             row, one, other = sequence, piece, np.random.randint(len(pieces))
         else:
             row, one = idle[piece], np.random.randint(int(pieces[piece]))
-            if flows.share[0] == 1:  # in a ring only the two ends of a piece matter
+            if job.pattern == RING:  # only the two ends of a piece matter
                 one = int(pieces[piece] - 1) * np.random.randint(2)
             other = np.random.randint(int(np.count_nonzero(row >= 0)))
         if least == np.inf:

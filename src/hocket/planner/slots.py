@@ -11,10 +11,10 @@ from hocket.model.plan import Placement
 class Slots:
     def __init__(self, cluster: Cluster) -> None:
         self._rack_of = cluster.rack_of
-        self._width = cluster.accelerators_per_server
-        self._free = [set(range(self._width)) for _ in range(cluster.servers)]
+        self.width = cluster.accelerators_per_server
+        self._free = [set(range(self.width)) for _ in range(cluster.servers)]
         self._unusable: set[int] = set()
-        self._shared: list[list[int]] = [[] for _ in range(self._width)]  # by free slots
+        self._shared: list[list[int]] = [[] for _ in range(self.width)]  # by free slots
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
         self.idle_counts = np.array([len(servers) for servers in self.idle])
         self.idle_servers = cluster.servers
@@ -54,7 +54,7 @@ class Slots:
         return min((servers[0] for servers in self._shared[accelerators:] if servers), default=None)
 
     def fits(self, accelerators: int) -> bool:
-        enough_idle = accelerators <= self.idle_servers * self._width
+        enough_idle = accelerators <= self.idle_servers * self.width
         return enough_idle or self.fullest_shared(accelerators) is not None
 
     def placement(self, servers: list[int], accelerators: int) -> Placement:
@@ -63,7 +63,7 @@ class Slots:
 
     def _list(self, server: int) -> None:
         self.changes += 1
-        self.held[server] = len(self._free[server]) < self._width and server not in self._unusable
+        self.held[server] = len(self._free[server]) < self.width and server not in self._unusable
         if (index := self._index(server)) is not None:
             insort(index, server)
             self._count(server, +1)
@@ -77,11 +77,11 @@ class Slots:
         free = len(self._free[server])
         if free == 0 or server in self._unusable:
             return None
-        return self.idle[self._rack_of[server]] if free == self._width else self._shared[free]
+        return self.idle[self._rack_of[server]] if free == self.width else self._shared[free]
 
     def _count(self, server: int, sign: int) -> None:
         free = len(self._free[server])
         self.free_accelerators += sign * free
-        if free == self._width:
+        if free == self.width:
             self.idle_counts[self._rack_of[server]] += sign
             self.idle_servers += sign
