@@ -14,6 +14,7 @@ from hocket.planner.compiled import Floats
 
 MEMORY = 500  # jobs
 _FIRST_GUESS_S = 3600.0
+_ENOUGH = 5  # jobs that must have ended before the first guess is dropped
 _FIRST_LOOSENESS = 3.0
 _CUT_SHORT = 0.3  # a run below this share of the typical one probably crashed, and counts less
 _VAGUE = 1.0  # the deviation of the logarithm of a run time about which nothing is known
@@ -26,7 +27,7 @@ class Lifetimes:
         self._slope, self._deviation = 1.0, _VAGUE / 2
         self._typical_s = _FIRST_GUESS_S
         self._ran_s, self._ended = 0.0, 0.0  # of the jobs that have ended, fading with age
-        self._running, self._starts_s = 0, 0.0
+        self._running, self._starts_s = 0, 0.0  # how many still run, and the sum of their starts
         self._started_s = np.zeros(servers)  # of the last job to start on each server
         self._limit_s = np.full(servers, np.inf)
 
@@ -42,9 +43,10 @@ class Lifetimes:
         self._starts_s -= started_s
         self._ran_s = self._ran_s * (1 - 1 / MEMORY) + ran_s
         self._ended = self._ended * (1 - 1 / MEMORY) + 1
-        # The first to end are the short ones, so the time of those that still run counts too.
-        running_s = max(0.0, self._running * at_s - self._starts_s)
-        self._typical_s = (self._ran_s + running_s * (1 - self._ended / MEMORY)) / self._ended
+        if self._ended >= _ENOUGH:
+            # The first to end are the short ones, so at first those that still run count too.
+            running_s = max(0.0, self._running * at_s - self._starts_s) * (1 - self._ended / MEMORY)
+            self._typical_s = (self._ran_s + running_s) / self._ended
         if request.time_limit_s:
             weight = min(1.0, ran_s / (_CUT_SHORT * self._typical_s))
             self._fit(math.log(request.time_limit_s), math.log(ran_s), weight)
