@@ -30,7 +30,9 @@ out, and then reports the error. So `StoreFull` is a kind of `OutcomeUnknown`.
 **A restore must not meet a replica's memory.** A replica that remembers more than the store could
 extend the wrong history. Each transaction is also guarded on the time of the last restore. We first
 used the generation's number for that stamp. It can run ahead of the clock, and fresh submission keys
-were then refused as older than the restore. It is the true time now.
+were then refused as older than the restore. It is the true time now. An independent check then
+restored under a clock that was a day ahead, and every dated key was refused for that day. A restore
+now stops if the replicas' clocks disagree. If all are wrong together, it still cannot tell.
 
 ## A full store
 

@@ -3,7 +3,10 @@
 import asyncio
 import os
 import signal
+import time
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -160,6 +163,13 @@ def test_empty_disks_wait_for_a_backup_and_old_clients_are_shut_out(tmp_path: Pa
             await members.start(A, B, C)
             await members.until_saying(A, "no member has any data")
             await assert_closed(members)
+
+            a_day_ahead = SimpleNamespace(time=lambda: time.time() + 86_400)
+            with (
+                patch("hocket.scheduler.store.operator.time", a_day_ahead),
+                pytest.raises(HocketError, match="put the clocks right"),
+            ):
+                await operator.restore(backup, frozenset())
 
             for _ in range(2):  # first on empty disks, then over a running store
                 await operator.restore(backup, frozenset())

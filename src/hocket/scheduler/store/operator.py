@@ -33,6 +33,7 @@ from hocket.site.config import Site
 from hocket.site.tls import store_context
 
 FOUNDING_S = 120.0
+MOST_CLOCK_ERROR_S = 5.0
 
 
 class MemberView(Struct):
@@ -95,11 +96,13 @@ class Operator:
             raise HocketError("the store has a leader, so there is nothing to recover from")
         if all(s is None or (isinstance(s, Stopped) and not s.stop.disk) for s in view):
             raise HocketError("no member that answers has any data; restore a backup instead")
+        await self._check_clocks()
         await self._carry_out(Order("recover", without))
 
     async def restore(self, backup: Path, without: frozenset[int]) -> None:
         backup = await asyncio.to_thread(backup.resolve, strict=True)
         await _check_backup(backup)
+        await self._check_clocks()
         await self._carry_out(Order("restore", without, str(backup)), int(time.time()))
 
     async def back_up(self, target: Path) -> None:
@@ -153,6 +156,15 @@ class Operator:
             case _:
                 member.state = "joining"
         return member
+
+    async def _check_clocks(self) -> None:
+        """The time of a restore decides which submission keys are too old to be run again."""
+        for member in await self.members():
+            if abs(error_s := member.clock_error_ms / 1000) > MOST_CLOCK_ERROR_S:
+                raise HocketError(
+                    f"the clock of replica {member.replica} is {error_s:+.0f} s from this "
+                    "machine's, so nothing was done; put the clocks right first"
+                )
 
     async def _current_endpoint(self) -> str:
         """A member that has just applied a transaction of ours, and so all before it."""
