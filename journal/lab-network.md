@@ -45,7 +45,10 @@ lightly. The slowest job is still foretold well. I left this alone: bending the 
 would hide a place where the model is doubtful. The benchmarks' jobs have equal or near-equal rates.
 
 Packets under 128 bytes skip the queues. Otherwise a ring's acknowledgements wait behind its own data
-on the way back, which the model knows nothing of.
+on the way back, which the model knows nothing of. At first that held for every connection, which was
+a mistake. Gloo sends both ways on one connection, so its acknowledgements overtook their own data,
+and TCP dropped that data: 17 timeouts of 200 ms in 20 steps. Now only sockets that ask for it skip,
+and the emulated job, whose connections go one way, does.
 
 ## Spraying
 
