@@ -10,8 +10,9 @@ from msgspec import Raw, Struct, msgpack
 
 from hocket.model.messages import LogChunk, Measurement, ReadLog
 from hocket.model.planning import Explanation
-from hocket.scheduler.timeouts import PEER_SILENT_S, now_s
+from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
+ENTRIES_IN_STEP = 500
 MAX_PEER_BYTES = 64 * 1024 * 1024
 
 
@@ -91,6 +92,15 @@ class Peers:
         reached = filter(self.reaches, self.others)
         agreeing = sum(replica not in self.greetings[peer].reaches for peer in reached)
         return not self.reaches(replica) and 2 * (1 + agreeing) > self.replicas
+
+    def all_in_step(self, position: int) -> bool:
+        """Whether every other has greeted just now, and is not still catching up."""
+        return all(
+            self.reaches(peer)
+            and now_s() - self._heard_s[peer] < 2 * HEARTBEAT_S
+            and self.greetings[peer].position > position - ENTRIES_IN_STEP
+            for peer in self.others
+        )
 
     def _hears(self, peer: int) -> bool:
         return now_s() - self._heard_s.get(peer, -math.inf) < PEER_SILENT_S

@@ -32,7 +32,7 @@ from hocket.scheduler.timeouts import now_s
 logger = logging.getLogger(__name__)
 
 SWEEP_S = 1.0
-ENTRIES_IN_STEP = 500  # a replica further behind is still catching up, and takes no agents
+CALM_S = 5.0
 
 
 class Replica:
@@ -61,6 +61,7 @@ class Replica:
         self._log_chunks = Questions[LogChunk](nonce)
         self._tasks = asyncio.TaskGroup()
         self._in_touch_s = -math.inf
+        self._calm_since_s = -math.inf
         self._epoch = 0
 
     @property
@@ -187,17 +188,18 @@ class Replica:
             self.sessions.close_all()
             return
         self.sessions.sweep()
-        self.sessions.shed(len(self.state.servers) // (1 + self._others_in_step()))
+        self._spread_agents()
         if self.leadership.leading:
             lost = [peer for peer in self.peers.others if not self.peers.reaches(peer)]
             for remedy in self._watchdog.overdue(self.state, lost, now_s()):
                 self.proposals.propose(remedy, timeouts.REQUEST_S)
 
-    def _others_in_step(self) -> int:
-        greetings = (
-            self.peers.greetings[peer] for peer in filter(self.peers.reaches, self.peers.others)
-        )
-        return sum(one.position > self.mirror.position - ENTRIES_IN_STEP for one in greetings)
+    def _spread_agents(self) -> None:
+        """Only when all is calm, since an agent that is sent to a paused replica waits there."""
+        if not self.peers.all_in_step(self.mirror.position):
+            self._calm_since_s = now_s()
+        elif now_s() - self._calm_since_s > CALM_S:
+            self.sessions.shed(len(self.state.servers) // self.peers.replicas)
 
 
 async def _every(period_s: float, action: Callable[[], None]) -> None:
