@@ -11,7 +11,7 @@ import random
 import secrets
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import NoReturn, Protocol
 
@@ -43,6 +43,7 @@ from hocket.model.messages import (
 FIRST_RETRY_S = 0.1
 LONGEST_RETRY_S = 1.0
 LONGEST_PATIENCE_S = 10.0  # in a storm of handshakes, giving up early only adds another
+SHUN_S = 5.0
 MOST_LOG_READS = 64
 
 log = logging.getLogger(__name__)
@@ -78,6 +79,7 @@ class Agent:
         self._clock_error = ClockError()
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
+        self._wasted_s: dict[tuple[str, int], float] = {}  # when each was last mute or stale
         self._retry_s = FIRST_RETRY_S
         self._patience_s = REPLICA_SILENT_S
 
@@ -86,9 +88,16 @@ class Agent:
         self.state.adopt(await self._runner.adopt(self._handle))
         replicas = itertools.cycle(self._replicas)
         while True:
-            await self._visit(*next(replicas))
+            await self._visit(*self._choose(replicas))
             await asyncio.sleep(random.uniform(0, self._retry_s))
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
+
+    def _choose(self, replicas: Iterator[tuple[str, int]]) -> tuple[str, int]:
+        """The next that has not just wasted a handshake, or the next if they all have."""
+        since_s = time.monotonic() - SHUN_S
+        in_turn = itertools.islice(replicas, len(self._replicas))
+        fresh = (one for one in in_turn if self._wasted_s.get(one, since_s) <= since_s)
+        return next(fresh, None) or next(replicas)
 
     async def _visit(self, host: str, port: int) -> None:
         self._connection = connection = Connection(self._receive)
@@ -101,6 +110,8 @@ class Agent:
         except OSError as error:
             if isinstance(error, TimeoutError):
                 self._patience_s = min(2 * self._patience_s, LONGEST_PATIENCE_S)
+            if isinstance(error, TimeoutError) or connection.heard:
+                self._wasted_s[host, port] = time.monotonic()
             why = str(error) or "it does not answer"
             log.warning("Cannot use the replica at %s:%d: %s.", host, port, why)
         finally:

@@ -38,6 +38,8 @@ from hocket.site.tls import client_context, server_context
 
 logger = logging.getLogger(__name__)
 
+STARTING_S = 5.0
+
 
 @dataclass(frozen=True)
 class Settings:
@@ -86,7 +88,7 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
         stack.callback(mesh.close)
         stack.callback(replica.sessions.close_all)
         await _listen(settings, replica, mesh, tasks, stack)
-        logger.info("Replica %d is listening at %s.", me, site.replicas[me].api_url)
+        logger.info("Replica %d will listen at %s.", me, site.replicas[me].api_url)
         await stop.wait()
         await _hand_over(replica)
 
@@ -118,10 +120,15 @@ async def _listen(
                 while_ready.callback(tasks.create_task(listening).cancel)
                 await until(lambda: not replica.ready, math.inf)
 
+    async def admit_people(protocol: web.Server) -> None:
+        """They too wait for a start that goes well. After one that does not, they are told why."""
+        await until(lambda: replica.ready, STARTING_S)
+        await listen(address.host, address.api_port, for_people, protocol)
+
     for work in (
-        listen(address.host, address.api_port, for_people, runner.server),
         listen(address.host, address.peer_port, for_nodes, mesh.connection),
         admit_agents(),
+        admit_people(runner.server),
     ):
         stack.callback(tasks.create_task(work).cancel)
 
