@@ -51,8 +51,8 @@ log = logging.getLogger(__name__)
 
 class Runner(Protocol):
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
-        """Takes the inventory. After it returns, calls `tell` from the event loop with each
-        event of a rank, but never from inside `obey`."""
+        """Takes the inventory. After it returns, each event of a rank goes to `tell`, from the
+        event loop and never from inside `obey`."""
 
     def obey(self, instruction: RankInstruction) -> None: ...
 

@@ -42,9 +42,11 @@ class Disk:
 
     def create(self) -> None:
         """A job's account can reach its own working folder, and nothing else."""
-        for name, mode in ("", 0o711), ("held", 0o700), ("logs", 0o700), ("work", 0o711):
-            (self.folder / name).mkdir(mode, parents=True, exist_ok=True)
-            (self.folder / name).chmod(mode)
+        self.folder.mkdir(0o700, parents=True, exist_ok=True)
+        for name in "held", "logs", "work":
+            (self.folder / name).mkdir(0o700, exist_ok=True)
+        for passage in self.folder, self.folder / "work":
+            passage.chmod(passage.stat().st_mode | 0o011)
 
     def prepare(self, rank: RankId, orders: Orders) -> None:
         """Makes a rank's folders, and returns once its record is durable."""
@@ -77,7 +79,7 @@ class Disk:
 
     def prune_logs(self, in_use: Container[Path]) -> None:
         logs = []
-        for folder in (self.folder / "logs").glob("*"):
+        for folder in (self.folder / "logs").glob("*.[0-9]*"):
             with suppress(OSError):
                 files = [path.stat() for path in (folder, *folder.iterdir())]
                 written_s = max(file.st_mtime for file in files)

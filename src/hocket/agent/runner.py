@@ -53,7 +53,7 @@ from hocket.model.messages import (
 PRUNE_EVERY_S = 300.0
 PUT_OFF_S = 2.0
 
-KEEPER_KILLED = Exit("lost", detail="its keeper process died")
+KEEPER_DIED = Exit("lost", detail="its keeper process died")
 VANISHED = Exit("lost", detail="its processes vanished while no agent ran")
 
 log = logging.getLogger(__name__)
@@ -182,7 +182,7 @@ class ProcessRunner:
                 alive = bool(os.read(rank.keeper.bell, 16))
         if exit is None:
             await end_marked({rank.mark})
-        await self._end(rank, exit or KEEPER_KILLED)
+        await self._end(rank, exit or KEEPER_DIED)
 
     async def _end(self, rank: _Rank, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", rank.name, exit.detail or "it ended well")
