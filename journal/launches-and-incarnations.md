@@ -35,6 +35,11 @@ Which replica holds which agent could have been gossip. It is in the log because
 refuse a placement on a silent server in the same way on every replica, and because any replica must
 find the agent that has a job's output. It costs one small command for each connection.
 
+It has one trap, which an independent check on 7 machines fell into: after a power cut the log still
+says that every server is connected. In the second before the first sweep, the new leader placed 3
+of 7,695 jobs on servers that had died, and they failed. Now a leader that has seen no live entry
+for 5 s, or none since it started, first marks every server silent. The living report again.
+
 ## Half-finished jobs
 
 The planner frees a job's servers all at once. But one silent server must not keep the rest of a

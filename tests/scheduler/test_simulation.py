@@ -7,6 +7,7 @@ import pytest
 
 from hocket.model.messages import Exit, Status
 from hocket.model.planning import JobQueued
+from hocket.model.spec import JobSpec
 from hocket.scheduler import log
 from hocket.scheduler.core import commands, lifecycle, machine, presence
 from hocket.scheduler.core.records import Rank, Server
@@ -15,7 +16,8 @@ from hocket.scheduler.planner_host import PlannerHost
 from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.store.client import Absent
-from tests.scheduler.simulation.world import World, simulate
+from tests.scheduler.simulation.nodes import Node
+from tests.scheduler.simulation.world import CLUSTER, World, simulate
 
 
 @pytest.mark.parametrize("seed", [*range(30), 136])
@@ -52,6 +54,28 @@ def test_a_lasting_cut_changes_the_leader_once_if_it_must(
         world.timeline.run_until(60.0)
         assert ledger.epoch == epoch + new_epochs
         assert all(server.usable for server in world.checks.truth.servers)
+
+
+@pytest.mark.parametrize("replicas_die", [True, False])
+def test_nothing_is_placed_on_servers_that_died_in_an_outage(replicas_die: bool) -> None:
+    with closing(World(0)) as world:
+        network, truth = world.network, world.checks.truth
+        for host in world.hosts:
+            host.boot()
+        world.timeline.run_until(5.0)
+        network.cuts.append(("*", "store"))
+        for host in world.hosts:
+            host.power_off()
+        submit = commands.Submit("alice", "key", JobSpec(("sleep", "1")))
+        for number, node in enumerate(network.nodes):
+            if replicas_die:
+                node.crash()
+                node = network.nodes[number] = Node(number, CLUSTER, network, world.store)
+            node.deliver(0.5, lambda replica: replica.proposals.propose(submit, None))
+        world.timeline.run_until(6.0 if replicas_die else 15.0)
+        network.cuts.clear()
+        world.timeline.run_until(30.0)
+        assert [job.state for job in truth.jobs.values()] == ["queued"]
 
 
 def test_a_job_that_crashes_the_planner_stops_nothing(monkeypatch: pytest.MonkeyPatch) -> None:

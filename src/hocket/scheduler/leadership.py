@@ -14,7 +14,7 @@ from msgspec import Raw, msgpack
 
 from hocket.model.cluster import Cluster
 from hocket.scheduler import timeouts
-from hocket.scheduler.core.commands import Command, Found, Proposal, Restored
+from hocket.scheduler.core.commands import Command, Detached, Found, Proposal, Restored
 from hocket.scheduler.log import Log, decode_entry, encode_entry
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.peers import Committed, Forward, Peers
@@ -62,7 +62,16 @@ class Leadership:
     async def run(self) -> None:
         await self._mirror.barrier()
         while True:
+            absorbed_s = self._mirror.absorbed_s
             await (self._lead() if self.leading else self._follow())
+            if self.leading and now_s() - absorbed_s > timeouts.OUT_OF_TOUCH_S:
+                self._doubt_all_servers()
+
+    def _doubt_all_servers(self) -> None:
+        """What stopped the scheduler may have stopped servers too. The living will report again."""
+        for replica, servers in self._mirror.state.attached.items():
+            if servers:
+                self._inbox.appendleft(_own(Detached(replica, tuple(sorted(servers)))))
 
     async def _follow(self) -> None:
         if reason := self._reason_to_stand():
@@ -98,7 +107,7 @@ class Leadership:
         first: list[Command] = [] if state.servers else [Found(self._cluster)]
         if restored_s != state.ledger.restored_s:
             first.append(Restored(restored_s))
-        await self._commit(epoch, [Raw(msgpack.encode(Proposal(0, one))) for one in first])
+        await self._commit(epoch, list(map(_own, first)))
 
     async def _lead(self) -> None:
         if self._mirror.state.ledger.successor is not None:
@@ -144,3 +153,8 @@ class Leadership:
         if isinstance(error, StoreFull) and not self.store_full:
             self._full_at = position
             logger.error("Refusing every change, because the store is full.")
+
+
+def _own(command: Command) -> Raw:
+    """A proposal whose result nobody waits for."""
+    return Raw(msgpack.encode(Proposal(0, command)))

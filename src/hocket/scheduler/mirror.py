@@ -27,6 +27,7 @@ class Mirror:
         self.state = State()
         self.advanced_s = now_s()
         self.current_s = -math.inf  # when it last had all of the log, as far as it knew
+        self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
         self.log_bytes = 0  # applied since then
         self._log = log
@@ -47,7 +48,7 @@ class Mirror:
         came during each reading would make the next gap.
         """
         if self._apply_if_next(data):
-            self.current_s = now_s()
+            self.current_s = self.absorbed_s = now_s()
         elif decode_entry(data).position > self.position:
             self._early.append(data)
             self._wanted.set()

@@ -10,6 +10,7 @@ from hocket.agent.events import RankId, Survivor
 from hocket.agent.state import AgentState
 from hocket.model import messages
 from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
+from hocket.scheduler.core.commands import Reported
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.sessions import Session, Sessions
 from tests.scheduler.simulation.checks import Checks
@@ -94,6 +95,7 @@ class Host:
         self._random = network.timeline.random
         self._link: Link | None = None
         self._heard: list[Desired] = []
+        self._said: list[Status] = []
         self.loop.call_later(self._random.random(), self._tick)
 
     def boot(self) -> None:
@@ -122,9 +124,13 @@ class Host:
             self._checks.exited(self.number, self.processes.pop(name).launch, failed=True)
 
     def replay(self) -> None:
-        """Hear again something that a replica once said, to this boot or an earlier one."""
+        """Something that was once said, to or by this boot or an earlier one, arrives again."""
         if self._heard and self._link:
             self.receive(self._link, self._random.choice(self._heard))
+        if self._said:
+            number = self._random.randrange(len(self.network.nodes))
+            late = Reported(self.number, number, self._random.choice(self._said))
+            self.network.nodes[number].deliver(0.0, lambda it: it.proposals.propose(late, 5.0))
 
     def receive(self, link: Link, message: ToAgent) -> None:
         if link is not self._link:
@@ -158,6 +164,7 @@ class Host:
                 case events.Audit():
                     self._checks.audited(self.number, instruction)
                 case Status() if self._link:
+                    self._said.append(instruction)
                     self._link.tell_replica(instruction)
                 case events.Leave() if self._link:
                     self.leave(self._link)
