@@ -1,4 +1,4 @@
-"""A node's disk: a file system of its own in memory, which can be filled, wiped or rolled back."""
+"""A node's disk: a file system of its own in memory, which can be filled or swapped for another."""
 
 import shutil
 import subprocess
@@ -9,22 +9,25 @@ ROOM_BYTES = 4 << 30
 
 class Disk:
     def __init__(self, folder: Path) -> None:
-        self._folder, self._copy = folder, folder.with_name("old-data")
-        for each in self._folder, self._copy:
-            each.mkdir()
-            _run("mount", "-t", "tmpfs", "-o", f"size={ROOM_BYTES}", "tmpfs", each)
+        self._folder = folder
+        self._copy, self._spare = folder.with_name("old-data"), folder.with_name("next-data")
+        _mount_empty(self._folder)
+        _mount_empty(self._copy)
 
     def remember(self) -> None:
         """Whoever writes to it must be paused or dead, or the copy is of no single moment."""
-        _empty(self._copy)
-        _run("cp", "-a", f"{self._folder}/.", self._copy)
+        _run("umount", self._copy)
+        _mount_empty(self._copy)
+        # An agent's keepers are not paused with it, so a file may go while it is being copied.
+        subprocess.run(["cp", "-a", f"{self._folder}/.", self._copy], check=False)
 
-    def roll_back(self) -> None:
-        self.wipe()
-        _run("cp", "-a", f"{self._copy}/.", self._folder)
-
-    def wipe(self) -> None:
-        _empty(self._folder)
+    def swap(self, for_old: bool) -> None:
+        """The next disk appears whole, since the node may be running."""
+        _mount_empty(self._spare)
+        if for_old:
+            _run("cp", "-a", f"{self._copy}/.", self._spare)
+        _run("umount", "--lazy", self._folder)
+        _run("mount", "--move", self._spare, self._folder)
 
     def fill(self) -> None:
         while not self._resize(max(shutil.disk_usage(self._folder).used, 1)):
@@ -38,8 +41,9 @@ class Disk:
         return not subprocess.run([*command, self._folder], capture_output=True).returncode
 
 
-def _empty(folder: Path) -> None:
-    shutil.rmtree(folder, ignore_errors=True)  # all but the mount point itself
+def _mount_empty(folder: Path) -> None:
+    folder.mkdir(exist_ok=True)
+    _run("mount", "-t", "tmpfs", "-o", f"size={ROOM_BYTES}", "tmpfs", folder)
 
 
 def _run(*command: str | Path) -> None:

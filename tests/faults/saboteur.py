@@ -222,8 +222,8 @@ class Saboteur:
     def swap_disks(self, nodes: Collection[Node], how: Amnesia) -> None:
         """For empty ones, or those that were last remembered."""
         self._faults.append(self._fault_of(nodes, how))
-        for disk in (self._rig.disks[node] for node in nodes):
-            (disk.roll_back if how == "old disk" else disk.wipe)()
+        for node in nodes:
+            self._rig.disks[node].swap(for_old=how == "old disk")
 
     def fill_disks(self, nodes: Collection[Node]) -> None:
         self._faults.append(self._fault_of(nodes, "full disk"))
