@@ -23,7 +23,7 @@ from hocket.lab.warden import Warden
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Replica, Site, load_site
 
-LINGER_S = 150.0  # for the load to finish and check its answers
+LINGER_S = 75.0  # for the load to finish and check its answers
 
 
 async def _replica(site: Site, folder: Path, warden: Warden, number: int, first_s: float) -> object:
