@@ -221,7 +221,7 @@ class LoopSample(Struct, frozen=True):
 
 
 class Loops(Struct, frozen=True):
-    samples: list[LoopSample]  # the latest few minutes, oldest first
+    samples: list[LoopSample]  # the latest 1 to 3 minutes, oldest first
 
 
 class ServerView(Struct, frozen=True):

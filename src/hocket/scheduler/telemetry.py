@@ -13,6 +13,7 @@ from hocket.scheduler.core.state import Changes
 from hocket.scheduler.mirror import Mirror
 
 SAMPLES_KEPT = 90
+SAMPLES_KEPT_IN_ONE_SERVER = 30  # such jobs are nine in ten, and never meet the network
 _SAMPLE_WIDTH = len(LoopSample.__struct_fields__)
 _PLAUSIBLE = 1e15
 
@@ -36,7 +37,8 @@ class Track:
         self.seen_ms += report.loops * report.loop_ms
         times_ms = report.compute_ms, report.hold_ms, report.burst_ms, report.drift_ms
         self.samples.extend((measurement.last_burst_s, *times_ms, report.skips))
-        del self.samples[: -SAMPLES_KEPT * _SAMPLE_WIDTH]
+        kept = SAMPLES_KEPT if spans_servers else SAMPLES_KEPT_IN_ONE_SERVER
+        del self.samples[: -kept * _SAMPLE_WIDTH]
 
     def loops(self) -> list[LoopSample]:
         starts = range(0, len(self.samples), _SAMPLE_WIDTH)
