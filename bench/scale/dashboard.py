@@ -17,6 +17,13 @@ OPENINGS = 5
 VIEWERS = 10
 WATCH_S = 20.0
 
+# From the start of navigation to the end of the frame that has it. Playwright polls too seldom.
+SHOWN_AT_MS = """async (last) => {
+  while (!document.querySelector(last)) await new Promise(requestAnimationFrame);
+  await new Promise(requestAnimationFrame);
+  return performance.now();
+}"""
+
 
 async def dashboard(rig: Rig, replicas: Replicas) -> dict[str, float]:
     await floods.queue_up(rig, floods.QUEUED)
@@ -42,12 +49,10 @@ def _measure(
     def visit(browser: Browser, name: str) -> tuple[Page, float]:
         """As a new visitor, with nothing cached and no connection open."""
         page = browser.new_page(ignore_https_errors=True)
-        page.add_init_script(f"localStorage.setItem('hocket-token', '{token}')")
         address, last = pages[name]
-        began_s = time.monotonic()
-        page.goto(f"{home}/#/{address}")
-        page.locator(last).first.wait_for()
-        return page, 1000 * (time.monotonic() - began_s)
+        page.add_init_script(f"localStorage.setItem('hocket-token', '{token}')")
+        page.goto(f"{home}/#/{address}", wait_until="commit")
+        return page, page.evaluate(SHOWN_AT_MS, last)
 
     figures = {}
     with chromium() as browser:
