@@ -38,6 +38,10 @@ Seed 0, 500 loops. Loop times are over their ideal, with every hold counted.
 
 | run | mean_gain | p99_gain | sim_error | timed mean | timed p99 | free mean | free p99 | best-fit mean | first 100 | last 100 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| busy machine | 1.227 | 0.866 | 1.7% | 1.057 | 1.816 | 1.297 | 1.573 | 1.287 | 1.137 | 1.046 |
+| 1 | 1.227 | 0.866 | 1.7% | 1.057 | 1.816 | 1.297 | 1.573 | 1.287 | 1.137 | 1.046 |
+| 2 | 1.215 | 1.088 | 0.4% | 1.047 | 1.384 | 1.273 | 1.505 | 1.267 | 1.051 | 1.046 |
 
-The baseline misses the p99 target of 1.26. [The lab's results](lab-results.md) say why.
+Both ran on four cores of a busy machine, at real-time priority. The first shared those cores with
+another run until its first minute of timing was over. The baseline missed the p99 target of 1.26 in
+both. It was never run on an idle machine, where it may well do better.
+[The lab's results](lab-results.md) have the later figures.

@@ -28,12 +28,42 @@ the two runs have a lab each, side by side, and the benchmark checks that the sa
 ## The tail is a cliff
 
 A skipped turn makes a loop nearly twice as long, which is worse than any collision. So the 99th
-percentile is about 1.1 while fewer than 1% of loops skip, and about 1.8 once more do. There is
-nothing in between, and `p99_gain` is about 1.35 or about 0.85.
+percentile is about 1.1 while well under 1% of loops skip, and about 1.8 once over 1% do.
 
 The baseline's padding was the best for the mean, at which 0.1 to 0.4% of simulated loops skip. In
 the lab, anything that stalls the machine makes several jobs skip at once, and so does every new plan.
-On a machine with twice as much work as cores, even at real-time priority, over 1% did.
+On a machine with twice as much work as cores, `p99_gain` was 0.87 and 1.09 in two runs, though the
+mean gained 1.22. A third run shared its cores with real PyTorch jobs for half its time. It gained
+1.09 in the mean and 0.69 at the 99th percentile. In a demo on two crowded cores, timing gained nothing.
+
+A little more padding is cheap. Simulated, on 8 seeds:
+
+| a skip is priced at | loops that skip | mean loop, median seed |
+| --- | --- | --- |
+| its true cost | 0.10 to 0.36% | 1.042 |
+| twice that | 0.06 to 0.17% | 1.043 |
+| four times | 0.01 to 0.05% | 1.044 |
+
+So the planner now prices skips above their cost, and makes more room for a job that skips often.
+
+## Results
+
+Commit 7dc2897, on six cores of an otherwise idle machine for each seed, with 500 loops of the slowest
+job. Loop times are over their ideal. Every hold counts, the first move to a turn included.
+
+| seed | `mean_gain` | `p99_gain` | `sim_error` | timed: mean, p99 | free | `best-fit` | timed: first and last 100 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 1.215 | 1.375 | 0.65% | 1.043, 1.092 | 1.267, 1.501 | 1.264, 1.500 | 1.047, 1.042 |
+| 1 | 1.197 | 1.372 | 0.21% | 1.042, 1.089 | 1.247, 1.493 | 1.231, 1.493 | 1.046, 1.042 |
+| 2 | 1.215 | 1.341 | 0.58% | 1.041, 1.109 | 1.264, 1.486 | 1.241, 1.486 | 1.048, 1.039 |
+| 3 | 1.176 | 1.346 | 0.11% | 1.053, 1.103 | 1.239, 1.484 | 1.277, 1.494 | 1.058, 1.053 |
+
+The targets are 1.08, 1.26 and 5%. `sim_error` is the worse of the timed and the free run. The timed
+run of seed 0, repeated on just two cores, gave the same 1.043 and 1.092. Both the planner and the
+machine differ from the baseline's runs, so I cannot say how much of the better tail is due to each.
+
+Nearly all that timed jobs still lose is padding: a chain runs at the pace of its slowest job. The
+chains that fall into step by themselves gain only about 5% from timing.
 
 ## A stream of arriving jobs
 

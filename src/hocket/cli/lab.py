@@ -78,7 +78,7 @@ def down(site: SiteFolder = None) -> None:
 
 def demo(
     picture: Annotated[Path, typer.Option(help="Where the picture goes.")] = Path("demo.png"),
-    seconds: Annotated[float, typer.Option(min=5, help="How long each half lasts.")] = 40,
+    seconds: Annotated[float, typer.Option(min=5, help="How long each half lasts.")] = 30,
     loopback: Loopback = False,
 ) -> None:
     """Run six jobs in a lab of their own, first untimed and then timed, and compare."""
