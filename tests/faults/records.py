@@ -152,7 +152,7 @@ WindowKind = Literal[
     "no quorum",  # no intact majority of the store can meet
     "tolerable",  # something is broken, but there is a quorum and there are free slots
     "failover",  # it begins when the leader is lost
-    "forewarned",  # every lost server was lost before any running replica started
+    "no excuse",  # no fault that is already in force may make a new job fail
     "calm",  # no job of several servers arrives, leaves or is switched
     "ending",  # all is healed, the jobs have had time to end, and each is asked for once more
 ]

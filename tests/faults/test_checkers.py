@@ -83,7 +83,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P1", "nobody asked", [END], [shown(100.5, "cancelled")]),
     ("P1", "none was lost", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(1,))]),
     ("P1", "none was lost", [END], [FAILED, CUT_OFF]),
-    ("P1", "none was lost", [END], [FAILED, POWER_CUT, Window("forewarned", 0.5, 2.0)]),
+    ("P1", "none was lost", [END], [FAILED, POWER_CUT, Window("no excuse", 0.5, 2.0)]),
     ("P1", "restarts left", [SUBMIT, END], [RESTARTABLE, FAILED]),
     ("P2", "rank 0 2 times", [], [replace(FIRST, process="c", at_s=6.0)]),
     ("P2", "ran as jobs", [], [replace(OTHER, key="k")]),

@@ -52,8 +52,8 @@ def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
     to_s = min(at_s for at_s, seen in views if seen.state in FINISHED)
     kinds = DESTROYING if ran else DESTROYING | SILENCING
     faults = history.struck(end.servers, from_s, to_s, kinds)
-    forewarned = any(w.began_s < from_s < w.ended_s for w in history.windows("forewarned"))
-    return any(fault.began_s > from_s or not forewarned for fault in faults)
+    strict = any(w.began_s < from_s < w.ended_s for w in history.windows("no excuse"))
+    return any(fault.began_s > from_s or not strict for fault in faults)
 
 
 def never_twice(history: History) -> Iterator[str]:

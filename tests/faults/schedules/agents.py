@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Desired, Status
 from hocket.model.spec import new_key
+from tests.faults.load import Job
 from tests.faults.rig import Missed, expect
 from tests.faults.schedules.scene import BRIEF, RESIDENT, RESIDENT_GANG, Scene, launch_in
 from tests.faults.tap import Passage
@@ -150,17 +151,7 @@ def paused_and_orphaned(scene: Scene) -> None:
 
 def half_a_gang(scene: Scene) -> None:
     """12. Some ranks start. Then the leader dies, and so does the server of the last."""
-    key = new_key()
-
-    def starts_the_last(passage: Passage) -> bool:
-        launch = launch_in(passage.message, key)
-        return launch is not None and (launch.attempt, launch.rank) == (1, 2)
-
-    scene.faults.hold(starts_the_last)
-    job = scene.submit(replace(RESIDENT_GANG, life_s=4.0, restarts=scene.draws.randrange(2)), key)
-    server = scene.held("the order for the last rank", starts_the_last).server
-    if len(scene.starts(key, at_least=2)) > 2:
-        raise Missed("half a gang")
+    job, server = _start_all_but_one(scene, restarts=scene.draws.randrange(2))
     scene.faults.cut_power([server])
     scene.depose()
     scene.faults.release()
@@ -169,3 +160,37 @@ def half_a_gang(scene: Scene) -> None:
     else:
         scene.faults.restart(scene.rig.lab.agents[server])
     scene.until_finished(job)
+
+
+def outage_while_starting(scene: Scene) -> None:
+    """A gang's last server is silent for a few seconds before and after a long outage."""
+    rig, faults = scene.rig, scene.faults
+    with faults.window("no excuse"):
+        job, server = _start_all_but_one(scene, restarts=0)
+    expect("silence", lambda: rig.clients.operator.servers()[server].state == "silent")
+    scene.wait(1.5)
+    followers = rig.others(rig.leader())
+    for replica in rig.replicas:
+        faults.pause_replica(replica, "machine" if replica in followers else "member")
+    scene.wait(BEYOND_EVERY_LEASE_S)
+    for replica in rig.replicas:
+        faults.resume_member(replica)
+    scene.wait(3)
+    faults.release()
+    scene.until_finished(job)
+
+
+def _start_all_but_one(scene: Scene, restarts: int) -> tuple[Job, int]:
+    """A gang, and the server whose order to start is held back."""
+    key = new_key()
+
+    def starts_the_last(passage: Passage) -> bool:
+        launch = launch_in(passage.message, key)
+        return launch is not None and (launch.attempt, launch.rank) == (1, 2)
+
+    scene.faults.hold(starts_the_last)
+    job = scene.submit(replace(RESIDENT_GANG, life_s=4.0, restarts=restarts), key)
+    server = scene.held("the order for the last rank", starts_the_last).server
+    if len(scene.starts(key, at_least=2)) > 2:
+        raise Missed("half a gang")
+    return job, server

@@ -1,0 +1,111 @@
+# Fault testing
+
+The promises had been argued, and checked in simulation, by those who wrote the code. This is the
+independent check: real processes, judged only by what can be seen from outside.
+[The method](../docs/fault-testing.md) is in the docs. This page has the choices, what was found,
+and the numbers.
+
+## Choices
+
+**Judging a paused process.** Start and exit times are not enough for "no slot holds two jobs". A
+killed process writes no exit, and a paused one writes nothing, so the two look alike. Each process
+now locks a file for each of its slots. The kernel holds the lock through a pause, and until the
+last child is dead. The next process on the slot writes down whether it got the lock.
+
+**A job of our own.** The emulated job sends real bytes, and its ranks must meet. That is too heavy
+for ten thousand jobs, and a lost rank would hang the others, which hides a stall that is Hocket's.
+The probe loops through the real gate and sends nothing. So these runs say nothing about speed.
+
+**Partitions in two ways.** Between replicas, a router drops packets. That needs no rules beyond
+`ip rule`, and reaches etcd's own connections. But a dropped packet cannot be chosen by what it says,
+and schedules 4 to 6, 8 to 10 and 12 need just that. So agents go through a relay that ends TLS and
+reads the frames.
+
+**Tripwires.** "Between the commit and the reply" lasts well under a millisecond. No signal from
+outside lands there on purpose. The nodes are started through a wrapper that patches five points,
+at which they kill or pause themselves. Production code has no switch for any of this.
+
+**Linearizability without a search.** A job only moves forward, and the log's position only rises.
+So it is enough that no answer shows less than one that came back before it was asked. That takes
+one sort.
+
+**A schedule must prove that it happened.** Each step waits for evidence, and a run fails if a
+schedule never gets there. This paid at once: see the mistakes below.
+
+## What it found
+
+No run has shown a job lost to a crash, a rank started twice, a shared slot, or an old epoch or
+version accepted. It found four bugs.
+
+| | what happened | found by | fix |
+| --- | --- | --- | --- |
+| P11 | With only the leader's clock two hours behind, every submission was refused for good as "dated in the future": 147 of 147 in 15 s. The leader kept its post. | a random fault on one replica | 04aee89 |
+| P1 | With the leader's clock a month ahead, every finished job was forgotten at once. | the mirror of that case | 04aee89 |
+| P1 | After a blackout the log still had every server as up. For up to a second the new leader placed jobs on servers that had died, and those jobs failed, though they were submitted after the power was back. | separate machines | d68e22a |
+| P1 | A gang is given up if a server stays silent for 15 s. An outage of the store counted towards those seconds, though no agent could report. One gang was stopped 0.7 s after the store came back, and failed, though all its ranks had ended well. | schedule 13, under load | not yet fixed |
+
+The first was missed by the first 466 faults. They asked for progress only after each healing, and
+the healing put the clock right. The `minority` schedule asks for it while the fault lasts, and hit
+the bug within 75 tries.
+
+The third was missed on one machine for two reasons. There the planner took longer to load than the
+replicas took to notice, and the checker excused any job on a server that was still coming back. The
+`cold-start` schedule now lets the planners load first, and excuses nothing. It failed 15 jobs in
+three tries.
+
+The fourth came once in 12,720 jobs. The `outage-while-starting` schedule now aims at it.
+
+Three things cost time, and were reported rather than counted:
+
+- A restore trusts the clock. One that was made while the replicas were a day ahead refused every
+  dated key afterwards (1,008 refusals, and no job ran), even with the clocks put right. A restore
+  is now refused while the clocks disagree (66641a5), and the promises name this exception.
+- A planner that must start anew placed nothing for 11 to 14 s on a crowded machine.
+- By reading: a planner that hangs stopped all placement for 180 s. It is now 20 s (2689af2).
+
+A review of the simulation found that it excused any job that ended as failed. A scheduler that
+stopped sound jobs would have passed. It now asks for a cause (04aee89).
+
+## Mistakes in the test itself
+
+- The first power cut killed a list of processes and then looked for more. A job that was born in
+  between found its gate's memory gone, and looped with no plan: 14 false violations of P4. Now
+  everything is frozen until no new process appears, and only then killed.
+- The 3,000 agents of schedule 16 first ran beside four other clusters, at a load average of over
+  100. They never all connected, and three gangs failed on servers that were merely starved. That
+  schedule now runs alone. The checker was not changed.
+- Schedule 14 first filled the disks and then waited for acknowledgements. None came, since etcd
+  stops on a full disk. It was reported as a miss, and now takes its acknowledgements first.
+- Swapping a disk under a running replica was a wipe and a copy, between which the replica wrote.
+  The copy failed, and a run broke off. The next disk is now mounted whole.
+
+## On 7 separate machines
+
+Three machines ran a replica each, three ran eight agents each, and one ran the load: 20 small jobs
+a second and six gangs, for ten minutes. Nothing was patched. A loss of power dropped every write
+that had not been synced.
+
+- The power went on the leader's machine, and on a replica's and a third of the servers' together.
+- It went on all six at once, nine times. Two of these cuts came while the store was founding its
+  next generation. Each of the other seven came within a second of 13 to 21 acknowledgements. One
+  had slow disks, one had clocks 130 s apart, and after one a replica came back with an old disk.
+- A replica was cut off both ways, and another one way. A third of the servers were cut off for 22 s.
+  A tenth of all packets were lost for 20 s.
+- Schedule 13 was played with a wiped disk. Nothing was answered until the third member was back.
+
+| acknowledged | timed gangs | plan changes | healings | slowest new job after one | violations |
+| --- | --- | --- | --- | --- | --- |
+| 7,695 | 320 | 961 | 13 | 2.5 s | 3 |
+
+No acknowledged job was missing afterwards, and none ran twice. The three violations were the
+third bug above. The run was not repeated on separate machines after its fix.
+
+## On one machine
+
+Each run shared 8 cores with other work, at load averages of 60 to 110 on 32 cores. So the times are
+far slower than a quiet cluster's.
+
+| commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 715de64 | 416 | 12,720 | 1,050 | 2,572 | 1.7 s | 21.7 s | 35.7 s | 1, the fourth bug |
+
