@@ -48,6 +48,10 @@ small holes at the end of every job. So a job is left whole for a second after i
 gone. After that it is *disbanded*: the planner forgets it, and the servers where it lingers count as
 unusable until their ranks are gone.
 
+A gang whose other server stays silent for 15 s is stopped. At first that count ran on through an
+outage of the store, when the replicas had sent every agent away themselves. An independent check
+lost 1 job of 12,720 that way. The count now starts again whenever the leader misses a sweep.
+
 ## What it costs
 
 A launch that is committed while its agent restarts fails, though it never ran. With a disk that may

@@ -17,7 +17,7 @@ from hocket.scheduler import peers, timeouts
 from hocket.scheduler.compaction import Compaction
 from hocket.scheduler.core.commands import Command, Refused, Result
 from hocket.scheduler.core.state import Changes, State
-from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.core.watchdog import SWEEP_S, Watchdog
 from hocket.scheduler.leadership import Leadership
 from hocket.scheduler.log import Log
 from hocket.scheduler.mirror import Mirror
@@ -31,7 +31,6 @@ from hocket.scheduler.timeouts import now_s
 
 logger = logging.getLogger(__name__)
 
-SWEEP_S = 1.0
 CALM_S = 5.0
 
 

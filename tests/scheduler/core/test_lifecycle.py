@@ -112,7 +112,7 @@ def test_a_silent_server_keeps_its_slots_until_it_is_fenced(site: Driver) -> Non
     site.report(0, job, OK)
     watchdog = Watchdog()
     assert not watchdog.overdue(site.state, [], 0.0)
-    site.do(*watchdog.overdue(site.state, [], 1e6))
+    site.do(*watchdog.overdue(site.state, [], 1.0))
     assert JobGone(job, START_S) in site.state.changes.facts
     assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
     assert site.refusal(commands.Fence(1, "earlier", "off")) == "conflict"
@@ -139,6 +139,15 @@ def test_half_a_gang_is_aborted_if_the_other_server_stays_silent(site: Driver) -
     assert site.state_of(job) == "starting"
     site.do(commands.Detached(0, (1,)), commands.AbortGang(job, 1))
     assert (site.state_of(job), site.busy_slots) == ("stopping", [8, 8, 0, 0])
+
+
+def test_the_schedulers_own_absence_does_not_count_against_a_gang(site: Driver) -> None:
+    job = site.submit(PAIR)
+    site.place(job, 0, 1)
+    site.report(0, job)
+    site.do(commands.Detached(0, (1,)))
+    watchdog, looks_s = Watchdog(), [*range(10), *range(30, 50)]
+    assert [now_s for now_s in looks_s if watchdog.overdue(site.state, [], now_s)] == [45]
 
 
 def test_after_a_restore_nothing_runs_again_unasked(site: Driver) -> None:

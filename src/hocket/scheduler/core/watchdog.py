@@ -6,14 +6,19 @@ from hocket.scheduler.core.commands import AbortGang, Command, Detached, Disband
 from hocket.scheduler.core.lifecycle import missing_server
 from hocket.scheduler.core.state import State
 
+SWEEP_S = 1.0  # how often a leader that is in touch looks
 PATIENCE_S: dict[type[Command], float] = {Disband: 1.0, Detached: 1.0, AbortGang: 15.0}
 
 
 class Watchdog:
     def __init__(self) -> None:
         self._since_s: dict[Command, float] = {}
+        self._looked_s = 0.0
 
     def overdue(self, state: State, lost_replicas: Collection[int], now_s: float) -> list[Command]:
+        if now_s - self._looked_s >= 2 * SWEEP_S:
+            self._since_s.clear()  # servers cannot be blamed for the scheduler's own absence
+        self._looked_s = now_s
         self._since_s = {
             remedy: self._since_s.get(remedy, now_s) for remedy in _remedies(state, lost_replicas)
         }
