@@ -25,6 +25,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import astuple
+
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Loops, Slowdown, Trial, at_least
 from hocket.model.cluster import Cluster
@@ -93,12 +95,7 @@ def run(policy: Policy, timing: bool, jobs: list[Emulation], loops: int) -> Run:
 def simulated_mean(run: Run, seed: int) -> float:
     """The simulator's mean slowdown for the same placement, plans and length of time."""
     placements, _, measured = run
-    specs = [
-        JobSpec(job.name, 0, 1, 10**9, profile.iteration_ms, profile.comm_fraction, profile.gbps)
-        for job in placements
-        for profile in [job.profile]
-    ]
-    network = Network(CLUSTER, specs, seed=seed)
+    network = Network(CLUSTER, list(map(_endless, placements)), seed=seed)
     from_ms = min(loops[0].began_ms for loops in measured.values())
     for index, servers in enumerate(placements.values()):
         network.start(index, servers)
@@ -107,6 +104,12 @@ def simulated_mean(run: Run, seed: int) -> float:
         network.replan(index, plan)
     network.run((max(loops[-1].began_ms for loops in measured.values()) - from_ms) / 1000)
     return float((network.now_s * 1000 / network.totals["worth_ms"]).mean())
+
+
+def _endless(job: Emulation) -> JobSpec:
+    accelerators = job.servers * CLUSTER.accelerators_per_server
+    loop_ms, comm_fraction, gbps, jitter = astuple(job.profile)
+    return JobSpec(job.name, 0, accelerators, 10**9, loop_ms, comm_fraction, gbps, jitter=jitter)
 
 
 def _plans(measured: Loops, from_ms: float) -> Iterator[tuple[float, int, Plan]]:

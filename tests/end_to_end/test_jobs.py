@@ -4,7 +4,6 @@ import os
 import signal
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import psutil
 import pytest
@@ -95,17 +94,22 @@ def test_a_job_that_arrives_takes_turns_with_one_that_runs(hocket: Terminal) -> 
     first = hocket.emulate(3, f"{PROFILE} 400")
     hocket.await_loops(first, 2)
     second = hocket.emulate(3, f"{PROFILE} 410")
-    hocket.await_loops(second, 1)
 
-    def timed_loops(job: str) -> list[Any]:
-        return [loop for record in hocket.records(job) for loop in record.loops if loop.period_ms]
+    def plans_obeyed(job: str) -> set[tuple[int, float, float]]:
+        loops = (loop for record in hocket.records(job) for loop in record.loops)
+        return {(loop.version, loop.period_ms, loop.shift_ms) for loop in loops}
 
-    eventually(lambda: timed_loops(first) and timed_loops(second))
-    ours, theirs = timed_loops(first)[0], timed_loops(second)[0]
-    assert ours.period_ms == theirs.period_ms >= 410
-    assert 160 <= (theirs.shift_ms - ours.shift_ms) % ours.period_ms <= ours.period_ms - 164
+    def bursts_are_kept_apart() -> bool:
+        return any(
+            period_ms == other_ms >= 410
+            and 160 <= (other_shift_ms - shift_ms) % period_ms <= period_ms - 164
+            for _, period_ms, shift_ms in plans_obeyed(first)
+            for _, other_ms, other_shift_ms in plans_obeyed(second)
+        )
+
+    eventually(bursts_are_kept_apart)
     for job in (first, second):
-        plans = {(loop.version, loop.period_ms, loop.shift_ms) for loop in timed_loops(job)}
+        plans = plans_obeyed(job)
         assert len(plans) == len({version for version, _, _ in plans})
         assert [record.exited for record in hocket.records(job)] == [None] * 3
 

@@ -32,6 +32,10 @@ class Demo(NamedTuple):
 
 def run_demo(phase_s: float, loopback: bool, tell: Callable[[str], None]) -> Demo:
     tell(f"Starting a lab: a store, 3 replicas and {CLUSTER.servers} servers in racks of 3.")
+    if loopback:
+        tell(
+            "Loopback has no rate limits, so bursts do not slow each other and timing cannot gain."
+        )
     with Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-demo-")), loopback=loopback) as lab:
         trial = Trial(lab)
         tell(f"Submitting {len(JOBS)} jobs that compute, then send real bytes.")

@@ -25,6 +25,7 @@ STEP_MS = 12.0
 MAX_STEP_BYTES = 80_000  # the steps in flight must fit the socket buffers of a default kernel
 STEPS_AHEAD = 3
 CYCLE_BYTES = 100_003
+MAX_SEGMENT_BYTES = 8960  # loopback's own are so large that pacing them cuts a burst short
 SO_MAX_PACING_RATE = 47
 
 Flow = tuple[int, int, float]  # source rank, destination rank, share of what the source sends
@@ -45,6 +46,7 @@ class Gang:
         self._master = _connect(master) if rank else None
         host = self._master.getsockname()[0] if self._master else master[0]
         self.listener = _prompt(socket.create_server((host, 0), backlog=size))
+        self.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_BYTES)
         self.listener.settimeout(MEETING_TIMEOUT_S)
         if self._master:
             self._join(self._master)
