@@ -175,7 +175,10 @@ def outage_while_starting(scene: Scene) -> None:
     scene.wait(BEYOND_EVERY_LEASE_S)
     for replica in rig.replicas:
         faults.resume_member(replica)
-    scene.wait(3)
+    scene.wait(1.5)  # so that the same replica still leads
+    for replica in followers:
+        faults.resume(rig.lab.replicas[replica])
+    scene.wait(1.5)
     faults.release()
     scene.until_finished(job)
 
