@@ -179,8 +179,12 @@ class Network:
             jitter_ms=job.jitter * job.loop_ms,
             may_time=job.may_time,
         )
-        clashes = traffic.clashes(self.traffic, way.lanes, self._shares(way)).items()
-        node.link({self._by_row[row].node: clash for row, clash in clashes if clash > LEAST_CLASH})
+        rivals = {}
+        for row, clash in traffic.clashes(self.traffic, way.lanes, self._shares(way)).items():
+            rival = self._by_row[row]
+            if clash > LEAST_CLASH:
+                rivals[rival.node] = clash * min(1.0, job.cover * rival.job.cover)
+        node.link(rivals)
         return node
 
     def _shares(self, way: Route) -> Floats:
