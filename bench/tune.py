@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from hocket.planner.compiled import Floats
 from hocket.planner.phased import Phased
-from hocket.planner.prices import Prices
+from hocket.planner.prices import UNTIMED, Prices
 from hocket.sim.generator import generate
 from hocket.sim.presets import PRESETS, USUAL_SIZES, Preset
 from hocket.sim.score import guard_use
@@ -70,15 +70,15 @@ def best_fit(seed: int) -> Summary:
     return simulate(generate(preset_for(seed), seed), "best-fit", stride=2 * STRIDE).summary
 
 
-def prices_at(point: Floats) -> Prices:
-    moved = zip(Prices._fields, Prices(), point, strict=True)
+def prices_at(timed: bool, point: Floats) -> Prices:
+    moved = zip(Prices._fields, Prices() if timed else UNTIMED, point, strict=True)
     return Prices(*(old if name in FIXED else old * math.exp(step) for name, old, step in moved))
 
 
 def merit(timed: bool, seed: int, point: Floats) -> float:
     """Points of goodput, less fines for nearing the wait guard and for a long tail."""
     workload = generate(preset_for(seed), seed)
-    planner = Phased(workload.cluster, seed, timed, prices_at(point))
+    planner = Phased(workload.cluster, seed, timed, prices_at(timed, point))
     run = simulate(workload, planner, seed=seed, stride=STRIDE).summary
     guard = guard_use(run, best_fit(seed))
     points = 100 * run.goodput + (40 * run.efficiency if preset_for(seed).load < 0.9 else 0)
@@ -106,7 +106,7 @@ def main() -> None:
             gradient = np.array(slopes) @ nudges / PAIRS / NUDGE**2
             path.append(path[-1] + np.clip(RATE * gradient, -NUDGE, NUDGE))
             print(f"step {step} after {time.monotonic() - began_s:.0f} s", file=sys.stderr)
-    settled = prices_at(np.mean(path[len(path) * 2 // 3 :], axis=0))
+    settled = prices_at(not options.untimed, np.mean(path[len(path) * 2 // 3 :], axis=0))
     print(json.dumps({name: float(f"{price:.3g}") for name, price in settled._asdict().items()}))
 
 

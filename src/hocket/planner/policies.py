@@ -6,12 +6,14 @@ from hocket.planner.baselines import BestFit, FirstFit
 from hocket.planner.cassini import Cassini
 from hocket.planner.phased import Phased
 from hocket.planner.planner import Planner
-from hocket.planner.prices import Prices
+from hocket.planner.prices import UNTIMED, Prices
 
 
 def make_planner(policy: Policy, cluster: Cluster, seed: int = 0) -> Planner:
-    if policy in ("hocket", "hocket-untimed"):
-        return Phased(cluster, seed, policy == "hocket", Prices())
+    if policy == "hocket":
+        return Phased(cluster, seed, may_time=True, prices=Prices())
+    if policy == "hocket-untimed":
+        return Phased(cluster, seed, may_time=False, prices=UNTIMED)
     if policy == "cassini":
         return Cassini(cluster)
     return FirstFit(cluster) if policy == "first-fit" else BestFit(cluster)
