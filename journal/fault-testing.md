@@ -21,7 +21,7 @@ The probe loops through the real gate and sends nothing. So these runs say nothi
 and schedules 4 to 6, 8 to 10 and 12 need just that. So agents go through a relay that ends TLS and
 reads the frames.
 
-**Tripwires.** "Between the commit and the reply" lasts well under a millisecond. No signal from
+**Tripwires.** "Between the commit and the reply" is a few lines of code. No signal from
 outside lands there on purpose. The nodes are started through a wrapper that patches five points,
 at which they kill or pause themselves. Production code has no switch for any of this.
 
@@ -42,18 +42,19 @@ version accepted. It found four bugs.
 | P11 | With only the leader's clock two hours behind, every submission was refused for good as "dated in the future": 147 of 147 in 15 s. The leader kept its post. | a random fault on one replica | 04aee89 |
 | P1 | With the leader's clock a month ahead, every finished job was forgotten at once. | the mirror of that case | 04aee89 |
 | P1 | After a blackout the log still had every server as up. For up to a second the new leader placed jobs on servers that had died, and those jobs failed, though they were submitted after the power was back. | separate machines | d68e22a |
-| P1 | A gang is given up if a server stays silent for 15 s. An outage of the store counted towards those seconds, though no agent could report. One gang was stopped 0.7 s after the store came back, and failed, though all its ranks had ended well. | schedule 13, under load | not yet fixed |
+| P1 | A gang is given up if a server stays silent for 15 s. An outage of the store counted towards those seconds, though no agent could report. One gang was stopped 0.7 s after the store came back, and failed, though all its ranks had ended well. | schedule 13, under load | 5ef8b0c |
 
-The first was missed by the first 466 faults. They asked for progress only after each healing, and
+The first was missed by a run of 466 faults. It asked for progress only after each healing, and
 the healing put the clock right. The `minority` schedule asks for it while the fault lasts, and hit
 the bug within 75 tries.
 
-The third was missed on one machine for two reasons. There the planner took longer to load than the
-replicas took to notice, and the checker excused any job on a server that was still coming back. The
+The third was missed on one machine for two reasons. There the planner was slow to load, so the
+replicas mostly noticed first, and the checker excused any job on a server that was still coming back. The
 `cold-start` schedule now lets the planners load first, and excuses nothing. It failed 15 jobs in
 three tries.
 
 The fourth came once in 12,720 jobs. The `outage-while-starting` schedule now aims at it.
+It failed in three runs of three before the fix, and passes after it.
 
 Three things cost time, and were reported rather than counted:
 
