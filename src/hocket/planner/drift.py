@@ -19,8 +19,8 @@ COLLISION_SPREAD = 1.5  # jitter from a free rival per ms of mean delay; it come
 OVERSHOOT = 2.0  # deviations added to the gap, fitted to simulated pairs: steps overshoot it
 TAIL_COST = 1.5  # periods, on top of the one that a skip loses: it also shows in the tail
 RARE = 0.015  # skips a loop, beyond which the tail is no worse
-SLIP_DEVIATIONS = 3.0
-MOST_SLIP = 0.4  # of the period
+SLIP_DEVIATIONS = 2.0
+LEAST_SLIP, MOST_SLIP = 0.02, 0.4  # of the period
 
 
 class Part(NamedTuple):
@@ -73,7 +73,7 @@ def outlook(
     gap_ms = max(0.0, gap_ms - random_ms)
     absorbed_ms = max(0.0, pad_ms) / next_clash  # the overlap whose delay the padding wins back
     skips = _skip_rate(pad_ms, deviation_ms, gap_ms + absorbed_ms / 2)
-    slip_ms = gap_ms + absorbed_ms + SLIP_DEVIATIONS * deviation_ms
+    slip_ms = gap_ms + absorbed_ms + SLIP_DEVIATIONS * deviation_ms + LEAST_SLIP * own_period_ms
     return max(busy_ms, own_period_ms * (1 + skips)), skips, min(slip_ms, MOST_SLIP * own_period_ms)
 
 
