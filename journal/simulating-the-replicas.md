@@ -20,7 +20,8 @@ and crashes at random). `bench/run faults` and the end-to-end tests cover those.
 ## Results
 
 `bench/run simulation`, 5,000 seeds: 79,714 faults, 22,326 epochs, 175,339 acknowledged jobs, 328,139
-ranks started, and no violation. A seed takes about half a second.
+ranks started, and no violation. A seed takes about half a second. After the stricter checks and the
+fixes below, 3,000 seeds: 47,971 faults, 106,320 acknowledged jobs, and no violation.
 
 The first 200 seeds found one fault, in seed 136. An agent that had not yet registered heard an old
 desired state again, named the wrong incarnation to replace, and was never corrected, because a
