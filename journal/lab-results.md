@@ -74,3 +74,18 @@ shorter, and measures goodput over 13 minutes from the jobs' own records.
 | --- | --- | --- | --- | --- | --- | --- |
 | 0 | `hocket` | 92.3% | 93.3% | 94.2% | 97.9% | 152 s |
 | 0 | `best-fit` | 73.8% | 72.0% | 97.8% | 75.4% | 204 s |
+| 1 | `hocket` | 94.9% | 96.7% | 97.9% | 97.0% | 282 s |
+| 1 | `best-fit` | 77.3% | 77.3% | 98.9% | 78.2% | 318 s |
+| 2 | `hocket` | 94.4% | 96.2% | 95.8% | 98.6% | 134 s |
+| 2 | `best-fit` | 80.6% | 77.1% | 97.8% | 82.4% | 199 s |
+
+Seed 0 ran with the planner of d10e760, and the others at 0ecd521, each once, on four cores of a busy
+machine at real-time priority. No job failed. `hocket` got 1.25, 1.23 and 1.17 times the goodput.
+
+The simulator overstates the gap, by 2 to 5 points. It starts jobs in no time, while a real one spends
+part of a second starting and stopping, in a life of about a minute. That probably explains
+`hocket`'s shortfall. I did not find why `best-fit` did better than simulated in two seeds of three.
+
+This gain comes from placement, and not from timing. On so small a cluster the planner can nearly
+always keep jobs off each other's links. In the simulator, `hocket-untimed` gets 97.4% on seed 1 and
+96.3% on seed 2, which is no less than `hocket`.
