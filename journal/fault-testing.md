@@ -103,10 +103,11 @@ third bug above. The run was not repeated on separate machines after its fix.
 
 ## On one machine
 
-Each run shared 8 cores with other work, at load averages of 60 to 110 on 32 cores. So the times are
+Each run shared 8 cores with other work, at load averages of about 40 to 110 on 32 cores. So the times are
 far slower than a quiet cluster's.
 
 | commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 715de64 | 416 | 12,720 | 1,050 | 2,572 | 1.7 s | 21.7 s | 35.7 s | 1, the fourth bug |
 
+| cad1ed5, the same seed | 483 | 13,191 | 1,192 | 3,034 | 1.9 s | 15.4 s | 17.0 s | 0 |
