@@ -68,3 +68,11 @@ A change marks its job. That job's group and its rivals' groups, 16 jobs at most
 from nothing. A group keeps its old timetable if that is within 0.2% of the new one, and a newcomer
 is fitted into the old one if it can be. Otherwise the new one is turned so that the largest job
 keeps its shift. `bench/run planner` counts the jobs that get a new plan.
+
+| `bench/run planner` | the reference `tallow-full` | 12,000 servers | the same, 22,000 queued | `narrow` |
+| --- | --- | --- | --- | --- |
+| to place and time a job, p99 | 9 ms | 9 ms | 17 ms | 3 ms |
+| others replanned, p99 and most | 0 and 5 | 0 and 1 | 0 and 0 | 2 and 4 |
+| a full re-solve of the timing | 9 ms | 18 ms | 12 ms | 3 ms |
+
+A full re-solve is cheap too, because placement leaves few edges. What locality saves is new plans.

@@ -38,7 +38,7 @@ and each new leader would undo what the last one had learned.
 ## What it costs
 
 `bench/run drift`: a pair with no profile loses 1.9% over 10,000 loops, against 1.4% when told. With
-jitter of 8% it loses 8.3%, against 7.3% for the best fixed setting, found with hindsight.
+jitter of 8% it loses about 8.1%, against 7.3% for the best fixed setting, found with hindsight.
 
 Fuzzing the planner with any facts at all found one real fault here: a reported burst of 1e-309 ms
 gave an infinite rate. A job writes its own reports, so the planner must survive anything in them.

@@ -60,7 +60,7 @@ time limits end soon enough, and its bar keeps rising until it starts. So nobody
 ## When there is room for all
 
 At first the same bar held. In the lab a job then waited 25 minutes with nothing else queued and no
-job about to end. Starting at once instead cost efficiency on a narrow site at 80% load: 93.2%, against
-96.6% for the rule that we kept. The job waits at most twice the time that it would lose, and 27
+job about to end. Starting at once instead cost efficiency on a narrow site at 80% load: 94.5%, against
+99.0% for the rule that we kept. The job waits at most 2.4 times the time that it would lose, and 27
 minutes; not at all if it would lose under 3%; and only if some job is expected to end by then. Fifty
 or more such jobs are a flood, and start in order with little search.

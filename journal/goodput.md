@@ -1,0 +1,113 @@
+# Where goodput goes, and what won it back
+
+"The reference workloads" are four fixed ones on which our targets were set. The presets of the same
+names are generated like them, but have fewer all-to-all jobs than the reference `tallow-full` and are easier. Unless a table says otherwise, tuning runs used a stride of 64.
+
+## The problem
+
+Under best-fit the reference `tallow-full` loses 16.9 points to collisions, 2.2 to jobs overloading
+their own links and 0.5 to idle slots. `narrow` loses 28.2 to collisions. The paper's policy wins
+[almost none of that back](cassini-baseline.md), because most neighbours' loops do not fit. So the
+work is in not having such neighbours, without leaving servers idle in their place.
+
+## The road
+
+| step | `tallow-full` | `narrow` |
+| --- | --- | --- |
+| best-fit | 80.7 | 70.7 |
+| price every waiting job for the holes, with guessed prices | 95.5 | 82.8 |
+| search the prices on `narrow`, with one for ending together | 97.5, guard broken | 96.5 |
+| search them on many kinds of workload (c54b7c2) | 97.0 | 95.7 |
+| [bound the waits by a twin](waiting.md); forgive what a job would cost anywhere; fear collisions more | 97.8 | 96.9 |
+
+The second row was a wrong guess worth keeping. We paid a job for filling servers that were stranded
+behind a busy link, so jobs took those and collided, and left scattered holes for the next. More of
+that price made it worse: 76.6%. A hole lasts until the next departure; a collision lasts a whole job.
+
+## What each part is worth
+
+Each row takes one thing out of the finished planner, with no new tuning. `narrow` is the mean of 16
+fresh workloads, and `tallow-full` of 3 seeds. Differences under 0.3 are noise.
+
+| without | `narrow` | `tallow-full` |
+| --- | --- | --- |
+| nothing | 95.0 | 98.1 |
+| overtaking: only the first in line is considered | 88.6 | 93.2 |
+| most of it: the first 10, not 200 | 94.3 | 97.2 |
+| lining racks up by when their jobs end | 93.2 | 97.2 |
+| prices for pieces and holes | 93.5 | 96.2 |
+| timing | 93.7 | see below |
+| fearing collisions more than they cost | 94.4 | 97.5 |
+| forgiving a job what it would cost on an empty cluster | 87.7 | 97.9 |
+| the search for rank order under the hash | | 97.1 |
+| laying grids by columns | | 97.5 |
+| all candidates but the first | 95.0 | 98.1 |
+| the twin | 95.1 | 98.3 |
+
+On `tallow-pinned`, moving flows as neighbours come and go is worth 0.2 (98.7 against 98.5).
+
+The surprise was lining up. We added it as an afterthought. Time limits are two to four times too
+long, but steadily so, and that is enough to make whole racks fall idle together. With no limits at
+all the term switches itself off. The other surprise is that further candidates earn nothing on
+average: the knapsack's first answer is good. We kept them because they are what spreads an
+all-to-all job that would overload its racks.
+
+## What did not work
+
+All of these are in 3df828b, and each changed goodput on 48 fresh `narrow` workloads by less than 0.1:
+
+- A price for holes that no set of waiting jobs could fill exactly.
+- Counting a link as less taken when its job's loop is a popular one, to invite partners.
+- A bonus for short jobs, a bonus by size, a price for link capacity, and a price for local jobs in
+  racks with a free link.
+
+Weighing a job's own overload two or three times higher gained 0.2 on some kinds and lost it on others.
+We did not build look-ahead by rollouts. Packing is chaotic, and by a rough count one decision would
+need hundreds of them to see through the noise, which is over the time allowed.
+
+## Finding the prices
+
+CMA-ES on a few workloads a generation chased their luck. What worked was to run each random nudge and
+its opposite on the same fresh workload, and follow the mean of many such pairs: `bench/run tune`.
+The training workloads have seeds from 100 up, and the reference `narrow` served only in the first
+search, though we watched all four throughout. The last round of 3,000 runs moved nothing beyond noise, so the prices are at a flat optimum.
+
+`hocket-untimed` has prices of its own, from the same last search on `narrow` as the timed ones. That
+raised it from 93.75 to 93.94 on 48 fresh workloads, and so lowered what we can claim for timing.
+
+## Results
+
+The reference workloads at 1f6a641, as the median and range of 5 seeds, at the default stride
+(`bench/run goodput --workloads ...`). The guard is kept up to 1.
+
+| workload | `hocket` | p99 slowdown | guard use | `hocket-untimed` | `best-fit` | `ideal` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tallow-full` | 97.8 (97.4 to 98.2) | 1.03 | 0.43 at most | 97.8 (97.0 to 98.1) | 80.7 | 99.5 |
+| `tallow-pinned` | 98.4 (98.0 to 98.8) | 1.00 | 0.39 | 98.5 (98.4 to 98.5) | 80.7 | 99.5 |
+| `narrow` | 96.9 (96.5 to 97.1) | 1.09 | 0.46 | 95.4 (94.9 to 95.6) | 70.7 | 98.0 |
+| `tallow-day`, efficiency | 100.0 | 1.00 | 0.07 | 100.0 | 94.0 | 100.0 |
+
+An efficiency of 100.0% looked too good. So a second scorer was written from the file format alone,
+sharing no code, and run on the decision logs at every hour. Its efficiencies agree with the
+simulator's to 0.1 point on all four.
+
+**Timing.** `bench/run timing` has `hocket` lose 36% less than `hocket-untimed` against `ideal`, on 8
+fresh `narrow` workloads (95.2, 94.2 and 97.0). On 40 more (`--seeds 40 --first-seed 200`) it is 38%.
+The gain ran from -0.7 to 2.9 points, and was below zero on 3 of the 40. Timing hardly removes
+collisions, which both avoid: it lets jobs use servers that the untimed planner leaves idle. At the
+reference site it is worth 0.1 point, which is 18% of a loss of half a point.
+
+**Other kinds.** `bench/run general --first-seed 50`, 21 kinds with 2 fresh workloads each, closes
+91% of the gap from `best-fit` to `ideal`. The worst kind is sprayed at 7 to 1, with 68%. No run was
+below best-fit, and none broke the guard.
+
+## What limits it
+
+- **Very large all-to-all jobs** overload their own racks wherever they go. That is most of what is
+  left on the harder kinds, up to 4 points. They are under 1% of jobs, so the 99th percentile hides them.
+- **Small sites with several awkward features at once** do worse than `general` suggests. On 20 such
+  mixtures the guard broke on 3, as often as best-fit breaks it against itself under another seed,
+  but once by half. In earlier runs the share of the gap closed fell as low as 14% there.
+- **`ideal` is not a ceiling.** Its own queue leaves slots idle, and we pass it now and then.
+- **Timing matters only behind thin links.** At the reference site placement avoids nearly every
+  collision, and there is little left to time.
