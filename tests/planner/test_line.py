@@ -1,7 +1,21 @@
 """Who goes next, and why the others wait."""
 
+import pytest
+
 from hocket.model.job import Request
-from hocket.model.planning import JobQueued, QuotaSet, ServerChanged, Waiting
+from hocket.model.planning import (
+    JobGone,
+    JobQueued,
+    QuotaSet,
+    ServerChanged,
+    TimingSwitched,
+    Waiting,
+)
+from hocket.planner.network import Network
+from hocket.planner.placement import Placer
+from hocket.planner.prices import Prices
+from hocket.planner.slots import Slots
+from hocket.planner.twin import Twin
 from tests.planner.driver import Driver, loop, one_spine
 
 HOUR_S = 3600.0
@@ -12,6 +26,11 @@ def full_of_single_servers(racks: int, servers_per_rack: int) -> Driver:
     for server in range(driver.cluster.servers):
         driver.adopt(f"old{server}", (server,), None)
     return driver
+
+
+def twin_of_one_server() -> Twin:
+    cluster = one_spine(1, 1)
+    return Twin(cluster, Placer(cluster, Slots(cluster), Network(cluster, 0), Prices(), 0))
 
 
 def test_small_jobs_share_a_server() -> None:
@@ -88,3 +107,70 @@ def test_a_job_too_large_for_the_servers_that_are_up_holds_up_nobody() -> None:
     driver.tell(JobQueued(Request("small", 8, 9 * HOUR_S)), after_s=9 * HOUR_S)
     assert set(driver.placements) == {"small"}
     assert driver.placements["small"].servers != (0,)
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+def test_jobs_that_share_a_server_cannot_keep_it_for_ever(servers: int) -> None:
+    driver = Driver(one_spine(1, servers))
+    driver.tell(JobQueued(Request("first", 1)))
+    driver.tell(JobQueued(Request("whole", 8 * servers)))
+    while "whole" not in driver.placements:
+        driver.tell(JobQueued(Request(f"small{driver.now_s}", 1, driver.now_s)))
+        driver.end(next(iter(driver.placements)), after_s=200)
+        assert driver.now_s < 8 * HOUR_S
+
+
+def test_a_tenants_later_jobs_cannot_keep_its_quota_from_an_earlier_one() -> None:
+    driver = Driver(one_spine(1, 4))
+    driver.tell(QuotaSet("default", 16), JobQueued(Request("first", 8)))
+    driver.tell(
+        JobQueued(Request("beyond the quota", 24)),
+        JobQueued(Request("large", 16)),
+        JobQueued(Request("later", 8)),
+    )
+    assert set(driver.placements) == {"first"}
+    assert driver.planner.explain("later") == Waiting("quota")
+    assert [decision.job for decision in driver.end("first")] == ["large"]
+
+
+def test_the_time_that_a_restarted_job_ran_does_not_count_as_a_fair_wait() -> None:
+    twin, request = twin_of_one_server(), Request("again", 8)
+    for now_s in (0, 72 * HOUR_S):
+        twin.advance(now_s)
+        twin.tell(JobGone(request.name, now_s))
+        twin.tell(JobQueued(request))
+        twin.advance(now_s)
+        twin.really_started(request.name, now_s)
+    assert (twin.fair_wait_s(request), twin.usual_wait_s(request)) == (0, 0)
+
+
+def test_the_twin_goes_on_after_a_job_that_ends_as_it_starts() -> None:
+    twin, request = twin_of_one_server(), Request("next", 8)
+    twin.tell(JobQueued(Request("instant", 8)))
+    twin.tell(JobQueued(request))
+    twin.really_started("instant", 0)
+    twin.tell(JobGone("instant", 0))
+    twin.advance(0)
+    twin.advance(1)
+    assert twin.fair_wait_s(request) == 1
+
+
+def test_a_clock_that_steps_back_holds_no_job_up() -> None:
+    driver = Driver(one_spine(1, 3))
+    driver.adopt("staying", (0,), None, limit_s=60)
+    driver.adopt("ending", (1,), None)
+    driver.tell(JobQueued(Request("new", 16, 50)), after_s=50)
+    assert [decision.job for decision in driver.end("ending", after_s=-40)] == ["new"]
+
+
+def test_a_job_keeps_its_turn_when_its_timing_is_switched() -> None:
+    driver = Driver(one_spine(2, 3))
+    driver.adopt("stranger", (0, 3), loop(1300, 0.6), limit_s=90 * HOUR_S)
+    driver.adopt("ending", (1,), None, limit_s=300)
+    driver.adopt("staying", (4,), None, limit_s=90 * HOUR_S)
+    driver.tell(JobQueued(Request("new", 16, declared=loop(300, 0.6), time_limit_s=9 * HOUR_S)))
+    before = driver.planner.explain("new")
+    driver.tell(TimingSwitched("new", on=False), after_s=60)
+    after = driver.planner.explain("new")
+    assert isinstance(before, Waiting) and isinstance(after, Waiting)
+    assert after.until_s == before.until_s

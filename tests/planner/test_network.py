@@ -82,3 +82,9 @@ def test_two_free_jobs_are_expected_to_lose_f_squared() -> None:
     assert isinstance(why, Running)
     assert 1 / (1 - why.free_loss) == pytest.approx(1 + 0.45**2)
     assert why.neighbours == dict.fromkeys(range(4), ("other",))
+
+
+def test_where_the_hash_is_unknown_every_flow_between_racks_is_pinned() -> None:
+    driver = Driver(Cluster.regular(2, 4, spines=2, routing="pinned", hash_known=False))
+    driver.tell(JobQueued(Request("all", 64, pattern="all_to_all", declared=loop(500))))
+    assert len(driver.plans["all"].pins) == 2 * 4 * 4

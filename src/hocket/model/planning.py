@@ -96,7 +96,7 @@ class Waiting(Struct, frozen=True, tag=True):
         "slots",  # too few slots are free
         "behind",  # the free slots are kept for `behind`, which goes first
         "fit",  # the free slots would lose `loss` of its time, so it waits for better ones
-        "quota",  # its tenant holds all that it may
+        "quota",  # its tenant holds all that it may, counting its jobs that go first
     ]
     behind: str | None = None
     loss: float | None = None

@@ -41,9 +41,10 @@ class Line:
     def next(self, waiting: Iterable[Request], now_s: float) -> tuple[Request, Candidate] | None:
         if self._slots.free_accelerators == 0:
             return None
-        window = []
+        window: list[Entry] = []
         for request in islice(waiting, WINDOW):
-            if shared := self._placer.shared(request):
+            shared = self._placer.shared(request)
+            if shared and not any(self._needs_shared(entry, request, now_s) for entry in window):
                 return request, shared
             window.append(self._entry(request, now_s))
         if not window or self._slots.idle_servers == 0:
@@ -57,18 +58,25 @@ class Line:
     def why(self, request: Request) -> Waiting | None:
         entry = self._entries.get(request.name)
         first = self._gathering
-        if first and first is not entry and first.request.name in self._entries:
+        if first and first is not entry and first is self._entries.get(first.request.name):
             return Waiting("behind", behind=first.request.name)
         if entry is None or entry.cost is None:
             return None
         lost = entry.candidate.lost if entry.candidate else None
         return Waiting("fit", loss=lost and lost / entry.job.servers, until_s=entry.due_s)
 
+    def _needs_shared(self, entry: Entry, joiner: Request, now_s: float) -> bool:
+        """Whether a job that goes before the joiner cannot start until shared servers empty."""
+        return entry.job.servers > self._slots.unshared_servers and (
+            entry.due_s <= now_s or entry.request.priority > joiner.priority
+        )
+
     def _entry(self, request: Request, now_s: float) -> Entry:
         entry = self._entries.get(request.name)
         if entry is None or entry.request is not request:
             job = self._placer.applicant(request, request.declared)
-            entry = self._entries[request.name] = Entry(request, job, now_s)
+            seen_s = entry.seen_s if entry else now_s
+            entry = self._entries[request.name] = Entry(request, job, seen_s)
         return entry
 
     def _choose(self, window: list[Entry], now_s: float) -> Entry | None:
@@ -83,7 +91,7 @@ class Line:
         first = min((e for e in window if e.request.priority == priority), key=lambda e: e.due_s)
         if room_for_all:
             first.patience_s = worth_waiting_s(first, self._place(first), self._prices)
-            if first.due_s <= now_s + self._placer.next_departure_s:
+            if first.patience_s == 0 or first.due_s <= now_s + self._placer.next_departure_s:
                 return first
         outranks = window[-1].request.priority < priority
         self._gather_for(first if outranks or first.due_s <= now_s else None)

@@ -153,10 +153,11 @@ class Network:
         if not pins(self.fabric, sender.job):
             return Plan(sender.node.turns)
         ends = _ends(sender.flows, sender.servers)
+        cluster = self._cluster
         chosen = (
             Pin(*flow, spine)
             for flow, spine in zip(ends, sender.route.spines.tolist(), strict=True)
-            if spine not in (-1, self._cluster.hashed_spine(*flow))
+            if spine >= 0 and not (cluster.hash_known and spine == cluster.hashed_spine(*flow))
         )
         return Plan(sender.node.turns, tuple(chosen))
 

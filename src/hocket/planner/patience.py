@@ -56,7 +56,7 @@ def set_patience(entries: Sequence[Entry], slots: Slots, twin: Twin, prices: Pri
             most_s = (
                 prices.fair * fair_s + prices.usual * twin.usual_wait_s(request) + prices.grace_s
             )
-            patience_s = min(patience_s, request.submit_s + most_s - entry.seen_s)
+            patience_s = min(patience_s, twin.queued_s(request) + most_s - entry.seen_s)
         entry.patience_s = max(least_s, patience_s)
 
 

@@ -4,7 +4,8 @@ The line picks a job, the placer finds it servers, the network records its arcs,
 it and its neighbours their spines and turns. This module only passes the facts between them.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -75,11 +76,9 @@ class Phased(Planner):
     def decide(self, now_s: float) -> list[Decision]:
         changed, self._relearned = self._relearned + self._upkeep.settle(), []
         self._twin.advance(now_s)
-        most = self.slots.usable_servers * self.cluster.accelerators_per_server
         started: dict[str, Job] = {}
         while len(started) < STARTS_PER_CALL:
-            waiting = (r for r in self.queue if r.accelerators <= most and self.within_quota(r))
-            if (chosen := self._line.next(waiting, now_s)) is None:
+            if (chosen := self._line.next(self._eligible(), now_s)) is None:
                 break
             started[chosen[0].name] = self._start(*chosen, now_s)
             changed += self._upkeep.settle()
@@ -93,6 +92,21 @@ class Phased(Planner):
                 job = self.running[name]
                 decisions.append(Replan(name, self._plan(job), job.profile))
         return decisions
+
+    def _eligible(self) -> Iterator[Request]:
+        """The jobs that could run. A quota is claimed in order, or large jobs would starve."""
+        most = self.slots.usable_servers * self.cluster.accelerators_per_server
+        claimed: Counter[str] = Counter()
+        for request in self.queue:
+            tenant, wanted = request.tenant, request.accelerators
+            if wanted > most:
+                continue
+            if (quota := self._quotas.get(tenant)) is None:
+                yield request
+            elif wanted <= quota:
+                claimed[tenant] += wanted
+                if self._held[tenant] + claimed[tenant] <= quota:
+                    yield request
 
     def _plan(self, job: Job) -> Plan:
         sender = self._network.senders.get(job.request.name)
@@ -153,8 +167,11 @@ class Phased(Planner):
             self._upkeep.changed(sender, self._placer.applicant(job.request, job.profile))
 
     def _why_waiting(self, request: Request) -> Waiting:
-        reason = self._line.why(request) if self.slots.fits(request.accelerators) else None
-        return reason or super()._why_waiting(request)
+        if not self.slots.fits(request.accelerators):
+            return Waiting("slots")
+        if self._quotas.get(request.tenant) is not None and request not in self._eligible():
+            return Waiting("quota")
+        return self._line.why(request) or super()._why_waiting(request)
 
     def _why_running(self, job: Job) -> Running:
         if (sender := self._network.senders.get(job.request.name)) is None:

@@ -1,6 +1,7 @@
 """Which accelerators are free, indexed by rack and by how full each server is."""
 
 from bisect import insort
+from collections import Counter
 
 import numpy as np
 
@@ -15,6 +16,7 @@ class Slots:
         self._free = [set(range(self.width)) for _ in range(cluster.servers)]
         self._unusable: set[int] = set()
         self._shared: list[list[int]] = [[] for _ in range(self.width)]  # by free slots
+        self._small_jobs: Counter[int] = Counter()  # by server, where there are any
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
         self.idle_counts = np.array([len(servers) for servers in self.idle])
         self.idle_servers = cluster.servers
@@ -26,13 +28,25 @@ class Slots:
     def usable_servers(self) -> int:
         return len(self._free) - len(self._unusable)
 
+    @property
+    def unshared_servers(self) -> int:
+        """The usable servers, less those that hold jobs smaller than a server."""
+        return self.usable_servers - len(self._small_jobs)
+
     def take(self, placement: Placement) -> None:
+        if len(placement.slots) < self.width:
+            self._small_jobs[placement.servers[0]] += 1
         for server in placement.servers:
             self._unlist(server)
             self._free[server].difference_update(placement.slots)
             self._list(server)
 
     def release(self, placement: Placement) -> None:
+        if len(placement.slots) < self.width:
+            server = placement.servers[0]
+            self._small_jobs[server] -= 1
+            if not self._small_jobs[server]:
+                del self._small_jobs[server]
         for server in placement.servers:
             self._unlist(server)
             self._free[server].update(placement.slots)

@@ -8,6 +8,7 @@ twin is its fair wait. All of this is an estimate, and a new planner simply begi
 """
 
 import heapq
+import math
 from collections import defaultdict, deque
 from dataclasses import dataclass
 
@@ -38,6 +39,7 @@ RECENT = 10  # jobs of a size, whose fair waits make the usual one
 @dataclass(slots=True)
 class _Life:
     request: Request
+    queued_s: float  # for a job that has come back, later than its submission
     real_start_s: float | None = None
     real_run_s: float | None = None
     twin_start_s: float | None = None
@@ -55,14 +57,17 @@ class Twin:
         self._behind: deque[_Life] = deque()
         self._usual_wait_s: dict[int, float] = defaultdict(float)
         self._undecided = False
+        self._now_s = -math.inf
 
     def tell(self, fact: Fact) -> None:
         match fact:
             case JobQueued(request):
                 self._end(request.name)  # an earlier attempt
-                self._lives[request.name] = _Life(request)
+                self._lives[request.name] = _Life(request, max(request.submit_s, self._now_s))
             case JobAdopted(request, _, started_s):
-                self._lives[request.name] = _Life(request, started_s, None, started_s)
+                self._lives[request.name] = _Life(
+                    request, request.submit_s, started_s, None, started_s
+                )
                 heapq.heappush(self._ends, (started_s, request.name))
             case JobGone(name, at_s):
                 self._really_ended(name, at_s)
@@ -77,29 +82,34 @@ class Twin:
     def really_started(self, name: str, now_s: float) -> None:
         self._lives[name].real_start_s = now_s
 
+    def queued_s(self, request: Request) -> float:
+        return self._lives[request.name].queued_s
+
     def fair_wait_s(self, request: Request) -> float | None:
         """None while the job is still waiting in the twin."""
-        start_s = self._lives[request.name].twin_start_s
-        return None if start_s is None else start_s - request.submit_s
+        life = self._lives[request.name]
+        return None if life.twin_start_s is None else life.twin_start_s - life.queued_s
 
     def usual_wait_s(self, request: Request) -> float:
         """The fair wait of recent jobs of about this size."""
         return self._usual_wait_s[self._size(request)]
 
     def advance(self, now_s: float) -> None:
+        self._now_s = now_s
         while self._ends and self._ends[0][0] <= now_s:
             _, name = heapq.heappop(self._ends)
             if name in self._planner.running:
                 self._review(self._lives[name], now_s)
         if self._undecided:
-            for decision in self._planner.decide(now_s):
+            decisions = self._planner.decide(now_s)
+            self._undecided = self._planner.busy
+            for decision in decisions:
                 assert isinstance(decision, Start)
                 self._start(self._lives[decision.job], decision.placement, now_s)
-            self._undecided = self._planner.busy
 
     def _start(self, life: _Life, placement: Placement, now_s: float) -> None:
         request, size = life.request, self._size(life.request)
-        self._usual_wait_s[size] += (now_s - request.submit_s - self._usual_wait_s[size]) / RECENT
+        self._usual_wait_s[size] += (now_s - life.queued_s - self._usual_wait_s[size]) / RECENT
         life.twin_start_s, life.stretch = now_s, 1 + self._loss(request, placement)
         self._review(life, now_s)
 

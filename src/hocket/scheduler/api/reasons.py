@@ -68,7 +68,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
         case Waiting("quota"):
             return (
                 f"{opening} because {needs} more would put the tenant {job.tenant} over its "
-                "quota. `hocket usage` shows the quota."
+                "quota, counting its jobs that go first. `hocket usage` shows the quota."
             )
         case _:
             return f"{opening} for the planner to look at it."
