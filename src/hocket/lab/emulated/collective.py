@@ -96,8 +96,18 @@ class Stream:
         self._connection.sendall(self._next())
 
     def receive(self) -> None:
-        select.select([self._connection], [], [])  # wakes once a step, and not once a packet
-        if _receive(self._connection, self.step_bytes) != self._next():
+        """Wakes once a step, and not once a packet.
+
+        The kernel may wake it early, and then the mark must come down to what is still missing.
+        """
+        data = b""
+        while missing := self.step_bytes - len(data):
+            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, missing)
+            select.select([self._connection], [], [])
+            if not (more := self._connection.recv(missing, socket.MSG_DONTWAIT)):
+                raise ExchangeError("another rank hung up")
+            data += more
+        if data != self._next():
             raise ExchangeError(f"rank {self._source} sent bytes that are not the expected ones")
 
     def _next(self) -> bytes:
@@ -144,9 +154,7 @@ class Collective:
     def _answer(self, awaited: dict[int, Flow]) -> Stream:
         connection, _ = self._gang.listener.accept()
         (source,) = struct.unpack("!I", _receive(connection, 4))
-        stream = Stream(connection, awaited[source], self._step_bytes, self._gang.seed)
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, stream.step_bytes)
-        return stream
+        return Stream(connection, awaited[source], self._step_bytes, self._gang.seed)
 
 
 def _connect(address: tuple[str, int]) -> socket.socket:
