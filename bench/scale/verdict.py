@@ -42,7 +42,11 @@ def judge(
     made: list[Call[Any]], found: list[checked.Call], seen: list[records.Record]
 ) -> list[str]:
     calls = [*_client_records(made), *found]
-    ended_s = {one.job: one.at_s for one in seen if isinstance(one, records.Ended)}
+    ended_s = {
+        call.job: call.answered_s
+        for call in calls
+        if call.verb == "cancel" and call.seen and call.seen.state == "cancelled"
+    } | {one.job: one.at_s for one in seen if isinstance(one, records.Ended)}
     calls = [
         call
         for call in calls + _missing(calls, found)

@@ -1,18 +1,23 @@
 """The scale benchmark's records reach the checkers in a form in which they can fail."""
 
+import time
+
 import pytest
 
 from bench.scale.records import Audited, Began, Ended, Planned, Record
 from bench.scale.users import Call
-from bench.scale.verdict import judge
+from bench.scale.verdict import REMEMBERED_S, judge
 from hocket.agent.events import Audit, AuditedLaunch
 from hocket.model import api, routes
 from hocket.model.plan import Plan, Turns
 from hocket.model.spec import JobSpec
+from hocket.scheduler.api.jobs import summary
+from hocket.scheduler.core.records import Job
 from tests.faults import records as checked
 
+SPEC = JobSpec(("train",))
 SUBMITTED = Call(
-    routes.SUBMIT, "alice", api.Submission("key", JobSpec(("train",))), "", 1.0, 1.0, 2.0,
+    routes.SUBMIT, "alice", api.Submission("key", SPEC), "", 1.0, 1.0, 2.0,
     api.Acknowledgement("1", duplicate=False),
 )  # fmt: skip
 FOUND = checked.Call("find", "key", 8.0, 9.0, job="1", seen=checked.Seen("running"))
@@ -33,6 +38,17 @@ RUNNING: list[Record] = [accepted(3.0, epoch=2), began(4.0), Planned(4.0, 0, "1"
 def test_a_sound_run_passes_and_a_lost_job_does_not() -> None:
     assert judge([SUBMITTED], [FOUND], RUNNING) == []
     assert judge([SUBMITTED], [], RUNNING)[0].startswith("P1")
+
+
+def test_a_job_cancelled_in_the_queue_may_be_forgotten_only_long_after() -> None:
+    def lost_after(age_s: float) -> bool:
+        at_s = time.time() - age_s
+        job = summary(Job("1", "alice", "key", SPEC, 0, 1.0, True, "cancelled", cancelled=True))
+        cancel = Call(routes.CANCEL, "alice", api.Input(), "1", at_s - 1, at_s - 1, at_s, job)
+        return bool(judge([SUBMITTED, cancel], [], []))
+
+    assert lost_after(REMEMBERED_S - 60)
+    assert not lost_after(REMEMBERED_S + 60)
 
 
 @pytest.mark.parametrize(
