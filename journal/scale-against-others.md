@@ -1,0 +1,53 @@
+# Scale: against the first version, and against Slurm
+
+One machine of 32 cores, 3,000 servers. The old and the new commit ran alternately, three times
+each. To fit the time, the four parts of `bench/run scale` ran at once on 4 to 8 cores each, with
+Slurm on 8 more, and faults came 30 s apart and not 45. So everything here is slower than in
+[the final figures](../docs/scale.md). Every run is listed.
+
+## b881c35 against 0ecd521
+
+b881c35 is the first commit that the benchmark can drive. The newer benchmark drove both.
+
+| | old | new |
+| --- | --- | --- |
+| `acks_per_s`, of 3,000 offered | 2,556, 2,578, 2,575 | 2,992, 2,995, 2,997 |
+| their p99, ms | 6,668, 6,952, 11,833 | 458, 3,027, 2,364 |
+| `ack_p99_ms` | 53, 70, 89 | 24, 130, 19 |
+| `start_p99_ms` | 62, 66, 83 | 43, 250, 28 |
+| `burst_s` | 1.8, 2.4, 1.7 | 1.7, 2.0, 1.4 |
+| `failover_s` | 3.3, 1.8, 3.4 | 1.7, 1.9, 1.6 |
+| `converged_s` | 7.2, 6.7, 6.9 | 4.0, 4.4, 3.6 |
+| `storm_s` | 20.4, cut off, 19.2 | 8.8, 9.3, 8.4 |
+| `disturbed_jobs` | 4, 0, 0 | 0, 0, 0 |
+| `replica_mib` | 687, 650, 660 | 662, 668, 683 |
+| others' median beside a flood, ms | 19,785, 19,726, 18,687 | 79, 99, 57 |
+| others never served | 255, 238, 123 | 0, 0, 0 |
+| leaders deposed by the flood | 4, 3, 5 | 0, 0, 0 |
+
+The second new run was worse than any old one in `ack_p99_ms` and `start_p99_ms`. These are separate
+clusters, so we suspect the machine, but we do not know. The burst and memory did not change beyond
+their spread. A time limit cut off the failovers of one old run in its storm, and of one new run
+before its verdict. All the others had no violations.
+
+## Slurm
+
+Debian's Slurm 22.05.8, with a primary and a backup controller, munge, one real `slurmd` for each
+node, `sched/backfill`, `select/cons_tres` and `topology/tree`. Timeouts and scheduling parameters
+were the defaults (`SlurmctldTimeout` 120 s). It was not tuned.
+
+| | Slurm, 1,000 nodes, six runs | Slurm, 3,000 nodes, one run on a busy machine | Hocket, 3,000, as above |
+| --- | --- | --- | --- |
+| submissions a second | 291 to 387 | 230 | 2,992 to 2,997 |
+| submission to running, median | 1.3 to 1.8 s | 1.6 s | 13 to 19 ms |
+| the same, p99 | 2.8 to 3.0 s | 3.0 s | 28 to 250 ms |
+| a burst of six-node jobs, p99 or last | 3.3 to 29.8 s, for 153 | 7.6 s, for 400 | 1.4 to 2.0 s, for 400 |
+
+With 150 nodes on the busy machine, Slurm's next acknowledgement came 181 s after its primary was
+killed, and 73 of the last 197 acknowledged jobs were gone. That is one run. Hocket took 1.6 to
+1.9 s, and lost none in the two runs that were checked.
+
+This flatters Hocket in three ways. Slurm started real processes, and Hocket's were stood in for.
+Each Slurm submission was a new `sbatch`, 16 at a time, while Hocket's users kept their connections.
+And Slurm's waits are mostly its default timers, which a site can shorten. It flatters Slurm in one:
+its cluster was empty and its submissions were held, while Hocket's was full.
