@@ -103,7 +103,7 @@ third bug above. The run was not repeated on separate machines after its fix.
 
 ## On one machine
 
-Each run shared 8 cores with other work, at load averages of about 40 to 110 on 32 cores. So the times are
+Each run shared 8 cores with other work, at load averages of about 20 to 110 on 32 cores. So the times are
 far slower than a quiet cluster's.
 
 | commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
@@ -111,3 +111,4 @@ far slower than a quiet cluster's.
 | 715de64 | 416 | 12,720 | 1,050 | 2,572 | 1.7 s | 21.7 s | 35.7 s | 1, the fourth bug |
 
 | cad1ed5, the same seed | 483 | 13,191 | 1,192 | 3,034 | 1.9 s | 15.4 s | 17.0 s | 0 |
+| 93e0a7d, a new seed, `--minutes 7` | 442 | 10,426 | 1,011 | 2,410 | 1.8 s | 7.2 s | 10.2 s | 0 |
