@@ -38,7 +38,7 @@ browser:
 	} || echo "There is no Chromium, so the dashboard's tests are skipped: sudo apt-get install chromium"
 
 test: lint .venv/torch browser
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
 
 lint: setup
 	$(BIN)/ruff format --check

@@ -9,6 +9,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
+
 from hocket.agent.keepers import server_marks
 from hocket.agent.marks import kill_marked, remove_channels
 from hocket.model.cluster import Cluster
@@ -159,6 +161,16 @@ class AgentProcess:
         if self.process:
             self.process.kill()
             self.process.wait()
+
+    def lose_power(self) -> None:
+        """Keepers are frozen first, or one could outlive its job and write down how that ended."""
+        assert self.process
+        keepers = psutil.Process(self.process.pid).children()
+        assert keepers
+        for keeper in keepers:
+            keeper.suspend()
+        eventually(lambda: all(keeper.status() == psutil.STATUS_STOPPED for keeper in keepers))
+        self.close()
 
     def close(self) -> None:
         self.kill()

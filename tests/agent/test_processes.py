@@ -143,7 +143,7 @@ def test_after_a_reboot_the_disk_tells_what_ended_and_what_was_lost(
     scheduler.desire(launch("1", "exit 6"), launch("2", "sleep 600", slots=(1,)))
     eventually(lambda: scheduler.rank("2"))
     eventually(lambda: any(b"exited" in path.read_bytes() for path in agent.data.glob("held/*")))
-    agent.close()
+    agent.lose_power()
     agent.start(scheduler)
     assert scheduler.exit_of("1").code == 6
     assert scheduler.exit_of("2").cause == "lost"
