@@ -6,6 +6,7 @@ from hocket.model.job import Request
 from hocket.model.planning import (
     JobGone,
     JobQueued,
+    LinkChanged,
     QuotaSet,
     ServerChanged,
     TimingSwitched,
@@ -16,7 +17,7 @@ from hocket.planner.placement import Placer
 from hocket.planner.prices import Prices
 from hocket.planner.slots import Slots
 from hocket.planner.twin import Twin
-from tests.planner.driver import Driver, loop, one_spine
+from tests.planner.driver import LINK_GBPS, Driver, loop, one_spine
 
 HOUR_S = 3600.0
 
@@ -174,3 +175,14 @@ def test_a_job_keeps_its_turn_when_its_timing_is_switched() -> None:
     after = driver.planner.explain("new")
     assert isinstance(before, Waiting) and isinstance(after, Waiting)
     assert after.until_s == before.until_s
+
+
+def test_a_job_that_could_only_run_across_a_dead_link_waits_for_it_and_holds_up_nobody() -> None:
+    driver = Driver(one_spine(2, 2))
+    link = driver.cluster.uplink(0, 0)
+    driver.tell(LinkChanged(link, 0.0), JobQueued(Request("wide", 32, priority=1)))
+    driver.tell(JobQueued(Request("local", 16)), after_s=HOUR_S)
+    assert set(driver.placements) == {"local"}
+    assert driver.end("local", after_s=900 * HOUR_S) == []
+    assert driver.planner.explain("wide") == Waiting("slots")
+    assert [decision.job for decision in driver.tell(LinkChanged(link, LINK_GBPS))] == ["wide"]

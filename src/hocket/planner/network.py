@@ -12,7 +12,7 @@ from hocket.planner.affinity import Node
 from hocket.planner.applicant import Applicant
 from hocket.planner.circle import in_step
 from hocket.planner.collisions import Cost, cost_of
-from hocket.planner.compiled import Floats, Ints
+from hocket.planner.compiled import Flags, Floats, Ints
 from hocket.planner.fabric import UNKNOWN, fabric_of, lane_capacities
 from hocket.planner.ranks import Flows, Route, pins, route
 from hocket.planner.traffic import MOMENTS
@@ -119,6 +119,12 @@ class Network:
         fabric = self.fabric
         fabric.lane_gbps[:] = lane_capacities(fabric.steering, fabric.spines, self._link_gbps)
         return self.in_racks_of(np.flatnonzero(before != fabric.lane_gbps))
+
+    def cut_off(self) -> Flags:
+        """By rack, whether all its links are down in one direction."""
+        down = np.array(self._link_gbps).reshape(-1, self.fabric.spines, 2) == 0
+        cut_off: Flags = down.all(axis=1).any(axis=1)
+        return cut_off
 
     def in_racks_of(self, lanes: Ints) -> list[Sender]:
         """The jobs that use these lanes or others of the same racks."""

@@ -47,6 +47,7 @@ class Phased(Planner):
         self._placer.may_time = may_time
         self._twin = Twin(cluster, self._placer)
         self._line = Line(self._placer, self._twin, prices)
+        self._cut_off = self._network.cut_off()
         self._upkeep = Upkeep(self._network)
         self._learners = defaultdict[str, Learner](lambda: Learner(usual_profile(cluster).gbps))
         self._relearned: list[str] = []
@@ -65,6 +66,7 @@ class Phased(Planner):
                 for sender in self._network.set_link(link, gbps):
                     self._redraw(sender.node.name)
                     self._upkeep.reroute([sender.node])
+                self._cut_off = self._network.cut_off()
             case TimingSwitched(str(name)):
                 self._redraw(name)
             case TimingSwitched():
@@ -95,7 +97,7 @@ class Phased(Planner):
 
     def _eligible(self) -> Iterator[Request]:
         """The jobs that could run. A quota is claimed in order, or large jobs would starve."""
-        most = self.slots.usable_servers * self.cluster.accelerators_per_server
+        most = self._largest()
         claimed: Counter[str] = Counter()
         for request in self.queue:
             tenant, wanted = request.tenant, request.accelerators
@@ -107,6 +109,11 @@ class Phased(Planner):
                 claimed[tenant] += wanted
                 if self._held[tenant] + claimed[tenant] <= quota:
                     yield request
+
+    def _largest(self) -> int:
+        """The most accelerators that are up and can all reach each other."""
+        usable = self.slots.usable_by_rack
+        return self.slots.width * int(max(usable.max(), usable[~self._cut_off].sum()))
 
     def _plan(self, job: Job) -> Plan:
         sender = self._network.senders.get(job.request.name)
@@ -167,7 +174,7 @@ class Phased(Planner):
             self._upkeep.changed(sender, self._placer.applicant(job.request, job.profile))
 
     def _why_waiting(self, request: Request) -> Waiting:
-        if not self.slots.fits(request.accelerators):
+        if not self.slots.fits(request.accelerators) or request.accelerators > self._largest():
             return Waiting("slots")
         if self._quotas.get(request.tenant) is not None and request not in self._eligible():
             return Waiting("quota")

@@ -19,6 +19,7 @@ class Slots:
         self._small_jobs: Counter[int] = Counter()  # by server, where there are any
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
         self.idle_counts = np.array([len(servers) for servers in self.idle])
+        self.usable_by_rack = self.idle_counts.copy()
         self.idle_servers = cluster.servers
         self.held = np.zeros(cluster.servers, np.bool_)  # by server: usable, and has a job
         self.changes = 0
@@ -54,6 +55,7 @@ class Slots:
 
     def set_usable(self, server: int, usable: bool) -> None:
         self._unlist(server)
+        self.usable_by_rack[self._rack_of[server]] += usable - (server not in self._unusable)
         if usable:
             self._unusable.discard(server)
         else:
