@@ -101,6 +101,24 @@ reference site it is worth 0.1 point, which is 18% of a loss of half a point.
 91% of the gap from `best-fit` to `ideal`. The worst kind is sprayed at 7 to 1, with 68%. No run was
 below best-fit, and none broke the guard.
 
+Last, after all tuning, we changed the reference `tallow-full` in one way at a time. One run each:
+
+| change | best-fit | `hocket` | gap closed | guard use |
+| --- | --- | --- | --- | --- |
+| sprayed | 97.5 | 98.8 | 63% | 0.75 |
+| sprayed at 7 to 1 | 88.4 | 97.1 | 78% | 0.55 |
+| the hash is unknown | 83.3 | 96.2 | 80% | 0.59 |
+| oversubscribed 2 to 1 | 97.1 | 99.7 | 106% | 0.78 |
+| no time limits | 72.7 | 97.3 | 92% | 0.66 |
+| every limit is a week | 72.7 | 96.8 | 90% | 0.45 |
+| no profiles | 83.3 | 97.4 | 87% | 0.40 |
+| rates 30% higher | 76.1 | 95.3 | 82% | 0.50 |
+| 60% more of the jobs all-to-all | 81.7 | 97.3 | 87% | 0.44 |
+| three priorities | 80.8 | 97.8 | 91% | **1.04** |
+
+With priorities, the slowest 1% of single-server jobs waited 38 minutes against a limit of 37. A
+lower priority may not take servers that are being gathered for a higher one, and we left that so.
+
 ## What limits it
 
 - **Very large all-to-all jobs** overload their own racks wherever they go. That is most of what is
