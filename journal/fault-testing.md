@@ -79,6 +79,10 @@ stopped sound jobs would have passed. It now asks for a cause (04aee89).
   stops on a full disk. It was reported as a miss, and now takes its acknowledgements first.
 - Swapping a disk under a running replica was a wipe and a copy, between which the replica wrote.
   The copy failed, and a run broke off. The next disk is now mounted whole.
+- The agent's reboot test killed processes one by one, so a keeper could outlive its job and record
+  its end, which no loss of power allows. Keepers are now frozen first (d277612). An independent check
+  found the assertions unchanged, and that the test still fails if a recorded exit is ignored, or if
+  a vanished job is called a success.
 
 ## On 7 separate machines
 
@@ -99,7 +103,20 @@ that had not been synced.
 | 7,695 | 320 | 961 | 13 | 2.5 s | 3 |
 
 No acknowledged job was missing afterwards, and none ran twice. The three violations were the
-third bug above. The run was not repeated on separate machines after its fix.
+third bug above.
+
+**After the fix,** an independent check made a shorter run at db7e1d0, again on 7 separate machines,
+with the same load for four minutes and the same checkers.
+
+- The leader's machine lost power. The next leader was cut off both ways, and the one after it one way.
+- The power went on all six at once, five times, each within a second of 9 to 12 acknowledgements.
+  Three times the servers came back 8 to 10 s after the replicas, which is the third bug's case.
+- For 18 to 26 s after each of those five, the cut could not excuse a new job's failure. Of the 1,127
+  jobs acknowledged from those times, only those that were written to fail did so.
+
+| acknowledged | timed gangs | plan changes | healings | slowest new job after one | violations |
+| --- | --- | --- | --- | --- | --- |
+| 2,976 | 141 | 373 | 8 | 2.2 s | 0 |
 
 ## On one machine
 
@@ -109,6 +126,5 @@ far slower than a quiet cluster's.
 | commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 715de64 | 416 | 12,720 | 1,050 | 2,572 | 1.7 s | 21.7 s | 35.7 s | 1, the fourth bug |
-
 | cad1ed5, the same seed | 483 | 13,191 | 1,192 | 3,034 | 1.9 s | 15.4 s | 17.0 s | 0 |
 | 93e0a7d, a new seed, `--minutes 7` | 442 | 10,426 | 1,011 | 2,410 | 1.8 s | 7.2 s | 10.2 s | 0 |
