@@ -23,7 +23,7 @@ from tests.faults.checkers import CHECKERS
 from tests.faults.history import History
 
 PROMISES = ("P1", "P2", "P3", "P4", "P5", "P6", "P8", "P9", "P10")
-REMEMBERED_S = 600.0  # the soak fills the history so fast that older jobs may be forgotten
+REMEMBERED_JOBS = 77_000  # finished ones: the history's 150 MB hold 77,950 of this traffic's
 _VERBS: dict[object, checked.Verb] = {routes.STATUS: "status", routes.CANCEL: "cancel"}
 
 
@@ -42,18 +42,28 @@ def judge(
     made: list[Call[Any]], found: list[checked.Call], seen: list[records.Record]
 ) -> list[str]:
     calls = [*_client_records(made), *found]
+    expired_s = _expiries_s(calls, seen)
+    calls = [
+        call
+        for call in calls + _missing(calls, found)
+        if call.code != "not_found" or call.answered_s < expired_s.get(call.job, math.inf)
+    ]
+    history = History([checked.Setup(()), *calls, *_server_records(seen)])
+    return [f"{name}: {what}" for name in PROMISES for what in CHECKERS[name](history)]
+
+
+def _expiries_s(calls: list[checked.Call], seen: list[records.Record]) -> dict[str, float]:
+    """By job, when so many others had finished after it that it may be forgotten."""
     ended_s = {
         call.job: call.answered_s
         for call in calls
         if call.verb == "cancel" and call.seen and call.seen.state == "cancelled"
-    } | {one.job: one.at_s for one in seen if isinstance(one, records.Ended)}
-    calls = [
-        call
-        for call in calls + _missing(calls, found)
-        if call.code != "not_found" or call.sent_s < ended_s.get(call.job, math.inf) + REMEMBERED_S
-    ]
-    history = History([checked.Setup(()), *calls, *_server_records(seen)])
-    return [f"{name}: {what}" for name in PROMISES for what in CHECKERS[name](history)]
+    }
+    for one in seen:
+        if isinstance(one, records.Ended):
+            ended_s[one.job] = max(one.at_s, ended_s.get(one.job, one.at_s))
+    jobs = sorted(ended_s, key=ended_s.__getitem__)
+    return {job: ended_s[later] for job, later in zip(jobs, jobs[REMEMBERED_JOBS:], strict=False)}
 
 
 async def _last_look(rig: Rig, user: str) -> AsyncIterator[checked.Call]:

@@ -1,12 +1,11 @@
 """The scale benchmark's records reach the checkers in a form in which they can fail."""
 
-import time
-
 import pytest
 
+from bench.scale import verdict
 from bench.scale.records import Audited, Began, Ended, Planned, Record
 from bench.scale.users import Call
-from bench.scale.verdict import REMEMBERED_S, judge
+from bench.scale.verdict import judge
 from hocket.agent.events import Audit, AuditedLaunch
 from hocket.model import api, routes
 from hocket.model.plan import Plan, Turns
@@ -40,15 +39,22 @@ def test_a_sound_run_passes_and_a_lost_job_does_not() -> None:
     assert judge([SUBMITTED], [], RUNNING)[0].startswith("P1")
 
 
-def test_a_job_cancelled_in_the_queue_may_be_forgotten_only_long_after() -> None:
-    def lost_after(age_s: float) -> bool:
-        at_s = time.time() - age_s
+@pytest.mark.parametrize("ran", [True, False])
+def test_a_finished_job_may_be_forgotten_only_once_the_history_is_full(
+    ran: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def lost_after(others: int) -> bool:
         job = summary(Job("1", "alice", "key", SPEC, 0, 1.0, True, "cancelled", cancelled=True))
-        cancel = Call(routes.CANCEL, "alice", api.Input(), "1", at_s - 1, at_s - 1, at_s, job)
-        return bool(judge([SUBMITTED, cancel], [], []))
+        cancel = Call(routes.CANCEL, "alice", api.Input(), "1", 4.0, 4.0, 5.0, job)
+        seen = [*RUNNING, Ended(5.0, 0, "1", 1, 0)] if ran else []
+        for other in map(str, range(2, 2 + others)):
+            seen += Began(6.0, 1, other, 1, other, 0, (1,), ()), Ended(7.0, 1, other, 1, 0)
+        broken = judge([SUBMITTED] if ran else [SUBMITTED, cancel], [], seen)
+        return any(sentence.startswith("P1:") for sentence in broken)
 
-    assert lost_after(REMEMBERED_S - 60)
-    assert not lost_after(REMEMBERED_S + 60)
+    monkeypatch.setattr(verdict, "REMEMBERED_JOBS", 3)
+    assert lost_after(2)
+    assert not lost_after(3)
 
 
 @pytest.mark.parametrize(

@@ -13,8 +13,11 @@ from typing import Any, cast
 
 PATIENCE_S = 10.0  # for a handshake, and for a farewell
 RECORD_BYTES = 16 * 1024
+MOST_WASTED_BYTES = 2 * RECORD_BYTES  # of one read: an unfinished record, and hundreds of headers
+MOST_AWAITED = 4096  # with nine bytes, a stranger can make OpenSSL set aside 128 KiB
 
 _threads = ThreadPoolExecutor(4, "handshake")
+_awaited: dict["ThreadedTls", None] = {}  # handshakes in which it is the caller's turn
 
 
 class ThreadedTls(asyncio.Protocol, asyncio.Transport):
@@ -35,8 +38,10 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
         self._deadline = asyncio.get_running_loop().call_later(PATIENCE_S, self.abort)
+        self._await_caller()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        _awaited.pop(self, None)
         self._deadline.cancel()
         if self._step:
             self._step.cancel()
@@ -97,7 +102,16 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
         early, self._early = self._early, b""
         return early
 
+    def _await_caller(self) -> None:
+        """The longest silent goes first. A caller who is waiting for our threads never does."""
+        _awaited[self] = None
+        if len(_awaited) > MOST_AWAITED:
+            oldest = next(iter(_awaited))
+            del _awaited[oldest]
+            oldest.abort()
+
     def _begin_step(self) -> None:
+        _awaited.pop(self, None)
         self._incoming.write(self._take_early())
         self._step = asyncio.get_running_loop().run_in_executor(_threads, self._shake)
         self._step.add_done_callback(self._end_step)
@@ -123,15 +137,29 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
             self._open, self._certificate = True, self._tls.getpeercert()
             self._deadline.cancel()
             self._above.connection_made(self)
-            self._decrypt(self._take_early())
+            self._decrypt(self._incoming.read() + self._take_early())
         elif self._early:
             self._begin_step()
+        else:
+            self._await_caller()
 
     def _decrypt(self, data: bytes) -> None:
-        self._incoming.write(data)
+        """Key updates and one-byte records are so costly that a stranger could stall the loop."""
+        wasted_bytes = 0
+        for start in range(0, len(data), RECORD_BYTES):
+            wasted_bytes += self._incoming.write(data[start : start + RECORD_BYTES])
+            wasted_bytes -= self._deliver()
+            if wasted_bytes > MOST_WASTED_BYTES and not self._certificate:
+                self.abort()
+                return
+
+    def _deliver(self) -> int:
+        """How many bytes went to the protocol above."""
+        plain_bytes = 0
         try:
             while self._incoming.pending and not self.is_closing():
                 if plain := self._tls.read(RECORD_BYTES):
+                    plain_bytes += len(plain)
                     self._above.data_received(plain)
                 else:
                     self.abort()
@@ -139,3 +167,4 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
             pass
         except ssl.SSLError:
             self.abort()
+        return plain_bytes

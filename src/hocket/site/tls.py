@@ -26,6 +26,7 @@ def server_context(site: Site, replica: int, *, browsers: bool = False) -> ssl.S
     context = _context(ssl.PROTOCOL_TLS_SERVER, site.ca_file, credentials)
     context.verify_mode = ssl.CERT_OPTIONAL if browsers else ssl.CERT_REQUIRED
     context.num_tickets = 0
+    context.minimum_version = ssl.TLSVersion.TLSv1_3  # in 1.2, asking to renegotiate can flood us
     return context
 
 
