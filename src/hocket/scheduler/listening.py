@@ -2,17 +2,15 @@
 
 The event loop's own servers accept one connection a turn. A replica that is busy has long turns, so
 it would let in only tens of callers a second just when thousands are waiting. They would give up
-and call again, and it would never recover. For the same reason, a caller that gave up while it
-waited gets no handshake, and takes no place in the turn.
+and call again, and it would never recover.
 """
 
 import asyncio
 import logging
 import socket
 import ssl
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
-from itertools import chain, islice
 from typing import NoReturn
 
 from hocket.scheduler.threaded_tls import ThreadedTls
@@ -20,7 +18,6 @@ from hocket.scheduler.threaded_tls import ThreadedTls
 BACKLOG = 4096
 ACCEPTS_A_TURN = 16  # with many more, turns grow so long that the leader cannot commit
 OUT_OF_FILES_S = 0.1
-TCP_ESTABLISHED = 1
 
 logger = logging.getLogger(__name__)
 
@@ -37,27 +34,21 @@ async def listen(
         with suppress(OSError):
             await loop.connect_accepted_socket(lambda: ThreadedTls(tls, protocol()), caller)
 
+    def take(caller: socket.socket) -> None:
+        task = loop.create_task(connect(caller))
+        arriving.add(task)
+        task.add_done_callback(arriving.discard)
+
     with socket.create_server((host, port), family=family, backlog=BACKLOG) as listener:
         listener.setblocking(False)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         while True:
             try:
-                first, _ = await loop.sock_accept(listener)
-                for caller in islice(_still_there(first, listener), ACCEPTS_A_TURN):
-                    task = loop.create_task(connect(caller))
-                    arriving.add(task)
-                    task.add_done_callback(arriving.discard)
+                take((await loop.sock_accept(listener))[0])
+                for _ in range(ACCEPTS_A_TURN):
+                    take(listener.accept()[0])
             except BlockingIOError:
                 pass
             except OSError as error:
                 logger.warning("Cannot take a connection on port %d: %s.", port, error)
                 await asyncio.sleep(OUT_OF_FILES_S)
-
-
-def _still_there(first: socket.socket, listener: socket.socket) -> Iterator[socket.socket]:
-    """Of the first caller and those that wait behind it, the ones that have not hung up."""
-    for caller in chain([first], (listener.accept()[0] for _ in range(BACKLOG))):
-        if caller.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_ESTABLISHED:
-            yield caller
-        else:
-            caller.close()
