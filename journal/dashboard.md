@@ -59,6 +59,11 @@ Run 1 also ended with 12 violations from the promise checkers, at a load average
 fault inflicted (seed 700324). I had kept only its last line, so I do not know which promise. Run 3 is
 the same seed on later code, and had none. That does not explain the 12.
 
+An independent check tried that seed twice on that code (b8759a0) and twice on later code, on three
+cores and without the browser. While 20,000 or 30,000 jobs were submitted, and after, it paused one
+replica, all three, or some of the agents, for 4 to 42 s at a time. All four runs had no violation.
+The 12 remain unexplained.
+
 ## What looking at it changed
 
 - The map first called a link "taking turns" if all its jobs had plans. But two timed jobs from
