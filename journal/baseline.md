@@ -26,7 +26,8 @@ The four reference workloads, seed 0, one run each:
 | | `best-fit` | 86.36% | 91.91% | 93.96% | 1.404 | 91 s | 4 ms |
 
 The decision times are wall time on a machine with more work than cores, so they are too high. To
-compare decision times, run both commits alternately on a quiet one. The wait guard was not checked.
+compare decision times, run both commits alternately on a quiet one, as [we later did](goodput.md#against-the-baseline).
+The wait guard was not checked.
 
 ## The lab
 

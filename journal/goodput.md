@@ -119,6 +119,31 @@ Last, after all tuning, we changed the reference `tallow-full` in one way at a t
 With priorities, the slowest 1% of single-server jobs waited 38 minutes against a limit of 37. A
 lower priority may not take servers that are being gathered for a higher one, and we left that so.
 
+## Against the baseline
+
+[The baseline](baseline.md), 2ec0adc, and 9af3d1f ran in turn on an otherwise idle machine of 32 virtual
+cores: `hocket simulate WORKLOAD --seed S`, the four reference workloads side by side, after a run
+to compile. Each cell is the median and range of seeds 0 to 2.
+
+| workload | commit | goodput | p99 slowdown | p99 decision, ms | in the planner, s |
+| --- | --- | --- | --- | --- | --- |
+| `tallow-full` | 2ec0adc | 95.2 (95.2 to 95.8) | 1.18 (1.17 to 1.21) | 56 (45 to 171) | 18 (15 to 25) |
+| | 9af3d1f | 97.7 (97.4 to 98.1) | 1.03 (1.02 to 1.06) | 11 (10 to 12) | 26 (25 to 30) |
+| `tallow-pinned` | 2ec0adc | 98.4 (98.1 to 98.8) | 1.05 (1.04 to 1.05) | 40 (32 to 41) | 16 (15 to 17) |
+| | 9af3d1f | 98.2 (98.0 to 98.5) | 1.00 (1.00 to 1.01) | 17 (15 to 17) | 27 (26 to 30) |
+| `narrow` | 2ec0adc | 94.8 (94.7 to 95.3) | 1.27 (1.20 to 1.29) | 83 (73 to 106) | 2.9 (2.4 to 3.3) |
+| | 9af3d1f | 96.9 (96.5 to 97.1) | 1.09 (1.08 to 1.13) | 5.4 (4.7 to 7.3) | 2.7 (2.6 to 3.3) |
+| `tallow-day`, efficiency | 2ec0adc | 99.8 (99.8 to 100.0) | 1.00 | 5.1 (4.7 to 5.4) | 4.0 (3.8 to 4.6) |
+| | 9af3d1f | 100.0 | 1.00 | 1.9 (1.8 to 2.2) | 16 (14 to 18) |
+
+Goodput rose by 2.5 points on `tallow-full` and 2.1 on `narrow`. On `tallow-pinned` it did not rise:
+the median is a little lower, within the baseline's range. On `tallow-day` it is unchanged. The
+median decision is as it was, at 1.3 to 2.1 ms, and 0.5 to 0.7 ms on `tallow-day`.
+
+The cost is the planner's total time, which grew by about half or more on the two full sites and nearly
+fourfold on `tallow-day`. The two commits' clocks differ: the baseline reads the wall clock, and 9af3d1f
+its thread's processor time. That can only favour 9af3d1f, though it should do so little on an idle machine.
+
 ## What limits it
 
 - **Very large all-to-all jobs** overload their own racks wherever they go. That is most of what is

@@ -31,9 +31,22 @@ loop, and the jobs still skipped turns, which is why the tail is no better.
 
 The jitter is in the compute. Sixteen ranks multiplied matrices at once on virtual cores, which may
 share real ones. On a busy machine the same step, alone on its own cores and with no network, wandered
-from 161 to 305 ms. There timing lost: 0.955 in a run of 100 steps. I expect one run at a time on a
-quiet machine to have less jitter and more gain, but have not measured that. The job was not padded
+from 161 to 305 ms. There timing lost: 0.955 in a run of 100 steps. The job was not padded
 with sleep to steady it, since its point is to be real.
+
+I expected one run at a time to have less jitter and more gain. Three runs of 250 steps, each alone
+on an idle machine of 32 virtual cores, at 9af3d1f:
+
+| seed | free, ms | timed, ms | `mean_gain` | `p99_gain` | learned jitter |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 505 | 440 | 1.148 | 0.93 | 3.0%, 8.4% |
+| 1 | 501 | 466 | 1.076 | 0.85 | 7.8%, 9.6% |
+| 2 | 515 | 495 | 1.041 | 0.84 | 16.6%, 14.8% |
+
+**The target is still missed.** One run of the three reached it, and the median, 1.076, is the same
+as side by side. The tail was worse with timing in all three. So my guess was wrong: the other runs
+were not the main source of jitter. The gain does fall as the jitter rises, but three runs, with
+different batches, do not show that this is the cause.
 
 ## What went wrong first
 
