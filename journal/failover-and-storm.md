@@ -72,6 +72,57 @@ and about a thousand of the users' connections arrive at two replicas. With five
 3.7 s. The storm at 3,000 takes 4.0 to 7.3 s against 5, and the first 1.6 to 3.4 s pass before the
 first acknowledgement, in starting Python and reading the state.
 
+## Was the load generator the limit?
+
+We guessed so, since it had shared 8 cores with everything else. On 14 to 20 cores of another
+machine, [the figures were far worse](../docs/scale.md#more-cores-do-not-help). At 12,000 servers a
+replica's main thread there was half busy with no submissions, and 75 to 95% busy with 500 a second.
+After a kill the two survivors stayed at about 90%. In a profile, a third of that went to ordinary
+messages from agents, such as pings and telemetry, and no single function stood out.
+
+So little is left for handshakes, and it feeds on itself. Of 4,000 agents, 2,700 gave up after
+3.5 s and called again, and 2,200 gave up a second time. Each replica's handshake threads kept
+half a core busy, while the number of its connections hardly grew.
+
+We tried closing a caller that has already hung up, with no handshake (aa17930). After a kill, only
+about 160 agents gave up twice, in the one run where we counted. At 12,000 servers:
+
+| | without, three runs | with, two runs |
+| --- | --- | --- |
+| `converged_s`, leader killed | 17.5, 19.1, 19.0 | 14.3, 17.0 |
+| `converged_s`, leader paused | 24.5, 28.5, 31.5 | 22.9, 26.2 |
+| `storm_s` | 25.6, 22.5, 18.0 | 24.2, 22.9 |
+| `failover_s` | 3.0, 6.4, 2.6 | 11.4, 2.4 |
+| `disturbed_jobs` | 0, 2, 0 | 8, 0 |
+
+One run with it at 3,000 servers, on 10 cores, gave 3.7, 4.3, 10.5, 1.8 and 0. Runs overlapped, one
+filling its cluster while another met its faults. None broke a promise.
+
+It may gain a seventh in a failover, but that is within the spread, so we took it out. It deserves
+more runs on a quiet machine. The larger step is to lighten the steady load: every replica records
+the telemetry of every job, and nine in ten of those never meet the network.
+
+The `failover_s` of 13.5 is still untraced. It equals the 12 s of load plus the 1.5 s for which a
+user waits on a paused replica, so it may be one late caller and no outage. We did not confirm that.
+
+## Who is disturbed
+
+We suspected that a new leader's planner, which has forgotten what it measured, replans steady jobs.
+So we ran the planner alone, on the benchmark's jobs and telemetry at 3,000 servers, for 30 seeds.
+We counted new plans over 132 s, beginning a minute after the jobs started.
+
+| | runs with any | new plans |
+| --- | --- | --- |
+| one planner throughout | 10 of 30 | 68 |
+| a new planner three times | 5 of 30 | 31 |
+
+The guess was wrong. Adopting jobs replanned nobody, in 90 tries, and no job that declared its true
+profile had it changed. Each case began with a job that had declared nothing. Its first profile
+comes from 12 loops, and had its compute wrong by 0.7 to 2.6%. When that is put right, up to 10 jobs
+that share links with it get new turns at once. The benchmark counts those, if a fault came shortly
+before. The 2 and the 8 above fit this: each was one group, replanned in one moment, and none was
+stopped. We left the learner alone, since the corrections are right.
+
 ## The checkers
 
 The soak at 3,000 servers ended with 40 violations. The 20 that were printed were all "acknowledged,
