@@ -56,3 +56,10 @@ lost 1 job of 12,720 that way. The count now starts again whenever the leader mi
 
 A launch that is committed while its agent restarts fails, though it never ran. With a disk that may
 be old, "I never heard of it" proves nothing.
+
+## An agent left with a replica that had stopped
+
+The restore test once hung for good. A replica starts afresh after a restore, and closes its sessions.
+One agent's handshake ended just after that, so it joined the old replica, which answered its pings
+for ever and told it nothing. Its server was never used again. A replica must now be in touch with
+the log for every message from an agent, and not only for the first.

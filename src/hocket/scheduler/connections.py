@@ -82,7 +82,7 @@ class AgentConnection(_Framed[FromAgent]):
 
     def opened(self, credential: Credential) -> bool:
         self._credential, identity = credential, credential.identity
-        if identity.role == "server" and self._replica.ready and self._is_admitted():
+        if identity.role == "server" and self._is_admitted():
             self._session = self._replica.sessions.open(identity.number, self)
         return self._session is not None
 
@@ -93,7 +93,8 @@ class AgentConnection(_Framed[FromAgent]):
             self.close()
 
     def _is_admitted(self) -> bool:
-        return self._door.admits(self._credential, self._replica.clock())
+        """Asked of every message: a handshake can end after its replica has closed all sessions."""
+        return self._replica.ready and self._door.admits(self._credential, self._replica.clock())
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
