@@ -120,11 +120,17 @@ with the same load for four minutes and the same checkers.
 
 ## On one machine
 
-Each run shared 8 cores with other work, at load averages of about 20 to 110 on 32 cores. So the times are
-far slower than a quiet cluster's.
+The first three runs shared 8 cores with other work, at load averages of about 20 to 110 on 32 cores.
+The fourth had 18 cores, at about 18. So the times are far slower than a quiet cluster's.
 
 | commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 715de64 | 416 | 12,720 | 1,050 | 2,572 | 1.7 s | 21.7 s | 35.7 s | 1, the fourth bug |
 | cad1ed5, the same seed | 483 | 13,191 | 1,192 | 3,034 | 1.9 s | 15.4 s | 17.0 s | 0 |
 | 93e0a7d, a new seed, `--minutes 7` | 442 | 10,426 | 1,011 | 2,410 | 1.8 s | 7.2 s | 10.2 s | 0 |
+| 40e4db4, seed 370010 | 763 | 17,528 | 1,811 | 4,552 | 1.7 s | 7.7 s | 10.6 s | 0 |
+
+The fourth was an independent check, run once. Every schedule reached its situation at the first try.
+Each of P1 to P12 has a checker that it applied. Some of the fine print has none in these runs: the
+expiry of keys, who may do what, the refusal to fence a server that answers, and that a full store
+still answers reads. Calls are held to their client's time limit, and not to the promised 5 s.
