@@ -134,3 +134,7 @@ The fourth was an independent check, run once. Every schedule reached its situat
 Each of P1 to P12 has a checker that it applied. Some of the fine print has none in these runs: the
 expiry of keys, who may do what, the refusal to fence a server that answers, and that a full store
 still answers reads. Calls are held to their client's time limit, and not to the promised 5 s.
+
+One fix to agents' connections landed during that run (4d9d568). It had only short runs: schedules 1,
+2, 3, 6, 12, 13-old, 14, `rolling-restart`, `cold-start` and `outage-while-starting`, with 36 faults,
+638 jobs and no violation.
