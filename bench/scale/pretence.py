@@ -26,7 +26,7 @@ from hocket.agent.events import (
 from hocket.agent.loops import summarise, timing_of
 from hocket.gate.channel import Loop
 from hocket.gate.rule import NO_TURN, next_turn
-from hocket.model.job import Profile
+from hocket.model.job import BYTES_PER_GBIT_MS, Profile
 from hocket.model.messages import Exit, Launch, LogChunk, Measurement, ReadLog
 
 TERMINATED = 143
@@ -69,7 +69,7 @@ class _Rank:
             drift_ms = max(0.0, began_ms - shift_ms - turn * period_ms)
             skips = 0 if self._turn == NO_TURN else turn - self._turn - 1
             self._turn = turn
-        hold_ms, sent_bytes = began_ms - arrived_ms, profile.gbps * burst_ms / 8e-6
+        hold_ms, sent_bytes = began_ms - arrived_ms, profile.gbps * burst_ms * BYTES_PER_GBIT_MS
         return Loop(
             number, version, began_ms, compute_ms, hold_ms, burst_ms, drift_ms, skips, sent_bytes
         )

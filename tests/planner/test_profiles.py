@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from hocket.model.job import Profile, Report
-from hocket.planner.profiles import BYTES_PER_GBIT_MS, Learner
+from hocket.model.job import BYTES_PER_GBIT_MS, Profile, Report
+from hocket.planner.profiles import Learner
 
 TRUTH = Profile(500, 0.4, 300)
 

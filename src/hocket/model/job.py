@@ -7,6 +7,7 @@ from msgspec import Struct
 Pattern = Literal["ring", "grid", "all_to_all"]
 
 DEFAULT_JITTER = 0.02
+BYTES_PER_GBIT_MS = 125_000  # what 1 Gbit/s carries in a millisecond
 
 
 class Profile(Struct, frozen=True, gc=False):

@@ -15,13 +15,12 @@ from statistics import median
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import DEFAULT_JITTER, Profile, Report
+from hocket.model.job import BYTES_PER_GBIT_MS, DEFAULT_JITTER, Profile, Report
 
 LOOPS_PER_STRETCH = 12
 STRETCHES = 24  # remembered
 RECENT = 3  # stretches that must agree that the loop has changed
 LEAST_JITTER = 0.003
-BYTES_PER_GBIT_MS = 125_000
 
 _LEAST_BURST_MS = 0.001
 _DEVIATIONS = 4.5  # beyond which a difference is not chance

@@ -15,7 +15,7 @@ import numpy as np
 from hocket.gate.rule import NO_TURN
 from hocket.model.cluster import Cluster
 from hocket.model.flows import link_shares
-from hocket.model.job import Report
+from hocket.model.job import BYTES_PER_GBIT_MS, Report
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.sim.network import state as arrays
 from hocket.sim.network.loops import NOBODY, NORMALS, advance, halt, launch
@@ -24,7 +24,6 @@ from hocket.sim.network.wiring import rewire
 from hocket.sim.workload import JobSpec
 
 LOOPS_PER_REPORT = 32
-BYTES_PER_GBIT_MS = 125_000
 _NORMALS = np.array([NormalDist().inv_cdf((i + 0.5) / NORMALS) for i in range(NORMALS)])
 
 
