@@ -1,7 +1,7 @@
 """The shape of a site: servers in racks, and a link each way between every rack and spine."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal, Self
 
 from msgspec import Struct
@@ -68,6 +68,9 @@ class Cluster(Struct, frozen=True):
         for server, rack in enumerate(self.rack_of):
             racks[rack].append(server)
         return racks
+
+    def racks_of(self, servers: Iterable[int]) -> set[int]:
+        return {self.rack_of[server] for server in servers}
 
     def uplink(self, rack: int, spine: int) -> int:
         return (rack * self.spines + spine) * 2

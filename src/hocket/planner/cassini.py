@@ -157,7 +157,7 @@ class Cassini(BestFit):
             if sum(map(len, idle)) < wanted:
                 return
             servers = tightest_racks(idle, wanted)
-            if (racks := len({rack_of[server] for server in servers})) > fewest:
+            if (racks := len(self.cluster.racks_of(servers))) > fewest:
                 return
             yield servers
             idle[rack_of[servers[-1]]], fewest = [], racks

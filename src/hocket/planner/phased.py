@@ -141,7 +141,7 @@ class Phased(Planner):
         request, network, servers = job.request, self._network, np.array(job.placement.servers)
         self._line.forget(request.name)
         self._placer.lifetimes.started(request, job.placement, job.started_s)
-        if len({self.cluster.rack_of[server] for server in job.placement.servers}) > 1:
+        if len(self.cluster.racks_of(job.placement.servers)) > 1:
             applicant = self._placer.applicant(request, job.profile)
             flows = flows_of(request.pattern, len(servers), request.stages)
             route = network.route(

@@ -153,7 +153,7 @@ class Twin:
     def _loss(self, request: Request, placement: Placement) -> float:
         """What the job's arrival costs the twin, as a share of the job's own time."""
         network, servers = self._network, np.array(placement.servers)
-        if len({self._cluster.rack_of[server] for server in placement.servers}) == 1:
+        if len(self._cluster.racks_of(placement.servers)) == 1:
             return 0.0
         job = self._placer.applicant(request, request.declared)._replace(lifetime_s=1.0)
         flows = flows_of(request.pattern, len(servers), request.stages)

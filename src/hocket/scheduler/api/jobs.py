@@ -109,7 +109,7 @@ async def why(call: Call[api.Input]) -> api.Why:
     answer = api.Why(
         job=detail(replica, job),
         explanation=explanation,
-        racks=sorted({cluster.rack_of[server] for server in servers}),
+        racks=sorted(cluster.racks_of(servers)),
         shared_links=[
             api.SharedLink(link, cluster.link_name(link), jobs)
             for link, jobs in sorted(neighbours.items())
