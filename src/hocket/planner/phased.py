@@ -4,7 +4,7 @@ The line picks a job, the placer finds it servers, the network records its arcs,
 it and its neighbours their spines and turns. This module only passes the facts between them.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
@@ -96,19 +96,8 @@ class Phased(Planner):
         return decisions
 
     def _eligible(self) -> Iterator[Request]:
-        """The jobs that could run. A quota is claimed in order, or large jobs would starve."""
         most = self._largest()
-        claimed: Counter[str] = Counter()
-        for request in self.queue:
-            tenant, wanted = request.tenant, request.accelerators
-            if wanted > most:
-                continue
-            if (quota := self._quotas.get(tenant)) is None:
-                yield request
-            elif wanted <= quota:
-                claimed[tenant] += wanted
-                if self._held[tenant] + claimed[tenant] <= quota:
-                    yield request
+        return self._claim_quotas(request for request in self.queue if request.accelerators <= most)
 
     def _largest(self) -> int:
         """The most accelerators that are up and can all reach each other."""
@@ -176,7 +165,7 @@ class Phased(Planner):
     def _why_waiting(self, request: Request) -> Waiting:
         if not self.slots.fits(request.accelerators) or request.accelerators > self._largest():
             return Waiting("slots")
-        if self._quotas.get(request.tenant) is not None and request not in self._eligible():
+        if request.tenant in self._quotas and request not in self._eligible():
             return Waiting("quota")
         return self._line.why(request) or super()._why_waiting(request)
 

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -53,7 +54,7 @@ class Planner(ABC):
         self.running: dict[str, Job] = {}
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
-        self._quotas: dict[str, int | None] = {}
+        self._quotas: dict[str, int] = {}
         self._held: Counter[str] = Counter()
 
     @abstractmethod
@@ -73,7 +74,9 @@ class Planner(ABC):
                     self._held[job.request.tenant] -= job.request.accelerators
             case ServerChanged(server, usable):
                 self.slots.set_usable(server, usable)
-            case QuotaSet(tenant, accelerators):
+            case QuotaSet(tenant, None):
+                self._quotas.pop(tenant, None)
+            case QuotaSet(tenant, int(accelerators)):
                 self._quotas[tenant] = accelerators
             case TimingSwitched(None, on):
                 self.timing_on = on
@@ -88,9 +91,22 @@ class Planner(ABC):
             return self._why_waiting(request) if self.within_quota(request) else Waiting("quota")
         return self._why_running(self.running[name]) if name in self.running else None
 
-    def within_quota(self, request: Request) -> bool:
+    def within_quota(self, request: Request, claimed: int = 0) -> bool:
+        """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
         quota = self._quotas.get(request.tenant)
-        return quota is None or self._held[request.tenant] + request.accelerators <= quota
+        return quota is None or self._held[request.tenant] + claimed + request.accelerators <= quota
+
+    def _claim_quotas(self, requests: Iterable[Request]) -> Iterator[Request]:
+        """Those within quota if each claims its share in order, or large jobs would starve."""
+        claimed: Counter[str] = Counter()
+        for request in requests:
+            tenant = request.tenant
+            if tenant not in self._quotas:
+                yield request
+            elif request.accelerators <= self._quotas[tenant]:
+                if self.within_quota(request, claimed[tenant]):
+                    yield request
+                claimed[tenant] += request.accelerators
 
     def _why_waiting(self, request: Request) -> Waiting:
         if not self.slots.fits(request.accelerators):
