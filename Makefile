@@ -15,10 +15,8 @@ setup: .venv/ready .venv/compiled
 	@$(BIN)/python -m hocket.scheduler.store.programs
 	@touch $@
 
-# Numba's cache does not notice a change to a function called from another file.
-.venv/compiled: .venv/ready $(shell grep -rlE '^@(compiled|vectorized)' --include='*.py' src/hocket/planner)
+.venv/compiled: .venv/ready $(shell grep -l 'planner.compiled\|numba' src/hocket/planner/*.py)
 	@echo "Compiling the planner's inner loops. This takes about a minute."
-	@rm -f src/hocket/planner/__pycache__/*.nb[ci]
 	@$(BIN)/python -m hocket.planner.warm
 	@touch $@
 

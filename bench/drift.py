@@ -17,9 +17,9 @@ from hocket.cli.output import print_table
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import Decision, Fact, JobAdopted, JobQueued, Start, TimingSwitched
+from hocket.planner.compiled import Records
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
-from hocket.sim.network.state import Records
 from hocket.sim.score import slowdowns
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import Change, Checkpoint, JobSpec, Workload

@@ -10,9 +10,9 @@ import numpy as np
 
 from hocket.model.errors import HocketError
 from hocket.model.plan import Plan
+from hocket.planner.compiled import Records
 from hocket.sim.events import Event, Finished, Planned, Started
 from hocket.sim.network.network import Network
-from hocket.sim.network.state import Records
 from hocket.sim.workload import Workload
 
 

@@ -7,7 +7,7 @@ from typing import Self
 import numpy as np
 from msgspec import Struct, structs
 
-from hocket.sim.network.state import Records
+from hocket.planner.compiled import Records
 from hocket.sim.playback import Playback
 from hocket.sim.workload import JobSpec
 

@@ -1,12 +1,12 @@
 """Each job's next event, in a tournament tree: leaves are jobs, and node 1 holds the earliest."""
 
-from hocket.sim.network.compiled import compiled
+from hocket.planner.compiled import inlined
 from hocket.sim.network.state import State
 
 ROOT = 1
 
 
-@compiled
+@inlined
 def schedule(state: State, job: int, at_ms: float) -> None:
     node = len(state.due_ms) // 2 + job
     state.due_ms[node], state.due_job[node] = at_ms, job

@@ -3,8 +3,8 @@
 import math
 
 from hocket.gate import rule
+from hocket.planner.compiled import entry_point, inlined
 from hocket.sim.network.agenda import ROOT, schedule
-from hocket.sim.network.compiled import compiled, entry_point
 from hocket.sim.network.sharing import begin_burst, end_burst
 from hocket.sim.network.state import ABSENT, BURSTING, COMPUTING, ENDING, HOLDING, State
 
@@ -12,7 +12,7 @@ NOBODY = -1
 NORMALS = 1 << 16  # evenly spaced quantiles, of which each loop draws one
 _MULTIPLIER, _INCREMENT = 6364136223846793005, 1442695040888963407  # Knuth's, modulo 2^64
 
-_next_turn = compiled(rule.next_turn)
+_next_turn = inlined(rule.next_turn)
 
 
 @entry_point
@@ -47,7 +47,7 @@ def halt(state: State, job: int) -> None:
     schedule(state, job, math.inf)
 
 
-@compiled
+@inlined
 def _begin_loop(state: State, job: int, now_ms: float) -> None:
     loop = state.loops[job]
     loop.began_ms = now_ms
@@ -70,7 +70,7 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
     schedule(state, job, now_ms + compute_ms)
 
 
-@compiled
+@inlined
 def _pass_gate(state: State, job: int, now_ms: float) -> bool:
     loop = state.loops[job]
     loop.at_gate_ms, loop.skipped = now_ms, 0
@@ -87,7 +87,7 @@ def _pass_gate(state: State, job: int, now_ms: float) -> bool:
     return False
 
 
-@compiled
+@inlined
 def _account_loop(state: State, job: int, now_ms: float) -> None:
     loop, total, tally = state.loops[job], state.totals[job], state.tallies[job]
     compute_ms = loop.at_gate_ms - loop.began_ms
@@ -116,7 +116,7 @@ def _account_loop(state: State, job: int, now_ms: float) -> None:
         tally.drift_ms += loop.burst_began_ms - loop.shift_ms - loop.last_turn * loop.period_ms
 
 
-@compiled
+@inlined
 def _account_last_share(state: State, job: int, now_ms: float) -> None:
     loop, total = state.loops[job], state.totals[job]
     total.elapsed_ms += now_ms - loop.began_ms

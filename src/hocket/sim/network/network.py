@@ -17,9 +17,10 @@ from hocket.model.cluster import Cluster
 from hocket.model.flows import link_shares
 from hocket.model.job import BYTES_PER_GBIT_MS, Report
 from hocket.model.plan import Pin, Plan, Turns
+from hocket.planner.compiled import Records
 from hocket.sim.network import state as arrays
 from hocket.sim.network.loops import NOBODY, NORMALS, advance, halt, launch
-from hocket.sim.network.state import Records, State
+from hocket.sim.network.state import State
 from hocket.sim.network.wiring import rewire
 from hocket.sim.workload import JobSpec
 

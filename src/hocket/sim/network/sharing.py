@@ -12,15 +12,15 @@ this ends; and it goes only as far as speeds really change, however large the co
 
 import math
 
+from hocket.planner.compiled import inlined
 from hocket.sim.network.agenda import schedule
-from hocket.sim.network.compiled import compiled
 from hocket.sim.network.state import BURSTING, COMPUTING, NO_LINK, State
 
 FULL = 1 + 1e-9
 SAME = 1e-9  # speeds that differ by less are equal
 
 
-@compiled
+@inlined
 def begin_burst(state: State, job: int, work_ms: float, now_ms: float) -> None:
     burst = state.bursts[job]
     burst.phase, burst.left_ms, burst.as_of_ms, burst.speed = BURSTING, work_ms, now_ms, 0.0
@@ -28,7 +28,7 @@ def begin_burst(state: State, job: int, work_ms: float, now_ms: float) -> None:
     settle(state, now_ms)
 
 
-@compiled
+@inlined
 def end_burst(state: State, job: int, now_ms: float) -> None:
     burst = state.bursts[job]
     burst.phase = COMPUTING
@@ -37,7 +37,7 @@ def end_burst(state: State, job: int, now_ms: float) -> None:
     settle(state, now_ms)
 
 
-@compiled
+@inlined
 def join(state: State, job: int, now_ms: float) -> None:
     """Put a bursting job on its links."""
     burst = state.bursts[job]
@@ -47,7 +47,7 @@ def join(state: State, job: int, now_ms: float) -> None:
     _unsettle_links(state, job)
 
 
-@compiled
+@inlined
 def settle(state: State, now_ms: float) -> None:
     stale = state.stale[0]
     while stale.first != NO_LINK:
@@ -65,7 +65,7 @@ def settle(state: State, now_ms: float) -> None:
                 _unsettle_links(state, user.job)
 
 
-@compiled
+@inlined
 def _level(state: State, number: int) -> float:
     link = state.links[number]
     if link.demand <= FULL:
@@ -88,7 +88,7 @@ def _level(state: State, number: int) -> float:
         level = spare / rising
 
 
-@compiled
+@inlined
 def _follow_levels(state: State, job: int, now_ms: float) -> bool:
     """Set a job's speed from its links' levels, and return whether anything changed."""
     burst = state.bursts[job]
@@ -104,14 +104,14 @@ def _follow_levels(state: State, job: int, now_ms: float) -> bool:
     return True
 
 
-@compiled
+@inlined
 def _add_demand(state: State, job: int, speed: float) -> None:
     burst = state.bursts[job]
     for edge in state.by_job[burst.first : burst.stop]:
         state.links[edge.link].demand += edge.load * speed
 
 
-@compiled
+@inlined
 def _unsettle_links(state: State, job: int) -> None:
     burst, stale = state.bursts[job], state.stale[0]
     for edge in state.by_job[burst.first : burst.stop]:

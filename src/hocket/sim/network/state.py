@@ -1,11 +1,10 @@
 """The arrays that the compiled parts share. A job is its row in each of them."""
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-Records = NDArray[Any]
+from hocket.planner.compiled import Floats, Ints, Records
 
 ABSENT, COMPUTING, HOLDING, BURSTING, ENDING = range(5)
 NO_LINK = -1
@@ -56,7 +55,7 @@ class State(NamedTuple):
     by_link: Records
     totals: Records
     tallies: Records
-    due_ms: NDArray[np.float64]  # the agenda
-    due_job: NDArray[np.int64]
+    due_ms: Floats  # the agenda
+    due_job: Ints
     stale: Records
-    normals: NDArray[np.float64]
+    normals: Floats

@@ -8,9 +8,9 @@ import math
 
 import numpy as np
 
-from hocket.sim.network.compiled import compiled, entry_point
+from hocket.planner.compiled import Records, entry_point, inlined
 from hocket.sim.network.sharing import FULL, join, settle
-from hocket.sim.network.state import BURSTING, Records, State
+from hocket.sim.network.state import BURSTING, State
 
 
 def rewire(state: State, edges: Records, now_ms: float) -> State:
@@ -41,7 +41,7 @@ def _rewire(state: State, edges: Records, now_ms: float) -> None:
     settle(state, now_ms)
 
 
-@compiled
+@inlined
 def _index(state: State, edges: Records) -> None:
     """Sort the edges of the links that matter by job and by link."""
     for link in state.links:
@@ -67,7 +67,7 @@ def _index(state: State, edges: Records) -> None:
         link.stop += 1
 
 
-@compiled
+@inlined
 def _is_dominated(state: State, number: int) -> bool:
     link = state.links[number]
     if link.first == link.stop:
@@ -80,7 +80,7 @@ def _is_dominated(state: State, number: int) -> bool:
     return False
 
 
-@compiled
+@inlined
 def _covers(state: State, heavier: int, lighter: int) -> bool:
     """Whether each user of one link loads the other at least as much. Both list users in order."""
     heavy, light = state.links[heavier], state.links[lighter]
