@@ -2,12 +2,18 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.flows import link_shares
 from hocket.model.job import Pattern, Profile, Request
 from hocket.model.planning import JobQueued, LinkChanged, Running, ServerChanged
 from hocket.planner.fabric import fabric_of, hashed_spine
+from hocket.planner.network import Network
+from hocket.planner.placement import Placer
+from hocket.planner.prices import Prices
+from hocket.planner.ranks import flows_of
+from hocket.planner.slots import Slots
 from tests.planner.driver import Driver, loop, one_spine
 
 
@@ -88,3 +94,16 @@ def test_where_the_hash_is_unknown_every_flow_between_racks_is_pinned() -> None:
     driver = Driver(Cluster.regular(2, 4, spines=2, routing="pinned", hash_known=False))
     driver.tell(JobQueued(Request("all", 64, pattern="all_to_all", declared=loop(500))))
     assert len(driver.plans["all"].pins) == 2 * 4 * 4
+
+
+@pytest.mark.parametrize(("hash_known", "like"), [(True, "hashed"), (False, "sprayed")])
+def test_a_job_too_large_to_pin_is_laid_by_the_hash_only_where_that_is_known(
+    hash_known: bool, like: Routing
+) -> None:
+    cluster = Cluster.regular(13, 5, spines=4, routing="pinned", hash_known=hash_known)
+    network, profile = Network(cluster, seed=0), loop(500)
+    placer = Placer(cluster, Slots(cluster), network, Prices(), seed=0)
+    job = placer.applicant(Request("all", 65 * 8, pattern="all_to_all"), profile)
+    way = network.route(job, flows_of("all_to_all", 65, 1), np.arange(65))
+    shares = link_shares(replace(cluster, routing=like), range(65), "all_to_all")
+    assert dict(zip(way.lanes, way.gbps / profile.gbps, strict=True)) == pytest.approx(shares)

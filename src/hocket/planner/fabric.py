@@ -23,6 +23,7 @@ _DEAD_GBPS = 1e-3
 
 class Fabric(NamedTuple):
     steering: int
+    hash_known: bool
     spines: int
     width: int  # lanes out of a rack
     rack_of: Ints
@@ -46,6 +47,7 @@ def fabric_of(cluster: Cluster) -> Fabric:
     rack_of = np.array(cluster.rack_of)
     return Fabric(
         steering=steering,
+        hash_known=cluster.hash_known,
         spines=cluster.spines,
         width=cluster.spines if steering in (HASHED, PINNED) else 1,
         rack_of=rack_of,

@@ -168,17 +168,22 @@ def _send(
         up = lane_at(fabric, fabric.rack_of[source], 0, UP)
         down = lane_at(fabric, fabric.rack_of[destination], 0, DOWN)
         gbps = job.gbps * flows.share[flow]
-        spine = hashed_spine(fabric, source, destination) if fabric.width > 1 else 0
+        spine, spread = 0, 1
         if pins(fabric, job):
             if spines[flow] >= 0:
                 spine = spines[flow]
             else:
                 spine = _cheapest_spine(traffic, job, lane_gbps, up, down, fabric.width, gbps)
+        elif fabric.width > 1 and fabric.hash_known:
+            spine = hashed_spine(fabric, source, destination)
+        else:
+            spread = fabric.width  # each lane gets what it can expect of the flow
         spines[flow] = spine
-        for lane in (up + 2 * spine, down + 2 * spine):
-            if lane_gbps[lane] == 0:
-                touched[used], used = lane, used + 1
-            lane_gbps[lane] += gbps
+        for each in range(spine, spine + spread):
+            for lane in (up + 2 * each, down + 2 * each):
+                if lane_gbps[lane] == 0:
+                    touched[used], used = lane, used + 1
+                lane_gbps[lane] += gbps / spread
     return used
 
 
