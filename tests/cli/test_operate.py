@@ -39,6 +39,22 @@ def test_a_quota_holds_back_one_tenant_alone(hocket: Shell) -> None:
     assert hours["vision"] > 0
 
 
+def test_only_an_operator_lets_users_jump_the_queue(hocket: Shell) -> None:
+    hocket.script("--tenant urgent --priority 1000", "true")
+    hocket.become("alice")
+    hocket.script("--tenant urgent --priority -5", "true")
+    assert "up to 0" in hocket.refused("submit --tenant urgent --priority 1 true")
+    assert "only an operator" in hocket.refused("priority-limit urgent 5")
+    hocket.become("admin")
+    assert "open to anyone" in hocket.run("priority-limit urgent 5")
+    hocket.become("alice")
+    hocket.script("--tenant urgent --priority 5", "true")
+    assert "up to 5" in hocket.refused("submit --tenant urgent --priority 6 true")
+    assert hocket.run("usage").split()[-2:] == ["urgent", "5"]
+    hocket.become("admin")
+    hocket.run("priority-limit urgent 0")
+
+
 def test_a_silent_server_keeps_its_slots_until_it_is_fenced(hocket: Shell, lab: Lab) -> None:
     job = hocket.running("-n 16")
     hocket.refused("fence server1")

@@ -42,9 +42,10 @@ def validate(state: State) -> None:
 def contents(state: State) -> object:
     """All that two states must share, if only empty entries lie between them."""
     ledger = state.ledger
-    settings = ledger.cluster, ledger.link_gbps, ledger.timing, ledger.quotas, ledger.members
+    settings = ledger.cluster, ledger.link_gbps, ledger.timing
+    tenants = ledger.quotas, ledger.priority_limits, ledger.members
     return (
-        deepcopy((settings, ledger.accounts)),
+        deepcopy((settings, tenants, ledger.accounts)),
         dict(state.jobs),
         [*state.servers, *state.finished],
     )

@@ -36,6 +36,7 @@ VALID: dict[type, object] = {
     api.Switch: api.Switch(False),
     api.LinkCapacity: api.LinkCapacity(1.0),
     api.Quota: api.Quota(8),
+    api.PriorityLimit: api.PriorityLimit(5),
     api.Members: api.Members(("bob",)),
     api.Reason: api.Reason("why"),
     api.JobQuery: api.JobQuery("active", "alice", "default", "key", "7", 5),

@@ -51,7 +51,7 @@ def servers(
 
 
 def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Show accelerator-hours used, those lost to the network, and quotas."""
+    """Show accelerator-hours used, those lost to the network, and tenants' limits."""
     with Client.for_site(site) as client:
         used = client.usage()
     if as_json:
@@ -74,6 +74,9 @@ def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
     if used.quotas:
         typer.echo()
         print_table(["tenant", "quota"], sorted(used.quotas.items()))
+    if used.priority_limits:
+        typer.echo()
+        print_table(["tenant", "priority-limit"], sorted(used.priority_limits.items()))
     if used.members:
         typer.echo()
         print_table(["tenant", "members"], [(t, " ".join(u)) for t, u in used.members.items()])

@@ -27,6 +27,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "link",
             "timing",
             "quota",
+            "priority-limit",
             "members",
             "release",
             "handover",

@@ -124,6 +124,16 @@ def quota(
     _change(site, as_json, routes.SET_QUOTA, api.Quota(most), tenant=[tenant])
 
 
+def priority_limit(
+    tenant: str,
+    priority: Annotated[int, Argument(help="The highest that its users may ask for. At first 0.")],
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Let a tenant's users raise their jobs' priority. Jobs already submitted keep theirs."""
+    _change(site, as_json, routes.SET_PRIORITY_LIMIT, api.PriorityLimit(priority), tenant=[tenant])
+
+
 def members(
     tenant: str,
     users: Annotated[list[str] | None, Argument(help="All of them. With none, it is open.")] = None,

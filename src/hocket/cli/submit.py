@@ -54,7 +54,10 @@ def submit(
     key: Annotated[
         str | None, Option(help="A key makes one job, however often it is submitted.")
     ] = None,
-    priority: Annotated[int | None, _option(QUEUE, "Higher goes first. By default 0.")] = None,
+    priority: Annotated[
+        int | None,
+        _option(QUEUE, "Higher goes first. By default 0; more needs an operator's leave."),
+    ] = None,
     tenant: Annotated[str | None, _option(QUEUE, "Whose quota it counts against.")] = None,
     time_limit: Annotated[
         float | None, _duration("Stop it after, say, 90m or 1d12h.", "--time-limit", "-t")

@@ -9,7 +9,7 @@ from hocket.model.job import Profile, Report
 from hocket.model.messages import MAX_LOG_CHUNK_BYTES
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Running, Waiting
-from hocket.model.spec import JobSpec, Line, Name
+from hocket.model.spec import MOST_PRIORITY, JobSpec, Line, Name
 
 MAX_BODY_BYTES = 128 * 1024
 
@@ -107,6 +107,12 @@ class LinkCapacity(Input, frozen=True):
 
 class Quota(Input, frozen=True):
     accelerators: Index | None  # none lifts it
+
+
+class PriorityLimit(Input, frozen=True):
+    """The highest priority at which users may submit under a tenant. It is 0 until it is set."""
+
+    priority: Annotated[int, Meta(ge=0, le=MOST_PRIORITY)]
 
 
 class Members(Input, frozen=True):
@@ -331,6 +337,7 @@ class Usage(Struct, frozen=True):
     rows: list[UsageRow]  # only an operator sees other users'
     quotas: dict[str, int]
     members: dict[str, tuple[str, ...]] = {}  # by tenant
+    priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
 
 
 class Caller(Struct, frozen=True):

@@ -74,5 +74,8 @@ FENCE = _for_operators("POST", "/v1/servers/{server}/fence", api.Reason, "Vouch 
 SET_LINK = _for_operators("PUT", "/v1/links/{link}", api.LinkCapacity, "Set a link's capacity")
 TIMING = _for_operators("PUT", "/v1/timing", api.Switch, "Switch timing for the whole cluster")
 SET_QUOTA = _for_operators("PUT", "/v1/quotas/{tenant}", api.Quota, "Set a tenant's quota")
+SET_PRIORITY_LIMIT = _for_operators(
+    "PUT", "/v1/priority-limits/{tenant}", api.PriorityLimit, "Set a tenant's highest priority"
+)
 SET_MEMBERS = _for_operators("PUT", "/v1/members/{tenant}", api.Members, "Set a tenant's users")
 HANDOVER = _for_operators("POST", "/v1/handover", api.Handover, "Hand over leadership")

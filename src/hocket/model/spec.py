@@ -30,6 +30,7 @@ ProcessPer = Literal["accelerator", "server"]
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 
 DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
+MOST_PRIORITY = 1000
 
 _PROFILE_BOUNDS = {
     "iteration_ms": (1.0, 3_600_000.0),
@@ -53,7 +54,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     stages: Count = 1  # the rows of a grid
     declared: Profile | None = None
     timing: bool = True
-    priority: Annotated[int, Meta(ge=-1000, le=1000)] = 0
+    priority: Annotated[int, Meta(ge=-MOST_PRIORITY, le=MOST_PRIORITY)] = 0
     tenant: Name = DEFAULT_TENANT
     time_limit_s: Annotated[float, Meta(ge=0.1, le=366 * 86_400)] | None = None  # of each attempt
     restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure

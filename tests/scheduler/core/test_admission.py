@@ -3,7 +3,13 @@ import pytest
 from hocket.model.api import Acknowledgement
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import admission
-from hocket.scheduler.core.commands import Cancel, RemoveServer, SetMembers, Submit
+from hocket.scheduler.core.commands import (
+    Cancel,
+    RemoveServer,
+    SetMembers,
+    SetPriorityLimit,
+    Submit,
+)
 from tests.scheduler.core.driver import START_S, Driver, dated_key
 
 SPEC = JobSpec(("train",))
@@ -81,3 +87,18 @@ def test_members_and_their_tenant_keep_to_each_other(site: Driver) -> None:
     assert site.refusal(Submit("alice", "a", JobSpec(("x",), tenant="other"))) == "forbidden"
     assert site.refusal(Submit("bob", "b", JobSpec(("x",), tenant="vision"))) == "forbidden"
     site.submit(JobSpec(("x",), tenant="other"), user="bob")
+
+
+def test_a_user_may_raise_a_priority_only_as_far_as_the_tenant_allows(site: Driver) -> None:
+    def refusal(user: str, priority: int) -> str | None:
+        spec = JobSpec(("x",), priority=priority)
+        return site.refusal(Submit(user, f"at{priority}", spec, limited=True))
+
+    assert [refusal("alice", priority) for priority in (-5, 0, 1)] == [None, None, "forbidden"]
+    site.do(SetMembers("vision", ("alice",)), SetPriorityLimit("vision", 10))
+    assert [refusal("alice", 10), refusal("alice", 11)] == [None, "forbidden"]
+    assert refusal("bob", 10) == "forbidden"
+    site.do(SetPriorityLimit("vision", 0))
+    assert refusal("alice", 9) == "forbidden"
+    assert refusal("alice", 10) is None, "a retry must still find the job that its key made"
+    assert not site.state.ledger.priority_limits

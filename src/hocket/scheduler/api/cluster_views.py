@@ -74,7 +74,7 @@ async def usage(replica: Replica, only_user: str | None) -> api.Usage:
         api.UsageRow(tenant, user, spent_s / 3600, lost_s / 3600, int(held))
         for (tenant, user), (spent_s, lost_s, held) in sorted(totals.items())
     ]
-    return api.Usage(rows, ledger.quotas, ledger.members)
+    return api.Usage(rows, ledger.quotas, ledger.members, ledger.priority_limits)
 
 
 def _name(replica: int) -> str:

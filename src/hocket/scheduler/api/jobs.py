@@ -23,7 +23,8 @@ handlers = Handlers()
 
 @handlers.of(routes.SUBMIT)
 async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
-    command = commands.Submit(call.caller.name, call.input.key, call.input.spec)
+    key, spec = call.input.key, call.input.spec
+    command = commands.Submit(call.caller.name, key, spec, limited=not call.is_operator)
     result = await call.replica.write(command)
     assert isinstance(result, api.Acknowledgement)
     return result

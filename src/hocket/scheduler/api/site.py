@@ -107,6 +107,11 @@ async def set_quota(call: Call[api.Quota]) -> api.Done:
     return await call.change(commands.SetQuota(call.path["tenant"], call.input.accelerators))
 
 
+@handlers.of(routes.SET_PRIORITY_LIMIT)
+async def set_priority_limit(call: Call[api.PriorityLimit]) -> api.Done:
+    return await call.change(commands.SetPriorityLimit(call.path["tenant"], call.input.priority))
+
+
 @handlers.of(routes.SET_MEMBERS)
 async def set_members(call: Call[api.Members]) -> api.Done:
     return await call.change(commands.SetMembers(call.path["tenant"], call.input.users))

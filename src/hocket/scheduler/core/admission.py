@@ -44,6 +44,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     size_bytes = _size_bytes(spec)
     _check_key(state, account, key)
     _check_fit(state, spec)
+    if command.limited:
+        _check_priority(state, spec)
     if spec.tenant not in account.spent and len(account.spent) >= TENANTS_OF_A_USER:
         raise Refused("conflict", f"{user} has already used {TENANTS_OF_A_USER} tenants")
     if not has_room(state.active_bytes_of[user], size_bytes, state.active_bytes, ACTIVE_BYTES):
@@ -119,6 +121,15 @@ def _check_fit(state: State, spec: JobSpec) -> None:
     else:
         return
     raise Refused("impossible", problem)
+
+
+def _check_priority(state: State, spec: JobSpec) -> None:
+    if spec.priority > (limit := state.ledger.priority_limits.get(spec.tenant, 0)):
+        raise Refused(
+            "forbidden",
+            f"the tenant {spec.tenant} allows priorities up to {limit}; "
+            "an operator can raise that with `hocket priority-limit`",
+        )
 
 
 def _size_bytes(spec: JobSpec) -> int:

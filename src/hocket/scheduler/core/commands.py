@@ -33,6 +33,7 @@ class Submit(_Command, frozen=True):
     user: str
     key: str
     spec: JobSpec
+    limited: bool = False  # by its tenant's priority limit, as anyone but an operator is
 
 
 class Cancel(_Command, frozen=True):
@@ -110,6 +111,11 @@ class SetQuota(_Command, frozen=True):
     accelerators: int | None
 
 
+class SetPriorityLimit(_Command, frozen=True):
+    tenant: str
+    priority: int
+
+
 class SetMembers(_Command, frozen=True):
     tenant: str
     users: tuple[str, ...]
@@ -137,6 +143,7 @@ Command = (
     | RemoveServer
     | SetLink
     | SetQuota
+    | SetPriorityLimit
     | SetMembers
     | HandOver
 )

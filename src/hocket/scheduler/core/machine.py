@@ -35,6 +35,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.RemoveServer: operations.remove_server,
     commands.SetLink: operations.set_link,
     commands.SetQuota: operations.set_quota,
+    commands.SetPriorityLimit: operations.set_priority_limit,
     commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
     commands.HandOver: operations.hand_over,

@@ -1,4 +1,4 @@
-"""What operators change: servers, links, quotas, timing and the leader."""
+"""What operators change: servers, links, tenants, timing and the leader."""
 
 from typing import TypeVar
 
@@ -13,7 +13,7 @@ from hocket.scheduler.core.presence import disowned
 from hocket.scheduler.core.records import Server
 from hocket.scheduler.core.state import State
 
-MOST_TENANTS = 1_000  # with a quota, or with members
+MOST_TENANTS = 1_000  # with a quota, with a priority limit, or with members
 
 Setting = TypeVar("Setting")
 
@@ -84,6 +84,13 @@ def set_quota(state: State, command: commands.SetQuota) -> Done:
     _set_for_tenant(quotas, tenant, command.accelerators)
     state.changes.facts.append(QuotaSet(tenant, command.accelerators))
     return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
+
+
+def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done:
+    ledger, tenant = state.ledger, command.tenant
+    _set_for_tenant(ledger.priority_limits, tenant, command.priority or None)
+    who = "its members" if tenant in ledger.members else "anyone, since it has no members"
+    return Done(f"Priorities up to {command.priority} in the tenant {tenant} are open to {who}.")
 
 
 def set_members(state: State, command: commands.SetMembers) -> Done:

@@ -158,5 +158,6 @@ class Ledger(Struct):
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True
     quotas: dict[str, int] = {}
+    priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}
