@@ -34,6 +34,7 @@ from tests.scheduler.served import Served, request
 from tests.waiting import eventually
 
 ALICE = Identity("user", "alice")
+ADMIN = Identity("operator", "admin")
 PAIR = JobSpec(("train",), 16, declared=Profile(500.0, 0.4, 100.0))
 ROUTES = [route for route in vars(routes).values() if isinstance(route, routes.Route)]
 
@@ -159,6 +160,16 @@ def test_an_operator_changes_the_site_without_a_restart(served: Served) -> None:
     assert refusal(lambda: admin.call(routes.REMOVE_SERVER, api.Input(), server=0)) == "conflict"
     admin.call(routes.FENCE, api.Reason("it answers nothing"), server=0)
     assert admin.status(job).state == "failed"
+
+
+def test_only_the_replica_that_holds_an_agent_can_say_that_it_does_not_answer(
+    served: Served,
+) -> None:
+    served.agent(0, replica=1)
+    path = routes.FENCE.path.format(server=0)
+    assert request(served.http(ADMIN, replica=0), "POST", path)[0] == 503
+    assert served.client().servers()[0].state == "up"
+    assert request(served.http(ADMIN, replica=1), "POST", path)[0] == 200
 
 
 def test_a_full_store_refuses_changes_and_still_answers_reads(served: Served) -> None:

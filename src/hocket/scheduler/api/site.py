@@ -80,11 +80,13 @@ async def undrain(call: Call[api.Input]) -> api.Done:
 @handlers.of(routes.FENCE)
 async def fence(call: Call[api.Reason]) -> api.Done:
     number = await call.server()
-    state = call.replica.state
-    incarnation = state.servers[number].incarnation
-    if await call.replica.agent_answers(number):
-        name = state.server_name(number)
+    replica = call.replica
+    incarnation, name = replica.state.servers[number].incarnation, replica.state.server_name(number)
+    if await replica.agent_answers(number):
         raise Refused("conflict", f"{name} is not off, since its agent answers; drain it instead")
+    if (holder := replica.state.servers[number].replica) not in (None, replica.peers.me):
+        # The silence may be that of the link between the two replicas.
+        raise Refused("unavailable", f"only replica {holder} can tell whether {name} answers")
     return await call.change(commands.Fence(number, incarnation, _signed(call)))
 
 
