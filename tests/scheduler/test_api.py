@@ -25,13 +25,13 @@ from hocket.model.messages import (
 )
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler import sessions
+from hocket.scheduler import sessions, timeouts
 from hocket.scheduler.api import server as api_server
 from hocket.scheduler.api import shares
-from hocket.scheduler.store.gateway import StoreFull
+from hocket.scheduler.store.gateway import OutcomeUnknown, StoreFull
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request
-from tests.waiting import eventually
+from tests.waiting import DEADLINE_S, eventually
 
 ALICE = Identity("user", "alice")
 ADMIN = Identity("operator", "admin")
@@ -184,6 +184,16 @@ def test_a_full_store_refuses_changes_and_still_answers_reads(served: Served) ->
     eventually(lambda: b"hocket_store_full 0" in request(alice, "GET", "/metrics")[1])
     client.submit(PAIR, "accepted")
     assert [found.key for found in client.jobs().jobs][:-1] == ["accepted"]
+
+
+def test_a_request_has_one_deadline_however_many_steps_it_takes(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job, alice = served.client("alice").submit(PAIR).job, served.http(ALICE)
+    monkeypatch.setattr(timeouts, "REQUEST_S", 1e6)  # for each step
+    served.store.failure = OutcomeUnknown("no quorum")
+    alice.timeout = DEADLINE_S
+    assert request(alice, "POST", routes.CANCEL.path.format(job=job))[0] == 504
 
 
 def test_one_users_stuck_requests_leave_room_for_others(

@@ -40,7 +40,7 @@ class Proposals:
         self._unsent[ticket] = None
         if limit_s is not None:
             timer = loop.call_later(limit_s, self._settle, ticket, UNKNOWN)
-            result.add_done_callback(lambda _: timer.cancel())
+            result.add_done_callback(lambda _: self._withdraw(ticket, timer))
         return result
 
     def changed(self, epoch: int, changes: Changes | None) -> None:
@@ -57,6 +57,11 @@ class Proposals:
         self._unsent.clear()
         for first in range(0, len(unsent), MOST_A_FORWARD):
             self._forward(unsent[first : first + MOST_A_FORWARD])
+
+    def _withdraw(self, ticket: int, timer: asyncio.TimerHandle) -> None:
+        """Also when its caller has stopped waiting, so that no later leader is sent it."""
+        timer.cancel()
+        self._pending.pop(ticket, None)
 
     def _settle(self, ticket: int, result: Result) -> None:
         if (pending := self._pending.pop(ticket, None)) and not pending[1].done():

@@ -13,11 +13,13 @@ ELECTION_STAGGER_S = 0.1  # more for each replica further from the leader
 PEER_SILENT_S = 2.0
 PROBE_S = 0.5  # for an agent that is about to be fenced to show that it lives
 REQUEST_S = 4.5
+LAST_WORD_S = 0.25  # after that, for the step that ran out of time to say why
 OUT_OF_TOUCH_S = 5.0  # a replica sends its agents away and refuses writes
 RETRY_S = 0.05
 
 assert HEARTBEAT_S < POLL_S < ELECTION_S / 3, "a live leader must be seen before it is deposed"
-assert 2 * ELECTION_S <= REQUEST_S < ANSWER_WITHIN_S, "a request must outlast a failover"
+assert 2 * ELECTION_S <= REQUEST_S, "a request must outlast a failover"
+assert REQUEST_S + LAST_WORD_S < ANSWER_WITHIN_S, "a request must be answered as promised"
 assert 2 * ELECTION_S < OUT_OF_TOUCH_S, "a failover must not send agents away"
 
 

@@ -20,7 +20,8 @@ from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.shares import Shares
 from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.timeouts import REQUEST_S, now_s
+from hocket.scheduler.proposals import UNKNOWN
+from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, now_s
 from hocket.site.identity import Credential, credential_of
 
 SENDING_S = 30.0
@@ -65,7 +66,7 @@ class _Server:
         try:
             credential = self._authenticate(request)
             async with self._shares.service(credential.identity.name, route in SURVEYS):
-                response = _json(await self._call(route, request, credential))
+                response = _json(await self._call_in_time(route, request, credential, began_s))
                 await _send(request, response)
         except Refused as refusal:
             response = _problem(refusal.problem)
@@ -91,6 +92,18 @@ class _Server:
     async def description(self, request: web.Request) -> web.Response:
         self._authenticate(request)
         return _json(openapi.document(HANDLERS))
+
+    async def _call_in_time(
+        self, route: Route[Any, Any], request: web.Request, credential: Credential, began_s: float
+    ) -> object:
+        """Each step has a limit of its own, but a request may take several steps."""
+        try:
+            async with asyncio.timeout_at(began_s + REQUEST_S + LAST_WORD_S):
+                return await self._call(route, request, credential)
+        except TimeoutError:
+            if route.method == "GET":
+                raise Refused("unavailable", "this replica could not answer in time") from None
+            raise Refused(UNKNOWN.code, UNKNOWN.message) from None
 
     async def _call(
         self, route: Route[Any, Any], request: web.Request, credential: Credential
