@@ -12,10 +12,13 @@ import sys
 import tempfile
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
-from tests.faults.schedules import SCHEDULES, WAIVES
+from tests.faults.schedules import FORGETTING, SCHEDULES, WAIVES
+from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 from tests.faults.tally import tally
 
 CROWD = 3000
@@ -24,14 +27,15 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    named = [name for name in SCHEDULES if name not in ("16", *RANDOM, *WAIVES)] * 2
+    named = [name for name in SCHEDULES if name not in ("16", *RANDOM, *WAIVES, *FORGETTING)] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
     of_five = Campaign(
         ["1", "3", "13-empty", "13-old", "14", "15"], seed + clusters, 60 * minutes, replicas=5
     )
     operated = Campaign([*WAIVES] * 2, seed + clusters + 1)
-    return [[*of_three, of_five, operated], [Campaign(["16"], seed, crowd=CROWD)]]
+    forgetting = Campaign([*FORGETTING] * 2, seed + clusters + 2, history_s=SHORT_HISTORY_S)
+    return [[*of_three, of_five, operated, forgetting], [Campaign(["16"], seed, crowd=CROWD)]]
 
 
 def main() -> int:
@@ -47,7 +51,9 @@ def main() -> int:
     rounds = plan(options.seed, options.clusters, options.minutes)
     if options.only:
         crowd = CROWD * ("16" in options.only)
-        rounds = [[Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)]]
+        history_s = SHORT_HISTORY_S if FORGETTING.keys() & options.only else None
+        only = Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)
+        rounds = [[replace(only, history_s=history_s)]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
     result = run(rounds, folder)
@@ -72,7 +78,8 @@ def run(rounds: list[list[Campaign]], folder: Path) -> dict[str, object]:
     histories = [read_history(each / "records") for each in folders]
     violations, unfinished = [], [f"cluster {n} broke off" for n, code in enumerate(codes) if code]
     for number, (campaign, history) in enumerate(zip(campaigns, histories, strict=True)):
-        waived = {promise for name in campaign.schedules for promise in WAIVES.get(name, ())}
+        waives = WAIVES | FORGETTING
+        waived = {promise for name in campaign.schedules for promise in waives.get(name, ())}
         violations += [f"cluster {number}: {what}" for what in judge(history, waived)]
         played = {episode.name for episode in history.episodes if not episode.missed}
         unfinished += (f"schedule {name}" for name in campaign.schedules if name not in played)

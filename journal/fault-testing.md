@@ -131,9 +131,9 @@ The fourth had 18 cores, at about 18. So the times are far slower than a quiet c
 | 40e4db4, seed 370010 | 763 | 17,528 | 1,811 | 4,552 | 1.7 s | 7.7 s | 10.6 s | 0 |
 
 The fourth was an independent check, run once. Every schedule reached its situation at the first try.
-Each of P1 to P12 has a checker that it applied. Some of the fine print has none in these runs: the
-expiry of keys, who may do what, the refusal to fence a server that answers, and that a full store
-still answers reads. Calls are held to their client's time limit, and not to the promised 5 s.
+Each of P1 to P12 has a checker that it applied. Some of the fine print had none in these runs: the
+expiry of keys, who may do what, the refusal to fence a server that answers, that a full store still
+answers reads, and the 5 s for an answer. [Those were added later](checking-the-fine-print.md).
 
 One fix to agents' connections landed during that run (4d9d568). It had only short runs: schedules 1,
 2, 3, 6, 12, 13-old, 14, `rolling-restart`, `cold-start` and `outage-while-starting`, with 36 faults,

@@ -1,6 +1,7 @@
 """Filling the store to its quota with keys that are not Hocket's, and deleting them again."""
 
 import asyncio
+import time
 from collections.abc import Iterable
 
 from hocket.scheduler.store.client import Delete, Operation, Put, Store
@@ -15,7 +16,7 @@ MOST_DELETIONS = 100
 
 def fill_store(site: Site) -> bool:
     """Whether the store came to say that it is full."""
-    pieces = (Put(b"ballast/%d" % number, bytes(PIECE_BYTES)) for number in range(MOST_WRITES))
+    pieces = (Put(b"ballast/%d" % time.time_ns(), bytes(PIECE_BYTES)) for _ in range(MOST_WRITES))
     return asyncio.run(_write(site, pieces, until=StoreFull))
 
 

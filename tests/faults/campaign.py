@@ -17,6 +17,7 @@ from hocket.lab.lab import READY_TIMEOUT_S, lab_cluster
 from tests.faults.clients import PYTHON_PATH
 from tests.faults.health import await_recovery
 from tests.faults.load import Load
+from tests.faults.node import HISTORY_VARIABLE
 from tests.faults.records import Episode
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.saboteur import Saboteur
@@ -45,7 +46,8 @@ class Campaign(Struct, frozen=True):
     crowd: int = 0  # further servers, whose agents schedule 16 brings
     jobs_per_s: float = 9.0
     gangs: int = 6
-    bug: str = "none"
+    bug: str = "none"  # or several, with commas between
+    history_s: float | None = None  # how long finished jobs are remembered; none: as in production
 
 
 def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
@@ -63,6 +65,9 @@ def _run(campaign: Campaign, folder: Path) -> None:
     racks = (campaign.servers + campaign.crowd) // SERVERS_A_RACK
     cluster = lab_cluster(racks, SERVERS_A_RACK, accelerators_per_server=SLOTS)
     rig = Rig(folder, cluster, campaign.replicas, campaign.servers, campaign.bug)
+    if campaign.history_s:
+        for replica in rig.lab.replicas:
+            replica.environment[HISTORY_VARIABLE] = str(campaign.history_s)
     load = Load(rig.clients, campaign.seed, campaign.jobs_per_s, campaign.gangs)
     scene = Scene(rig, load, Saboteur(rig), random.Random(campaign.seed))
     scene.faults.restart(*rig.lab.nodes)
@@ -71,6 +76,7 @@ def _run(campaign: Campaign, folder: Path) -> None:
     for node in rig.lab.nodes:
         scene.faults.remember_disk(node)
     load.start()
+    rig.challenger.start(load.latest_job)
     whole = True
     for name in campaign.schedules:
         for _ in range(TRIES if whole else 0):

@@ -38,7 +38,7 @@ class Clients:
         self.of_replica = [Client([url], tls, ONE_REPLICA_S) for url in urls]
 
     def submit(self, key: str, order: Order, replica: int | None = None) -> Call:
-        submission = api.Submission(key, self._spec(order))
+        submission = self.submission(key, order)
         return self._call(
             "submit",
             key,
@@ -46,6 +46,9 @@ class Clients:
             lambda client: msgspec.structs.asdict(client.call(routes.SUBMIT, submission)),
             order,
         )
+
+    def submission(self, key: str, order: Order) -> api.Submission:
+        return api.Submission(key, self._spec(order))
 
     def status(self, key: str, job: str, replica: int | None = None) -> Call:
         return self._call("status", key, replica, lambda client: _shown(client.status(job)))

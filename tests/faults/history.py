@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tests.faults.records import (
     Call,
+    Challenge,
     Episode,
     Exited,
     Fault,
@@ -48,6 +49,7 @@ class History:
         by_type: dict[type, list[Any]] = grouped(records, type)
         self.setup: Setup = by_type[Setup][0]
         self.calls: list[Call] = sorted(by_type[Call], key=lambda call: call.answered_s)
+        self.challenges: list[Challenge] = by_type[Challenge]
         self.faults: list[Fault] = by_type[Fault]
         self.episodes: list[Episode] = by_type[Episode]
         self._windows: list[Window] = by_type[Window]
@@ -107,6 +109,7 @@ def read_history(folder: Path) -> History:
     """Safe to call while the run goes on."""
     records = _read(folder / "faults.jsonl", Setup | Fault | Window | Episode)
     records += _read(folder / "clients.jsonl", Call)
+    records += _read(folder / "challenges.jsonl", Challenge)
     origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
     for name, kinds in ("processes", _Sign), ("audit", Verdict):
         for path in folder.glob(f"{name}-*.jsonl"):

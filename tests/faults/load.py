@@ -97,6 +97,9 @@ class Load:
         finally:
             self.gangs = gangs
 
+    def latest_job(self) -> str:
+        return list(self.jobs.values())[-1].job
+
     def steady_gangs(self) -> list[Job]:
         jobs = list(self.unfinished.values())
         return [job for job in jobs if job.steady and job.order.servers > 1]

@@ -1,10 +1,11 @@
 """`node RECORDS NAME BUG ARGUMENTS...` runs `hocket ARGUMENTS...`, patched from the outside.
 
-It gets a clock that can be stepped and the tripwires, and a planted bug unless BUG is `none`. A
+It gets a clock that can be stepped and the tripwires, and the planted bugs unless BUG is `none`. A
 replica also takes snapshots ten times as often and has a small store, so that a run of minutes
-meets both limits.
+meets both limits. It forgets finished jobs early only if its environment says so.
 """
 
+import os
 import sys
 import time
 from functools import partial
@@ -16,11 +17,13 @@ from tests.faults.clock import SteppedClock
 from tests.faults.tripwires import Tripwires
 
 STORE_QUOTA_BYTES = 64 << 20
+HISTORY_VARIABLE = "FAULTS_HISTORY_S"
 
 
 def _wire_replica(wires: Tripwires, name: str) -> None:
     from hocket.model.planning import Start
     from hocket.scheduler import compaction, service
+    from hocket.scheduler.core import admission
     from hocket.scheduler.core.commands import Decided
     from hocket.scheduler.log import Log, decode_entry
     from hocket.scheduler.store.opening import open_store
@@ -39,6 +42,7 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     patch.object(Log, "append", wired_append).start()
     patch.object(service, "open_store", partial(open_store, quota_bytes=STORE_QUOTA_BYTES)).start()
     compaction.LEAST_LOG_BYTES //= 10
+    admission.HISTORY_S = float(os.environ.get(HISTORY_VARIABLE, admission.HISTORY_S))
 
 
 def _wire_agent(wires: Tripwires, name: str) -> None:
@@ -67,9 +71,10 @@ def main(records: str, name: str, bug: str, *arguments: str) -> int:
     wire = _wire_replica if arguments[0] == "scheduler" else _wire_agent
     wire(Tripwires(Path(records)), name)
     if bug != "none":
-        from tests.faults.planted import BUGS
+        from tests.faults.planted import BUGS, SMALL_BUGS
 
-        BUGS[bug].plant(Path(records) / name)
+        for each in bug.split(","):
+            (BUGS | SMALL_BUGS)[each].plant(Path(records) / name)
     from hocket.cli.main import run
 
     return run(arguments)

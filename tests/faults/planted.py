@@ -4,6 +4,7 @@ import asyncio
 import copy
 import json
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 from unittest.mock import patch
@@ -12,7 +13,8 @@ import msgspec
 
 from hocket.agent.state import AgentState
 from hocket.model.messages import Desired, Exit
-from hocket.scheduler.core import commands, lifecycle, machine, presence
+from hocket.scheduler.api import server
+from hocket.scheduler.core import admission, commands, lifecycle, machine, presence
 from hocket.scheduler.core.state import State
 from hocket.scheduler.log import Log, decode_entry
 from hocket.scheduler.replica import Replica
@@ -86,6 +88,40 @@ def let_a_wiped_member_vote(kept: Path) -> None:
     patch.object(Etcd, "start", remembering_start).start()
     patch.object(Supervisor, "_adopt", restart_as_before).start()
 
+
+def skip(owner: object, check: str, _: Path) -> None:
+    patch.object(owner, check, return_value=None).start()
+
+
+def give_each_step_its_own_time(_: Path) -> None:
+    patch.object(server, "LAST_WORD_S", 1e6).start()
+
+
+def refuse_reads_when_full(_: Path) -> None:
+    read = Replica.read
+
+    def wary_read(replica: Replica) -> Awaitable[State]:
+        if replica.leadership.store_full:
+            raise commands.Refused("store_full", "the store is full")
+        return read(replica)
+
+    patch.object(Replica, "read", wary_read).start()
+
+
+# These leave each other alone, so one cluster can have them all.
+SMALL_BUGS = {
+    "any-priority": Bug(
+        partial(skip, admission, "_check_priority"), "live-fence", r"permissions: .* `done`"
+    ),
+    "no-probe": Bug(partial(skip, Replica, "agent_answers"), "live-fence", r"fences: .* `done`"),
+    "keys-forgotten": Bug(
+        partial(skip, admission, "_check_key"), "expired-keys", r"keys: .* `done`"
+    ),
+    "no-deadline": Bug(give_each_step_its_own_time, "slow-read", r"answers: .* only after"),
+    "no-reads-when-full": Bug(
+        refuse_reads_when_full, "reads-when-full", r"full store: .* answered reads"
+    ),
+}
 
 BUGS = {
     "early-acknowledgement": Bug(

@@ -1,6 +1,7 @@
 """The outside records that the checkers judge, one JSON object a line.
 
     clients.jsonl       what clients sent and got
+    challenges.jsonl    single tries at single replicas, most of which must be refused
     faults.jsonl        what was done to the cluster, and what had to hold meanwhile
     processes-N.jsonl   what the jobs' processes on server N wrote about themselves
     audit-N.jsonl       what the agent of server N accepted and rejected
@@ -70,6 +71,26 @@ class Call(Record, frozen=True):
     duplicate: bool = False
     seen: Seen | None = None
     position: int = 0  # of the log, in a view of the cluster
+
+
+ChallengeKind = Literal[
+    "read",
+    "change",  # one that takes a read and then a write, and leaves all as it was
+    "fence",  # of a server whose agent is up, and which no fault has struck
+    "expired key",  # a submission under a key whose job is forgotten
+    "trespass",  # a user asks for what is another's, or an operator's
+]
+
+
+class Challenge(Record, frozen=True):
+    """One try at one replica, by a caller who outwaits it."""
+
+    kind: ChallengeKind
+    request: str
+    replica: int
+    sent_s: float
+    answered_s: float
+    code: str = "done"  # or that of the problem
 
 
 class Started(Record, frozen=True):
@@ -153,6 +174,7 @@ WindowKind = Literal[
     "tolerable",  # something is broken, but there is a quorum and there are free slots
     "failover",  # it begins when the leader is lost
     "no excuse",  # no fault that is already in force may make a new job fail
+    "full store",  # etcd refuses every write, and nothing else is wrong
     "calm",  # no job of several servers arrives, leaves or is switched
     "ending",  # all is healed, the jobs have had time to end, and each is asked for once more
 ]

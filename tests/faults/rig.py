@@ -17,6 +17,7 @@ from hocket.model.cluster import Cluster
 from hocket.scheduler.store.member.process import Etcd
 from hocket.site.config import Replica
 from tests.faults import health, network, node, tap
+from tests.faults.challenges import INTRUDER, Challenger
 from tests.faults.clients import PYTHON_PATH, Clients
 from tests.faults.disks import Disk
 from tests.faults.records import RecordFile, Setup
@@ -53,13 +54,19 @@ class Rig:
         self.network = network.Network(replicas)
         addresses = [Replica(network.host_of(number)) for number in range(replicas)]
         self.lab = lab = Lab(
-            cluster, folder / "site", loopback=True, replicas=addresses, keep_folder=True
+            cluster,
+            folder / "site",
+            loopback=True,
+            replicas=addresses,
+            users=[INTRUDER],
+            keep_folder=True,
         )
         del lab.agents[agents:]
         self.expected_servers = agents
         self.tap = tap.Tap(lab.site)
         self.wires = Tripwires(self.records)
         self.clients = Clients(lab.site, self.records)
+        self.challenger = Challenger(lab.site, self.records)
         self.disks = {each: Disk(each.data) for each in lab.nodes}
         for number, replica in enumerate(lab.replicas):
             self._wire(replica, bug, prefix=network.entering(number))

@@ -25,6 +25,9 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
         "slowest_failover_s": _most(failovers_s),
         "calls": len(calls),
         "submissions": Counter(call.outcome for call in calls if call.verb == "submit"),
+        "challenges": Counter(
+            f"{one.kind}: {one.code}" for history in histories for one in history.challenges
+        ),
         "processes": sum(len(history.processes) for history in histories),
         "faults_by_kind": Counter(fault.kind for fault in faults),
         "schedules": Counter(episode.name for episode in episodes if not episode.missed),

@@ -14,6 +14,7 @@ from tests.faults.checkers import CHECKERS, judge
 from tests.faults.history import History
 from tests.faults.records import (
     Call,
+    Challenge,
     Episode,
     Exited,
     Fault,
@@ -73,6 +74,9 @@ NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
 CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
+SLOW = Challenge("change", "POST", 0, 1.0, 8.0, "unknown")
+READ = Challenge("read", "GET", 0, 2.0, 2.1)
+FULL = [Window("full store", 1.0, 9.0), replace(READ, kind="change", code="store_full")]
 
 # The promise, what its checker must say, the lines that are taken out, and those that are put in.
 BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
@@ -135,6 +139,15 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P12", "uses no link", [FIRST], [replace(FIRST, servers=(0, 1)), loop(4.6, 2)]),
     ("P12", "nothing had changed", [], CALM),
     ("P12", "failover", [], [Window("failover", -20.0, -19.0)]),
+    ("permissions", "no right", [], [replace(READ, kind="trespass")]),
+    ("keys", "forgotten job", [], [replace(READ, kind="expired key")]),
+    ("fences", "agent was up", [], [replace(READ, kind="fence")]),
+    ("answers", "after 7.0 s", [], [SLOW]),
+    ("answers", "after 7.0 s", [], [SLOW, Fault("pause", 1, 8, replicas=(0,), detail="member")]),
+    ("answers", "after 7.0 s", [], [SLOW, Fault("pause", 1, 8, replicas=(1,))]),
+    ("full store", "reads with []", [], FULL),
+    ("full store", "'unavailable'", [], [*FULL, READ, replace(READ, code="unavailable")]),
+    ("full store", "never said", [], [FULL[0], READ]),
 ]
 
 # What looks wrong, and is allowed.
@@ -147,6 +160,9 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P9", [], [replace(shown(4.0, "starting"), sent_s=2.0)]),
     ("P12", [EXIT], [Fault("pause job", 4.6, 19.0, servers=(0,)), Exited("a", 20.0, 0)]),
     ("P12", [], [*CALM, shown(4.5, "running", version=2, profile=Profile(9, 0.4, 1))]),
+    ("permissions", [], [replace(READ, kind="trespass", code="forbidden")]),
+    ("answers", [], [SLOW, Fault("pause", 2, 7, replicas=(0,), detail="scheduler")]),
+    ("full store", [], [*FULL, READ]),
 ]
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Container, Iterator
 
-from tests.faults.checkers import answers, jobs, plans, progress
+from tests.faults.checkers import answers, fine_print, jobs, plans, progress
 from tests.faults.history import History
 
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
@@ -18,6 +18,11 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "P10": answers.caught_up_first,
     "P11": progress.work_proceeds,
     "P12": progress.others_undisturbed,
+    "permissions": fine_print.permissions_hold,
+    "keys": fine_print.keys_stay_expired,
+    "fences": fine_print.live_servers_are_not_fenced,
+    "answers": fine_print.answers_come_in_time,
+    "full store": fine_print.a_full_store_is_read,
 }
 
 

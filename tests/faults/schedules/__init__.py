@@ -7,7 +7,7 @@ step does not bring about the situation that it is after, so that no run passes 
 from collections.abc import Callable
 from functools import partial
 
-from tests.faults.schedules import agents, crowd, leaders, mayhem, operators, stores
+from tests.faults.schedules import agents, crowd, fine_print, leaders, mayhem, operators, stores
 from tests.faults.schedules.scene import Scene
 
 SCHEDULES: dict[str, Callable[[Scene], None]] = {
@@ -39,9 +39,16 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "rolling-restart": operators.rolling_restart,
     "wrong-fence": operators.wrong_fence,
     "restore": operators.restore,
+    "live-fence": fine_print.live_fence,
+    "expired-keys": fine_print.expired_keys,
+    "slow-read": fine_print.slow_read_lost_write,
+    "reads-when-full": fine_print.reads_when_full,
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
 
 # An operator's word can undo some promises, as docs/promises.md says. The others must still hold.
 WAIVES = {"wrong-fence": {"P1", "P9"}, "restore": {"P1", "P9", "P10"}}
+
+# It needs a cluster that forgets jobs within seconds, where P1 and P9 would miss them.
+FORGETTING = {"expired-keys": {"P1", "P9"}}

@@ -1,0 +1,87 @@
+"""Requests that test the fine print, beside the load. Each is one try at one replica.
+
+The load's clients retry and give up early, as users do. So they cannot tell how long a replica
+takes to answer, or what it would have said.
+"""
+
+import itertools
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from hocket.client.replica import Replica
+from hocket.model import api, routes
+from hocket.model.routes import Route, Takes
+from hocket.model.spec import JobSpec, new_key
+from hocket.site.config import Site
+from hocket.site.tls import client_context
+from tests.faults.records import Challenge, ChallengeKind, RecordFile
+
+INTRUDER = "mallory"
+PATIENCE_S = 3 * routes.ANSWER_WITHIN_S
+PAUSE_S = 0.5
+
+
+class Challenger:
+    def __init__(self, site: Site, records: Path) -> None:
+        self._file = RecordFile(records / "challenges.jsonl")
+        self._operator, self._intruder = (
+            [Replica(one.api_url, client_context(site, who)) for one in site.replicas]
+            for who in (site.person(), site.person(INTRUDER))
+        )
+
+    def start(self, a_job: Callable[[], str]) -> None:
+        """Challenges every replica until this process ends. `a_job` names one of the operator's."""
+        for replica in range(len(self._operator)):
+            threading.Thread(target=self._persist, args=(replica, a_job), daemon=True).start()
+
+    def change(self, replica: int) -> Challenge:
+        return self._ask("change", replica, routes.UNDRAIN, api.Input(), server=0)
+
+    def fence(self, replica: int, server: int) -> Challenge:
+        return self._ask("fence", replica, routes.FENCE, api.Reason("it is not off"), server=server)
+
+    def submit_again(self, replica: int, submission: api.Submission) -> Challenge:
+        return self._ask("expired key", replica, routes.SUBMIT, submission)
+
+    def _persist(self, replica: int, a_job: Callable[[], str]) -> None:
+        for trespass in itertools.count():
+            self._ask("read", replica, routes.CLUSTER, api.Input())
+            self._trespass(replica, trespass, a_job())
+            self.change(replica)
+            time.sleep(PAUSE_S)
+
+    def _trespass(self, replica: int, number: int, job: str) -> None:
+        ahead = api.Submission(new_key(), JobSpec(("true",), priority=1))
+        tries: list[tuple[Route[Any, Any], api.Input]] = [
+            (routes.STATUS, api.Input()),
+            (routes.CANCEL, api.Input()),
+            (routes.LOG, api.Input()),
+            (routes.JOB_TIMING, api.Switch(False)),
+            (routes.UNDRAIN, api.Input()),
+            (routes.SUBMIT, ahead),
+        ]
+        self._ask("trespass", replica, *tries[number % len(tries)], job=job, server=0)
+
+    def _ask(
+        self,
+        kind: ChallengeKind,
+        replica: int,
+        route: Route[Takes, Any],
+        given: Takes,
+        **parts: object,
+    ) -> Challenge:
+        asked = (self._intruder if kind == "trespass" else self._operator)[replica]
+        path, sent_s = route.path.format_map(parts), time.monotonic()
+        body = None if route.method == "GET" else msgspec.json.encode(given)
+        answer = asked.ask(route.method, path, body, PATIENCE_S)
+        code = "done" if isinstance(answer, bytes) else answer.code
+        challenge = Challenge(
+            kind, f"{route.method} {path}", replica, sent_s, time.monotonic(), code
+        )
+        self._file.append(challenge)
+        return challenge
