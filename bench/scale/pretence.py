@@ -42,7 +42,6 @@ class Truth(Struct, frozen=True):
 class _Rank:
     def __init__(self, launch: Launch) -> None:
         self.truth = json.decode(launch.spec.command[-1], type=Truth)
-        self.reports = launch.rank == 0
         self._timing = timing_of(launch)
         self._turn = NO_TURN
         self._loop = self._loop_after(0, time.time() * 1000)
@@ -96,13 +95,10 @@ class PretendRunner:
             case StopRank(name):
                 asyncio.get_running_loop().call_soon(self._end, name, TERMINATED)
 
-    def measure(self) -> Sequence[Measurement]:
-        now_ms = time.time() * 1000
-        return [
-            summarise(name, loops)
-            for name, rank in self._ranks.items()
-            if rank.reports and (loops := rank.loops_until(now_ms))
-        ]
+    def measure(self, name: RankId) -> Measurement | None:
+        rank = self._ranks.get(name)
+        loops = rank.loops_until(time.time() * 1000) if rank else []
+        return summarise(name, loops) if loops else None
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         return LogChunk(request.request, 0, b"", 0)

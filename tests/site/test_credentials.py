@@ -13,7 +13,7 @@ from hocket.site.create import create_site, local_replicas
 from hocket.site.door import Door
 from hocket.site.files import BadFile
 from hocket.site.identity import Credential, Identity, identity_of
-from hocket.site.tls import client_context, server_context
+from hocket.site.tls import client_context, peer_context, server_context
 
 ALICE = Identity("user", "alice")
 
@@ -56,9 +56,17 @@ def test_only_the_owner_can_read_a_secret(site: Site) -> None:
     assert {file.stat().st_mode & 0o777 for file in secrets} == {0o600}
 
 
-@pytest.mark.parametrize("identity", [ALICE, Identity.server(1), Identity.replica(2)])
+@pytest.mark.parametrize("identity", [ALICE, Identity.server(1)])
 def test_a_replica_learns_who_is_calling(site: Site, identity: Identity) -> None:
     assert shake_hands(client_context(site, identity), server_context(site, 0)) == identity
+
+
+def test_only_replicas_get_through_the_peers_port(site: Site) -> None:
+    replica = Identity.replica(2)
+    assert shake_hands(client_context(site, replica), peer_context(site, 0)) == replica
+    for other in ALICE, Identity.server(1):
+        with pytest.raises(ssl.SSLError):
+            shake_hands(client_context(site, other), peer_context(site, 0))
 
 
 def test_only_the_browsers_port_lets_in_a_client_with_no_certificate(site: Site) -> None:

@@ -22,12 +22,14 @@ from hocket.agent.events import (
     Disconnected,
     Event,
     Leave,
+    RankId,
     RankInstruction,
     Survivor,
 )
 from hocket.agent.state import AgentState
 from hocket.model.messages import (
     PING_EVERY_S,
+    PINGS_A_FULL_REPORT,
     REPLICA_SILENT_S,
     Desired,
     LogChunk,
@@ -56,7 +58,8 @@ class Runner(Protocol):
 
     def obey(self, instruction: RankInstruction) -> None: ...
 
-    def measure(self) -> Sequence[Measurement]: ...
+    def measure(self, name: RankId) -> Measurement | None:
+        """Its loops since it was last asked, if it runs and has made any."""
 
     async def read_log(self, request: ReadLog) -> LogChunk: ...
 
@@ -80,6 +83,7 @@ class Agent:
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
         self._wasted_s: dict[tuple[str, int], float] = {}  # when each was last mute or stale
+        self._pings = itertools.count(random.randrange(PINGS_A_FULL_REPORT))
         self._retry_s = FIRST_RETRY_S
         self._patience_s = REPLICA_SILENT_S
 
@@ -123,9 +127,10 @@ class Agent:
         answer_s = REPLICA_SILENT_S - PING_EVERY_S
         while not connection.closed.done():
             connection.heard = False
-            loops = self._runner.measure()
+            ranks = self.state.ranks_to_measure(next(self._pings) % PINGS_A_FULL_REPORT == 0)
+            loops = tuple(filter(None, map(self._runner.measure, ranks)))
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
-            connection.send(ping, *([Telemetry(tuple(loops))] if loops else []))
+            connection.send(ping, *([Telemetry(loops)] if loops else []))
             await asyncio.wait([connection.closed], timeout=answer_s)
             if not connection.heard:
                 connection.close("it has gone silent")

@@ -117,12 +117,10 @@ class ProcessRunner:
             case ForgetRank(name) if name in self._ranks:
                 self._ranks.pop(name).forgotten.set()
 
-    def measure(self) -> Sequence[Measurement]:
-        return [
-            summarise(rank.name, loops)
-            for rank in self._ranks.values()
-            if rank.loops and (loops := rank.loops.new_loops())
-        ]
+    def measure(self, name: RankId) -> Measurement | None:
+        rank = self._ranks.get(name)
+        loops = rank.loops.new_loops() if rank and rank.loops else []
+        return summarise(name, loops) if loops else None
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         folder = self._host.disk.log_folder(RankId(request.job, request.attempt))

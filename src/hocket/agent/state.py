@@ -73,6 +73,15 @@ class AgentState:
     def registered(self) -> bool:
         return self._desired is not None
 
+    def ranks_to_measure(self, all_of_them: bool) -> list[RankId]:
+        """Jobs within one server are nine in ten, and no plan rests on their loops."""
+        launches = self._desired.launches if self._desired else ()
+        return [
+            RankId(launch.job, launch.attempt)
+            for launch in launches
+            if launch.rank == 0 and (all_of_them or len(launch.peers) > 1)
+        ]
+
     def handle(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:

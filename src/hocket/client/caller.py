@@ -20,7 +20,7 @@ from hocket.model import routes
 from hocket.model.api import MAX_BODY_BYTES, Problem
 from hocket.model.routes import Gives, Route, Takes
 
-FIRST_PATIENCE_S = 1.5  # a paused replica costs this much; it doubles with each round
+FIRST_PATIENCE_S = 2.5  # outlasts a failover, and is what a paused replica costs; it doubles
 FULL_PATIENCE_S = routes.ANSWER_WITHIN_S + 1
 FIRST_PAUSE_S = 0.1
 LONGEST_PAUSE_S = 0.8

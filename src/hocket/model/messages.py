@@ -29,7 +29,8 @@ from hocket.model.job import Report
 from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec, Line, Name
 
-PING_EVERY_S = 2.0  # and telemetry with it; at 12,000 servers these are most of a replica's work
+PING_EVERY_S = 2.0  # and telemetry with it
+PINGS_A_FULL_REPORT = 5  # in between, only jobs that span servers are measured
 REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries another replica
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
 

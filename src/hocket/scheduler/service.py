@@ -34,7 +34,7 @@ from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.door import Door
 from hocket.site.identity import Identity
-from hocket.site.tls import client_context, server_context
+from hocket.site.tls import client_context, peer_context, server_context
 
 logger = logging.getLogger(__name__)
 
@@ -126,7 +126,7 @@ async def _listen(
         await listen(address.host, address.api_port, for_people, protocol)
 
     for work in (
-        listen(address.host, address.peer_port, for_nodes, mesh.connection),
+        listen(address.host, address.peer_port, peer_context(site, me), mesh.connection),
         admit_agents(),
         admit_people(runner.server),
     ):

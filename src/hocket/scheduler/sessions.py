@@ -14,6 +14,7 @@ from hocket.model import messages
 from hocket.model.messages import Desired, FromAgent, LogChunk, ReadLog, Status, ToAgent
 from hocket.scheduler.core.commands import Detached, Reported, Result
 from hocket.scheduler.core.presence import desired, has_news
+from hocket.scheduler.core.records import Server
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.peers import Questions
@@ -44,6 +45,7 @@ class Session:
     sent: Desired | None = None
     status: Status | None = None
     reporting: bool = False  # one report at a time, so that a chatty agent cannot flood the log
+    settled: Server | None = None  # a record to which the status is known to add nothing
     clock_error_ms: float = 0.0
     reads: Questions[LogChunk] = field(default_factory=Questions)
 
@@ -101,10 +103,11 @@ class Sessions:
                 epoch = self._mirror.state.ledger.epoch
                 session.connection.send(messages.Pong(sent_s, self._clock(), epoch))
                 session.clock_error_ms = clock_error_ms or 0.0
-                self._remind(session)
-                self._report(session)
+                if session.settled is not self._mirror.state.servers[session.server]:
+                    self._remind(session)
+                    self._report(session)
             case Status():
-                session.status = message
+                session.status, session.settled = message, None
                 self._report(session)
             case messages.Telemetry(measurements):
                 self._telemetry.from_agent(session.server, measurements)
@@ -164,7 +167,10 @@ class Sessions:
 
     def _report(self, session: Session) -> None:
         status, server = session.status, self._mirror.state.servers[session.server]
-        if session.reporting or status is None or not has_news(server, self._me, status):
+        if session.reporting or status is None:
+            return
+        if not has_news(server, self._me, status):
+            session.settled = server if status.replaces == server.incarnation else None
             return
 
         def reported(result: asyncio.Future[Result]) -> None:

@@ -13,7 +13,7 @@ from hocket.scheduler.core.state import Changes
 from hocket.scheduler.mirror import Mirror
 
 SAMPLES_KEPT = 90
-SAMPLES_KEPT_IN_ONE_SERVER = 30  # such jobs are nine in ten, and never meet the network
+SAMPLES_KEPT_IN_ONE_SERVER = 18  # as many minutes of them, since such jobs report less often
 _SAMPLE_WIDTH = len(LoopSample.__struct_fields__)
 _PLAUSIBLE = 1e15
 

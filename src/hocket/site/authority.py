@@ -21,7 +21,7 @@ CLOCK_SLACK = timedelta(days=2)
 
 
 def create_authorities(site: Site) -> None:
-    for certificate_file in (site.ca_file, site.store_ca_file):
+    for certificate_file in (site.ca_file, site.callers_ca_file, site.store_ca_file):
         key = ec.generate_private_key(ec.SECP256R1())
         name = f"Hocket {certificate_file.stem}"
         only_signs = x509.KeyUsage(
@@ -42,10 +42,11 @@ def create_authorities(site: Site) -> None:
 
 def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DAYS) -> None:
     """Write new credentials into the site folder. A replica also gets its store credentials."""
-    authority = _Authority(site.ca_file)
+    callers = _Authority(site.callers_ca_file)
     for identity in identities:
-        hosts = []
+        authority, hosts = callers, []
         if identity.role == "replica":
+            authority = _Authority(site.ca_file)
             hosts = [site.replicas[identity.number].host, "localhost", "127.0.0.1"]
         write_secret(site.credentials_file(identity), authority.sign(str(identity), hosts, days))
         if hosts and not site.store_endpoints:

@@ -3,7 +3,8 @@
 site.toml                      where the replicas and the store are
 cluster.toml                   racks, servers and links
 revoked.toml                   credentials that replicas refuse, if there are any
-ca.pem, store-ca.pem           the certificates that vouch for everyone, and for the store
+ca.pem                         the certificate that vouches for the replicas
+callers-ca.pem, store-ca.pem   those that vouch for people and agents, and for the store
 credentials/user-alice.pem     a key with its certificate; also operator-, server-, replica-
 credentials/store-0.pem        what replica 0 and its store member show to the store
 credentials/tokens.key         what the replicas sign browsers' tokens with
@@ -75,6 +76,10 @@ class Site(Struct, frozen=True):
     @property
     def ca_file(self) -> Path:
         return self.folder / "ca.pem"
+
+    @property
+    def callers_ca_file(self) -> Path:
+        return self.folder / "callers-ca.pem"
 
     @property
     def store_ca_file(self) -> Path:

@@ -55,7 +55,7 @@ def export_site(site: Site, identity: Identity, folder: Path) -> Site:
     """A site folder with all that one machine or person needs, and no other secret."""
     public, secret = [site.site_file, site.ca_file], [site.credentials_file(identity)]
     if identity.role == "replica":
-        public += [site.cluster_file, site.store_ca_file]
+        public += [site.cluster_file, site.callers_ca_file, site.store_ca_file]
         public += filter(Path.exists, [site.revoked_file])
         secret += [site.token_key_file, site.store_credentials_file(identity.number)]
     for file in secret:

@@ -1,8 +1,9 @@
 """TLS contexts for every connection that Hocket makes.
 
-Only replicas' certificates are issued for serving, so whoever answers with a certificate from the
-site's authority is a replica, at whatever address it was reached. The store has an authority of
-its own, so that no agent's or person's certificate means anything there.
+One authority vouches for replicas alone, so whoever answers with its certificate is a replica, at
+whatever address it was reached. Another vouches for their callers: people and agents. With one for
+both, OpenSSL would find each party's issuer among those it trusts, check its own certificate and
+send the issuer's along, which makes a handshake half as dear again. The store has a third.
 """
 
 import ssl
@@ -22,12 +23,14 @@ def client_context(site: Site, identity: Identity) -> ssl.SSLContext:
 
 def server_context(site: Site, replica: int, *, browsers: bool = False) -> ssl.SSLContext:
     """With `browsers`, a client may come with no certificate, and must then show a token."""
-    credentials = site.credentials_file(Identity.replica(replica))
-    context = _context(ssl.PROTOCOL_TLS_SERVER, site.ca_file, credentials)
-    context.verify_mode = ssl.CERT_OPTIONAL if browsers else ssl.CERT_REQUIRED
-    context.num_tickets = 0
-    context.minimum_version = ssl.TLSVersion.TLSv1_3  # in 1.2, asking to renegotiate can flood us
+    context = _replica_context(site, replica, site.callers_ca_file)
+    if browsers:
+        context.verify_mode = ssl.CERT_OPTIONAL
     return context
+
+
+def peer_context(site: Site, replica: int) -> ssl.SSLContext:
+    return _replica_context(site, replica, site.ca_file)
 
 
 def store_context(site: Site, replica: int) -> ssl.SSLContext:
@@ -39,6 +42,15 @@ def supervisor_context(site: Site, replica: int) -> ssl.SSLContext:
     credentials = site.store_credentials_file(replica)
     context = _context(ssl.PROTOCOL_TLS_SERVER, site.store_ca_file, credentials)
     context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+def _replica_context(site: Site, replica: int, authority: Path) -> ssl.SSLContext:
+    credentials = site.credentials_file(Identity.replica(replica))
+    context = _context(ssl.PROTOCOL_TLS_SERVER, authority, credentials)
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.num_tickets = 0
+    context.minimum_version = ssl.TLSVersion.TLSv1_3  # in 1.2, asking to renegotiate can flood us
     return context
 
 

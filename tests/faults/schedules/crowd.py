@@ -17,7 +17,14 @@ import uvloop
 
 from hocket.agent.agent import Agent
 from hocket.agent.disk import AuditFile
-from hocket.agent.events import Event, RankGone, RankId, RankInstruction, StartRank, Survivor
+from hocket.agent.events import (
+    Event,
+    RankGone,
+    RankId,
+    RankInstruction,
+    StartRank,
+    Survivor,
+)
 from hocket.model.messages import Exit, Launch, LogChunk, Measurement, ReadLog
 from hocket.site.config import Site, load_site
 from hocket.site.identity import Identity
@@ -83,8 +90,8 @@ class Pretender:
         if isinstance(instruction, StartRank):
             asyncio.get_running_loop().call_soon(self._run, instruction.launch)
 
-    def measure(self) -> Sequence[Measurement]:
-        return []
+    def measure(self, name: RankId) -> Measurement | None:
+        return None
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         return LogChunk(request.request, 0, b"", 0)
