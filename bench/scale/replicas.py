@@ -33,12 +33,13 @@ class Replicas:
         self.peak_mib |= self.memory_mib("VmHWM")
 
     def memory_mib(self, measure: str) -> Counter[str]:
-        """Of the largest replica, its planner included; planner; and member of the store."""
+        """Of the largest replica, all its processes included; planner; and member of the store."""
         most: Counter[str] = Counter()
         for number in self.nodes:
-            own = [_mib(each, measure) for each in self.processes([number], store=False)]
+            own = {each: _mib(each, measure) for each in self.processes([number], store=False)}
+            planner = sum(mib for each, mib in own.items() if _is_planner(each))
             store = sum(_mib(each, measure) for each in self._member(number))
-            most |= Counter(replica=sum(own), planner=sum(own[1:]), store=store)
+            most |= Counter(replica=sum(own.values()), planner=planner, store=store)
         return most
 
     def cpu_s(self) -> list[float]:
@@ -54,13 +55,19 @@ class Replicas:
         return max(map(size_bytes, self.nodes.values())) >> 20
 
     def processes(self, numbers: Collection[int], store: bool) -> list[psutil.Process]:
-        """Those replicas with their planners and, if `store`, their members of the store."""
+        """All the processes of those replicas and, if `store`, their members of the store."""
         members = [each for number in numbers for each in self._member(number)]
         family = with_descendants(filter(None, (self.nodes[number].process for number in numbers)))
         return [each for each in family if each not in members] + (members if store else [])
 
     def _member(self, number: int) -> list[psutil.Process]:
         return [psutil.Process(etcd.pid) for etcd in Etcd.find(self.nodes[number].data / "store")]
+
+
+def _is_planner(process: psutil.Process) -> bool:
+    with suppress(psutil.Error):
+        return "hocket.scheduler.planner_host" in process.cmdline()
+    return False
 
 
 def _mib(process: psutil.Process, measure: str) -> int:

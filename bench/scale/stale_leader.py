@@ -20,15 +20,15 @@ from hocket.model.frames import frame
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.records import Ledger
 from hocket.scheduler.core.state import State
-from hocket.scheduler.listening import listen
 from hocket.scheduler.log import Log, encode_entry
 from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.porters.listening import bind
+from hocket.scheduler.porters.staff import Entrance, Staff
 from hocket.scheduler.store.client import Store
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.timeouts import RETRY_S, until
 from hocket.site.config import Site, load_site
-from hocket.site.identity import identity_of
-from hocket.site.tls import server_context, store_context
+from hocket.site.tls import store_context
 
 HOST = "127.0.0.2"
 LOADING_S = 120.0
@@ -51,13 +51,13 @@ async def push(site: Site, port: int, folder: Path) -> None:
 
     class Telling(asyncio.Protocol):
         def connection_made(self, transport: asyncio.BaseTransport) -> None:
-            identity = identity_of(transport.get_extra_info("peercert"))
-            assert identity and isinstance(transport, asyncio.Transport)
+            identity = transport.get_extra_info("credential").identity
+            assert isinstance(transport, asyncio.Transport)
             transport.write(frame(desired(state, identity.number)))
 
-    await asyncio.gather(
-        listen(HOST, port, server_context(site, 0), Telling), _append(log, state.ledger)
-    )
+    staff = Staff(site, 0, {"agents": Entrance(bind(HOST, port), Telling)})
+    telling = staff.run(len(state.servers), started=lambda: asyncio.sleep(0))
+    await asyncio.gather(telling, _append(log, state.ledger))
 
 
 async def _append(log: Log, ledger: Ledger) -> None:

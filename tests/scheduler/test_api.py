@@ -1,6 +1,7 @@
 """The API and the agent protocol, through real sockets on two replicas."""
 
 import json
+import ssl
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -97,9 +98,11 @@ def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
     assert refusal(lambda: served.client("bob").jobs(api.JobQuery(user="alice"))) == "forbidden"
 
     address = served.site.replicas[0]
-    for who, port in ((ALICE, address.agent_port), (Identity.server(0), address.peer_port)):
-        with served.connect(who, port) as connection, suppress(ConnectionError):
-            assert connection.recv(1) == b""
+    with served.connect(ALICE, address.agent_port) as connection, suppress(ConnectionError):
+        assert connection.recv(1) == b""
+    intruder = served.connect(Identity.server(0), address.peer_port)
+    with intruder, pytest.raises(ssl.SSLError, match="UNKNOWN_CA"):
+        intruder.recv(1)
     assert served.contents() == before
 
 

@@ -40,7 +40,8 @@ class _Framed(asyncio.Protocol, Generic[Message]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        credential = credential_of(transport.get_extra_info("peercert"))
+        vouched_for = transport.get_extra_info("credential")  # by a porter
+        credential = vouched_for or credential_of(transport.get_extra_info("peercert"))
         self._identity = credential.identity if credential else None
         if credential is None or not self.opened(credential):
             self.close()

@@ -7,7 +7,7 @@ import secrets
 import signal
 import time
 from collections.abc import Callable
-from contextlib import AsyncExitStack, ExitStack, suppress
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -22,10 +22,11 @@ from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.server import make_runner
 from hocket.scheduler.connections import AgentConnection, Mesh
 from hocket.scheduler.core.commands import HandOver, Refused
-from hocket.scheduler.listening import listen
 from hocket.scheduler.log import Keys, Log
 from hocket.scheduler.peers import Peers
 from hocket.scheduler.planner_process import PlannerProcess
+from hocket.scheduler.porters.listening import bind, listen
+from hocket.scheduler.porters.staff import Entrance, Staff
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.store.client import StoreReplaced
 from hocket.scheduler.store.opening import open_store
@@ -34,7 +35,7 @@ from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.door import Door
 from hocket.site.identity import Identity
-from hocket.site.tls import client_context, peer_context, server_context
+from hocket.site.tls import client_context, peer_context
 
 logger = logging.getLogger(__name__)
 
@@ -85,9 +86,12 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
         stack.callback(tasks.create_task(replica.run()).cancel)
         for peer in site.replicas[:me]:
             stack.callback(tasks.create_task(mesh.dial(peer.host, peer.peer_port, context)).cancel)
+        listener = stack.enter_context(bind(site.replicas[me].host, site.replicas[me].peer_port))
+        answering = listen(listener, peer_context(site, me), mesh.connection)
+        stack.callback(tasks.create_task(answering).cancel)
         stack.callback(mesh.close)
         stack.callback(replica.sessions.close_all)
-        await _listen(settings, replica, mesh, tasks, stack)
+        await _listen(settings, cluster.servers, replica, tasks, stack)
         logger.info("Replica %d will listen at %s.", me, site.replicas[me].api_url)
         await stop.wait()
         await _hand_over(replica)
@@ -95,42 +99,39 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
 
 async def _listen(
     settings: Settings,
+    servers: int,
     replica: Replica,
-    mesh: Mesh,
     tasks: asyncio.TaskGroup,
     stack: AsyncExitStack,
 ) -> None:
     site, me = settings.site, settings.replica
-    address = site.replicas[me]
-    door = Door(site)
+    address, door = site.replicas[me], Door(site)
     runner = make_runner(Services(replica, settings.policy, door, LinkLoads()), settings.mount)
     await runner.setup()
-    stack.push_async_callback(runner.cleanup)
     assert runner.server
-    stack.callback(asyncio.create_task(thin_crowds(runner.server)).cancel)
-    for_people, for_nodes = server_context(site, me, browsers=True), server_context(site, me)
+    people = Entrance(stack.enter_context(bind(address.host, address.api_port)), runner.server)
+    agents = Entrance(
+        stack.enter_context(bind(address.host, address.agent_port)),
+        partial(AgentConnection, replica, door),
+    )
+    staff = Staff(site, me, {"people": people, "agents": agents})
+    # Callers wait for a start that goes well. After one that does not, they are told why.
+    start = tasks.create_task(until(lambda: replica.ready, STARTING_S))
 
-    async def admit_agents() -> None:
-        """Only while ready: handshakes with agents that are then sent away delay getting ready."""
-        agents = partial(AgentConnection, replica, door)
+    async def admit_agents_while_ready() -> None:
+        await asyncio.shield(start)
         while True:
+            await until(lambda: not replica.ready, math.inf)
+            staff.admit("people")
             await until(lambda: replica.ready, math.inf)
-            with ExitStack() as while_ready:
-                listening = listen(address.host, address.agent_port, for_nodes, agents)
-                while_ready.callback(tasks.create_task(listening).cancel)
-                await until(lambda: not replica.ready, math.inf)
+            staff.admit("people", "agents")
 
-    async def admit_people(protocol: web.Server) -> None:
-        """They too wait for a start that goes well. After one that does not, they are told why."""
-        await until(lambda: replica.ready, STARTING_S)
-        await listen(address.host, address.api_port, for_people, protocol)
-
-    for work in (
-        listen(address.host, address.peer_port, peer_context(site, me), mesh.connection),
-        admit_agents(),
-        admit_people(runner.server),
-    ):
-        stack.callback(tasks.create_task(work).cancel)
+    stack.callback(start.cancel)
+    stack.callback(tasks.create_task(staff.run(servers, lambda: asyncio.shield(start))).cancel)
+    stack.push_async_callback(runner.cleanup)
+    stack.callback(staff.admit)
+    stack.callback(tasks.create_task(admit_agents_while_ready()).cancel)
+    stack.callback(tasks.create_task(thin_crowds(runner.server)).cancel)
 
 
 async def _hand_over(replica: Replica) -> None:

@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from aiohttp import web
 
-from hocket.site.identity import Identity, identity_of
+from hocket.site.identity import Identity
 
 MOST_OF_A_PERSON = 2048
 MOST_WITHOUT_CERTIFICATE = 512  # browsers, probes and strangers, all together
@@ -24,7 +24,8 @@ async def thin_crowds(server: web.Server) -> None:
             continue
         crowds: dict[Identity | None, list[asyncio.Transport]] = defaultdict(list)
         for transport in filter(None, (handler.transport for handler in handlers)):
-            crowds[identity_of(transport.get_extra_info("peercert"))].append(transport)
+            credential = transport.get_extra_info("credential")
+            crowds[credential and credential.identity].append(transport)
         for who, crowd in crowds.items():
             if excess := crowd[: -(MOST_OF_A_PERSON if who else MOST_WITHOUT_CERTIFICATE)]:
                 logger.warning("Closing %d connections of %s.", len(excess), who or "strangers")

@@ -22,7 +22,7 @@ from hocket.scheduler.api.shares import Shares
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.proposals import UNKNOWN
 from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, now_s
-from hocket.site.identity import Credential, credential_of
+from hocket.site.identity import Credential
 
 SENDING_S = 30.0
 SURVEYS = {routes.JOBS, routes.QUEUE, routes.SERVERS, routes.LINKS, routes.CIRCLE, routes.USAGE}
@@ -123,7 +123,7 @@ class _Server:
             # A browser that holds a certificate would show it on behalf of any site's page.
             raise Refused("unauthenticated", "a web page must show a token")
         else:
-            credential = credential_of(request.get_extra_info("peercert"))
+            credential = request.get_extra_info("credential")
         if credential is None:
             raise Refused("unauthenticated", "show a certificate or a token")
         if not door.admits(credential, self._services.replica.clock()):

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from hocket.scheduler import threaded_tls
+from hocket.scheduler.porters import guarded_tls
 from hocket.scheduler.timeouts import until
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context, server_context
@@ -28,8 +28,8 @@ def call(served: Served, port: int) -> socket.socket:
 def test_unfinished_handshakes_are_bounded_and_keep_nobody_out(
     served: Served, monkeypatch: pytest.MonkeyPatch, sent: bytes
 ) -> None:
-    monkeypatch.setattr(threaded_tls, "PATIENCE_S", 1e6)
-    monkeypatch.setattr(threaded_tls, "MOST_AWAITED", 8)
+    monkeypatch.setattr(guarded_tls, "PATIENCE_S", 1e6)
+    monkeypatch.setattr(guarded_tls, "MOST_AWAITED", 8)
     strangers = [call(served, served.site.replicas[0].peer_port) for _ in range(32)]
     for stranger in strangers:
         with suppress(ConnectionError):
@@ -59,7 +59,7 @@ def test_a_stranger_may_send_much_but_not_in_crumbs(
     caller, above = context.wrap_bio(incoming, outgoing), Mock()
     beneath = Mock(write=incoming.write)
     beneath.is_closing = lambda: beneath.abort.called
-    tls = threaded_tls.ThreadedTls(server_context(served.site, 0, browsers=True), above)
+    tls = guarded_tls.GuardedTls(server_context(served.site, 0, browsers=True), above)
 
     def shaken() -> object:
         with suppress(ssl.SSLWantReadError):
@@ -78,4 +78,5 @@ def test_a_stranger_may_send_much_but_not_in_crumbs(
     records = 250_000 // (record_bytes + 22)
     asyncio.run(converse())
     assert beneath.abort.called == cut_off
-    assert (above.data_received.call_count < records) == cut_off
+    delivered_bytes = sum(len(call.args[0]) for call in above.data_received.call_args_list)
+    assert (delivered_bytes < records * record_bytes) == cut_off

@@ -1,26 +1,23 @@
-"""The server's end of TLS, with the handshake's arithmetic done in other threads.
+"""The server's end of TLS, for many connections and for callers who may be hostile.
 
-When a replica dies, thousands of callers come to each of the others at once. A handshake takes a
-millisecond, nearly all of it inside OpenSSL and outside Python's lock. The event loop's own TLS
-would spend it in the one thread that also has to commit entries and answer everyone else.
+The event loop's own TLS sets aside a large buffer for each connection, and does whatever work a
+stranger asks of it.
 """
 
 import asyncio
 import ssl
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, cast
 
 PATIENCE_S = 10.0  # for a handshake, and for a farewell
 RECORD_BYTES = 16 * 1024
 MOST_WASTED_BYTES = 2 * RECORD_BYTES  # of one read: an unfinished record, and hundreds of headers
-MOST_AWAITED = 4096  # with nine bytes, a stranger can make OpenSSL set aside 128 KiB
+MOST_AWAITED = 2048  # with nine bytes, a stranger can make OpenSSL set aside 128 KiB
 
-_threads = ThreadPoolExecutor(4, "handshake")
-_awaited: dict["ThreadedTls", None] = {}  # handshakes in which it is the caller's turn
+_awaited: dict["GuardedTls", None] = {}  # unfinished handshakes, the longest silent first
 
 
-class ThreadedTls(asyncio.Protocol, asyncio.Transport):
+class GuardedTls(asyncio.Protocol, asyncio.Transport):
     """A protocol to the socket beneath it, and a transport to the protocol above."""
 
     def __init__(self, context: ssl.SSLContext, above: asyncio.Protocol) -> None:
@@ -29,9 +26,6 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._open = False
-        self._certificate: object = None
-        self._early = b""  # kept out of `_incoming`, which a thread may be reading
-        self._step: asyncio.Future[bool] | None = None
         self._socket: asyncio.Transport
         self._deadline: asyncio.TimerHandle
 
@@ -43,20 +37,14 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
     def connection_lost(self, exc: Exception | None) -> None:
         _awaited.pop(self, None)
         self._deadline.cancel()
-        if self._step:
-            self._step.cancel()
         if self._open:
             self._above.connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
         if self._open:
             self._decrypt(data)
-            return
-        self._early += data
-        if self._step is None:
-            self._begin_step()
         else:
-            self._socket.pause_reading()
+            self._shake(data)
 
     def pause_writing(self) -> None:
         self._above.pause_writing()
@@ -94,77 +82,56 @@ class ThreadedTls(asyncio.Protocol, asyncio.Transport):
         return self._socket.get_write_buffer_size()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        if name == "peercert":
-            return self._certificate
-        return self._tls.context if name == "sslcontext" else default
-
-    def _take_early(self) -> bytes:
-        early, self._early = self._early, b""
-        return early
+        return self._tls.getpeercert() if name == "peercert" else default
 
     def _await_caller(self) -> None:
-        """The longest silent goes first. A caller who is waiting for our threads never does."""
         _awaited[self] = None
         if len(_awaited) > MOST_AWAITED:
             oldest = next(iter(_awaited))
             del _awaited[oldest]
             oldest.abort()
 
-    def _begin_step(self) -> None:
+    def _shake(self, data: bytes) -> None:
         _awaited.pop(self, None)
-        self._incoming.write(self._take_early())
-        self._step = asyncio.get_running_loop().run_in_executor(_threads, self._shake)
-        self._step.add_done_callback(self._end_step)
-
-    def _shake(self) -> bool:
-        """Whether the handshake is complete."""
+        self._incoming.write(data)
         try:
             self._tls.do_handshake()
         except ssl.SSLWantReadError:
-            return False
-        return True
-
-    def _end_step(self, step: asyncio.Future[bool]) -> None:
-        self._step = None
-        failed = step.cancelled() or step.exception()
-        if self.is_closing():
-            return
-        self._socket.write(self._outgoing.read())
-        self._socket.resume_reading()
-        if failed:
-            self.abort()
-        elif step.result():
-            self._open, self._certificate = True, self._tls.getpeercert()
+            self._socket.write(self._outgoing.read())
+            self._await_caller()
+        except ssl.SSLError:
+            self._socket.write(self._outgoing.read())
+            self._socket.close()
+        else:
+            self._open = True
             self._deadline.cancel()
             self._above.connection_made(self)
-            self._decrypt(self._incoming.read() + self._take_early())
-        elif self._early:
-            self._begin_step()
-        else:
-            self._await_caller()
+            self._decrypt(self._incoming.read())
 
     def _decrypt(self, data: bytes) -> None:
         """Key updates and one-byte records are so costly that a stranger could stall the loop."""
-        wasted_bytes = 0
+        plain, taken_bytes, going_on = bytearray(), 0, True
         for start in range(0, len(data), RECORD_BYTES):
-            wasted_bytes += self._incoming.write(data[start : start + RECORD_BYTES])
-            wasted_bytes -= self._deliver()
-            if wasted_bytes > MOST_WASTED_BYTES and not self._certificate:
-                self.abort()
-                return
+            taken_bytes += self._incoming.write(data[start : start + RECORD_BYTES])
+            going_on = self._read_into(plain)
+            if taken_bytes - len(plain) > MOST_WASTED_BYTES and not self._tls.getpeercert():
+                going_on = False
+            if not going_on:
+                break
+        if plain and not self.is_closing():
+            self._above.data_received(bytes(plain))
+        if not going_on:
+            self.abort()
 
-    def _deliver(self) -> int:
-        """How many bytes went to the protocol above."""
-        plain_bytes = 0
+    def _read_into(self, plain: bytearray) -> bool:
+        """Whether more may follow."""
         try:
-            while self._incoming.pending and not self.is_closing():
-                if plain := self._tls.read(RECORD_BYTES):
-                    plain_bytes += len(plain)
-                    self._above.data_received(plain)
-                else:
-                    self.abort()
+            while self._incoming.pending:
+                if not (record := self._tls.read(RECORD_BYTES)):
+                    return False
+                plain += record
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError:
-            self.abort()
-        return plain_bytes
+            return False
+        return True

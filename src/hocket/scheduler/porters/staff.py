@@ -1,0 +1,96 @@
+"""A replica's porters, from the replica's side. They share its listening sockets."""
+
+import asyncio
+import logging
+import socket
+import sys
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+from msgspec import json
+
+from hocket.scheduler.porters import porter
+from hocket.scheduler.porters.tunnels import Admit, Opened, Port, Trunk
+from hocket.site.config import Site
+from hocket.site.tls import server_context
+
+SERVERS_A_PORTER = 5000
+MOST_PORTERS = 6
+RESTART_S = 0.5
+FAREWELL_S = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class Entrance(NamedTuple):
+    listener: socket.socket
+    protocol: Callable[[], asyncio.Protocol]
+
+
+class Staff:
+    def __init__(self, site: Site, replica: int, entrances: Mapping[Port, Entrance]) -> None:
+        server_context(site, replica)  # so that a bad file stops the replica, and says why
+        self._site = site
+        self._replica = replica
+        self._entrances = entrances
+        self._admitted = Admit(frozenset(entrances))
+        self._trunks: set[Trunk] = set()
+
+    async def run(self, servers: int, started: Callable[[], Awaitable[object]]) -> None:
+        """Until `started` returns, porters shake hands and keep whatever their callers say."""
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(min(1 + servers // SERVERS_A_PORTER, MOST_PORTERS)):
+                tasks.create_task(self._keep_one(started))
+
+    def admit(self, *ports: Port) -> None:
+        self._admitted = Admit(frozenset(ports))
+        for trunk in self._trunks:
+            trunk.send(self._admitted)
+
+    async def _keep_one(self, started: Callable[[], Awaitable[object]]) -> NoReturn:
+        while True:
+            near, far = socket.socketpair()
+            with far:
+                process = await self._spawn(far)
+            try:
+                await started()
+                await self._converse(near)
+                logger.error("Starting a new porter, because one died. Its callers will return.")
+            finally:
+                near.close()
+                await _dismiss(process)
+            await asyncio.sleep(RESTART_S)
+
+    async def _spawn(self, trunk: socket.socket) -> asyncio.subprocess.Process:
+        files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
+        orders = porter.Orders(str(self._site.folder), self._replica, trunk.fileno(), files)
+        command = sys.executable, "-m", porter.__name__, json.encode(orders)
+        return await asyncio.create_subprocess_exec(
+            *command, pass_fds=[trunk.fileno(), *files.values()]
+        )
+
+    async def _converse(self, near: socket.socket) -> None:
+        trunk = Trunk(self._hear)
+        await asyncio.get_running_loop().connect_accepted_socket(lambda: trunk, near.dup())
+        self._trunks.add(trunk)
+        try:
+            trunk.send(self._admitted)
+            await trunk.ended.wait()
+        finally:
+            self._trunks.remove(trunk)
+            trunk.close()
+
+    def _hear(self, trunk: Trunk, opened: Opened | Admit) -> None:
+        assert isinstance(opened, Opened)
+        trunk.open(opened, self._entrances[opened.port].protocol())
+
+
+async def _dismiss(process: asyncio.subprocess.Process) -> None:
+    """It passes on the last answers, and ends by itself."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(FAREWELL_S):
+            await process.wait()
+    if process.returncode is None:
+        process.kill()
+        await process.wait()

@@ -1,0 +1,196 @@
+"""Many connections carried over one: tunnels in a trunk, with a porter at one end.
+
+The trunk is always read, so that no tunnel holds up another. Instead each tunnel has a window, in
+each direction. A writer is told to pause while more than that has not been taken at the other end.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import Any, Literal, cast
+
+from msgspec import Struct, msgpack
+
+from hocket.model.frames import FrameReader, frame
+from hocket.site.identity import Credential
+
+WINDOW_BYTES = 64 * 1024
+PIECE_OVERHEAD_BYTES = 64  # so that a window holds only so many crumbs
+
+Port = Literal["people", "agents"]
+
+logger = logging.getLogger(__name__)
+
+
+class _Signal(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    pass
+
+
+class Opened(_Signal, frozen=True):
+    tunnel: int
+    port: Port
+    credential: Credential | None
+
+
+class Admit(_Signal, frozen=True):
+    """From the replica: at which ports to let new callers in."""
+
+    ports: frozenset[Port]
+
+
+class _Piece(_Signal, frozen=True):
+    tunnel: int
+    data: bytes
+
+
+class _Taken(_Signal, frozen=True):
+    tunnel: int
+    size_bytes: int
+
+
+class _Closed(_Signal, frozen=True):
+    tunnel: int
+    abruptly: bool
+
+
+_Traffic = _Piece | _Taken | _Closed
+_Any = Opened | Admit | _Traffic
+_BATCH: "msgpack.Decoder[list[_Any]]" = msgpack.Decoder(list[_Any])
+
+
+class Trunk(asyncio.Protocol):
+    """What is sent in one turn of the event loop goes in one write."""
+
+    def __init__(self, hear: Callable[["Trunk", Opened | Admit], None]) -> None:
+        self.tunnels: dict[int, Tunnel] = {}
+        self.ended = asyncio.Event()
+        self._hear = hear
+        self._reader = FrameReader(_BATCH, limit_bytes=2**32)
+        self._unsent: list[_Any] = []
+        self._transport: asyncio.Transport
+
+    @property
+    def backlog_bytes(self) -> int:
+        return self._transport.get_write_buffer_size()
+
+    def open(self, opened: Opened, protocol: asyncio.Protocol) -> "Tunnel":
+        tunnel = self.tunnels[opened.tunnel] = Tunnel(self, opened, protocol)
+        protocol.connection_made(tunnel)
+        return tunnel
+
+    def send(self, signal: _Any) -> None:
+        if not self._unsent:
+            asyncio.get_running_loop().call_soon(self._flush)
+        self._unsent.append(signal)
+
+    def close(self) -> None:
+        self._flush()
+        self._transport.close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        for tunnel in list(self.tunnels.values()):
+            tunnel.abort()
+        self.ended.set()
+
+    def data_received(self, data: bytes) -> None:
+        for batch in self._reader.feed(data):
+            for signal in batch:
+                if isinstance(signal, (Opened, Admit)):
+                    self._hear(self, signal)
+                elif tunnel := self.tunnels.get(signal.tunnel):
+                    tunnel.hear(signal)
+
+    def _flush(self) -> None:
+        batch, self._unsent = self._unsent, []
+        if batch and not self._transport.is_closing():
+            self._transport.write(frame(batch))
+
+
+class Tunnel(asyncio.Transport):
+    __slots__ = (
+        "_credential",
+        "_in_flight_bytes",
+        "_number",
+        "_protocol",
+        "_reading",
+        "_received_bytes",
+        "_trunk",
+    )
+
+    def __init__(self, trunk: Trunk, opened: Opened, protocol: asyncio.Protocol) -> None:
+        self._trunk = trunk
+        self._number = opened.tunnel
+        self._credential = opened.credential
+        self._protocol: asyncio.Protocol | None = protocol  # none once it is closed
+        self._reading = True
+        self._in_flight_bytes = 0
+        self._received_bytes = 0  # and not yet said to be taken
+
+    def hear(self, signal: _Traffic) -> None:
+        assert self._protocol
+        if isinstance(signal, _Piece):
+            self._received_bytes += len(signal.data) + PIECE_OVERHEAD_BYTES
+            try:
+                self._protocol.data_received(signal.data)
+            except Exception:
+                logger.exception("Closing one connection, which has met a bug.")
+                self.abort()
+            self._take()
+        elif isinstance(signal, _Taken):
+            was_full = self._in_flight_bytes > WINDOW_BYTES
+            self._in_flight_bytes -= signal.size_bytes
+            if was_full and self._in_flight_bytes <= WINDOW_BYTES:
+                self._protocol.resume_writing()
+        else:
+            self._end(signal.abruptly)
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._protocol:
+            self._trunk.send(_Piece(self._number, bytes(data)))
+            was_full = self._in_flight_bytes > WINDOW_BYTES
+            self._in_flight_bytes += len(data) + PIECE_OVERHEAD_BYTES
+            if not was_full and self._in_flight_bytes > WINDOW_BYTES:
+                self._protocol.pause_writing()
+
+    def pause_reading(self) -> None:
+        """Up to a window more may still arrive."""
+        self._reading = False
+
+    def resume_reading(self) -> None:
+        self._reading = True
+        self._take()
+
+    def close(self) -> None:
+        self._hang_up(abruptly=False)
+
+    def abort(self) -> None:
+        self._hang_up(abruptly=True)
+
+    def is_closing(self) -> bool:
+        return self._protocol is None
+
+    def get_write_buffer_size(self) -> int:
+        return self._in_flight_bytes
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._credential if name == "credential" else default
+
+    def _take(self) -> None:
+        if self._reading and self._received_bytes >= WINDOW_BYTES // 2:
+            self._trunk.send(_Taken(self._number, self._received_bytes))
+            self._received_bytes = 0
+
+    def _hang_up(self, abruptly: bool) -> None:
+        if self._protocol:
+            self._trunk.send(_Closed(self._number, abruptly))
+            self._end(abruptly)
+
+    def _end(self, abruptly: bool) -> None:
+        assert self._protocol
+        error = ConnectionAbortedError() if abruptly else None
+        asyncio.get_running_loop().call_soon(self._protocol.connection_lost, error)
+        self._protocol = None
+        del self._trunk.tunnels[self._number]
