@@ -34,6 +34,7 @@ from hocket.model.messages import (
     Desired,
     LogChunk,
     Measurement,
+    NewEpoch,
     Ping,
     Pong,
     ReadLog,
@@ -139,7 +140,7 @@ class Agent:
 
     def _receive(self, connection: Connection, message: ToAgent) -> None:
         match message:
-            case Desired():
+            case Desired() | NewEpoch():
                 self._handle(message)
             case Pong():
                 self._retry_s = FIRST_RETRY_S

@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from hocket.model.messages import Desired, Exit, Launch, Pong, Status
+from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, Status
 from hocket.model.plan import Turns
 
 
@@ -48,7 +48,7 @@ class RankGone(Struct, frozen=True):
     exit: Exit
 
 
-Event = Desired | Pong | Disconnected | RankStarted | RankPutOff | RankGone
+Event = Desired | Pong | NewEpoch | Disconnected | RankStarted | RankPutOff | RankGone
 
 
 class StartRank(Struct, frozen=True):

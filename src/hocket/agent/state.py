@@ -32,7 +32,7 @@ from hocket.agent.events import (
     StopRank,
     Survivor,
 )
-from hocket.model.messages import Desired, Exit, Launch, Pong, RankStatus, Status
+from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, RankStatus, Status
 
 
 @dataclass(slots=True)
@@ -85,7 +85,7 @@ class AgentState:
     def handle(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         match event:
-            case Pong():
+            case Pong() | NewEpoch():
                 return self._hear_epoch(event.epoch)
             case Desired():
                 instructions += self._hear_desired(event)

@@ -78,10 +78,14 @@ class Desired(Struct, frozen=True, tag=True, gc=False):
 
 
 class Pong(Struct, frozen=True, tag=True):
-    """Carries a new epoch to every agent at no cost. Only a registered agent takes the epoch."""
-
     sent_s: float  # the ping's, unchanged
     now_s: float  # the replica's Unix time
+    epoch: int
+
+
+class NewEpoch(Struct, frozen=True, tag=True):
+    """Far cheaper than a `Desired` for every server. Only a registered agent takes the epoch."""
+
     epoch: int
 
 
@@ -149,7 +153,7 @@ class LogChunk(Struct, frozen=True, tag=True):
     size_bytes: Natural  # the offset of the log's end
 
 
-ToAgent = Desired | Pong | ReadLog
+ToAgent = Desired | Pong | NewEpoch | ReadLog
 FromAgent = Status | Ping | Telemetry | LogChunk
 
 TO_AGENT: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)

@@ -163,6 +163,7 @@ class Replica:
         if ledger.epoch != self._epoch:
             self._epoch = ledger.epoch
             logger.info("Replica %s leads in epoch %d.", ledger.leader, ledger.epoch)
+            self.sessions.announce(ledger.epoch)
         if changes and self.leadership.leading:
             for note in changes.notes:
                 logger.info("%s", note)

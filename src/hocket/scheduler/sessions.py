@@ -28,7 +28,7 @@ REPORT_AGAIN_S = 3.0
 LOG_CHUNK_S = 3.0
 CLOCKS_NAMED = 5
 LEAST_EXCESS = 100
-SHED_A_SWEEP = 150
+SHED_A_SWEEP = 300
 
 
 class Connection(Protocol):
@@ -118,6 +118,10 @@ class Sessions:
         for server in sorted(changes.servers if changes else self._sessions):
             if session := self._sessions.get(server):
                 self._tell(session)
+
+    def announce(self, epoch: int) -> None:
+        for session in list(self._sessions.values()):
+            session.connection.send(messages.NewEpoch(epoch))
 
     def sweep(self) -> None:
         """Close silent sessions, and correct what the log says of who is connected here."""

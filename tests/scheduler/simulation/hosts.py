@@ -138,7 +138,7 @@ class Host:
         link.heard_s = self.loop.time()
         if isinstance(message, Desired):
             self._heard.append(message)
-        if isinstance(message, Desired | Pong):
+        if isinstance(message, Desired | Pong | messages.NewEpoch):
             self._handle(message)
 
     def leave(self, link: Link) -> None:
