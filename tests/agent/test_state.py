@@ -21,7 +21,7 @@ from hocket.agent.events import (
     Survivor,
 )
 from hocket.agent.state import AgentState
-from hocket.model.messages import Desired, Exit, Launch, Pong, RankStatus, Status
+from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, RankStatus, Status
 from tests.agent.launches import launch
 
 ONE = RankId("1", 1)
@@ -75,7 +75,7 @@ def test_a_rank_runs_once_and_is_remembered_until_it_is_omitted(state: AgentStat
     assert [type(each) for each in feed(state, desired(2, job))] == [Leave]
 
 
-@pytest.mark.parametrize("stale", [desired(99, launch(), epoch=5), Pong(0, 0, epoch=5)])
+@pytest.mark.parametrize("stale", [desired(99, launch(), epoch=5), Pong(0, 0, 5), NewEpoch(5)])
 def test_an_older_epoch_is_rejected_and_does_nothing(state: AgentState, stale: Event) -> None:
     feed(state, desired(1))
     assert verdicts(state, Pong(0, 0, epoch=6)) == ["accept"]

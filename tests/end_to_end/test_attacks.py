@@ -98,8 +98,9 @@ def test_no_route_answers_a_stranger_or_a_machine(lab: Lab, job: str) -> None:
     for method, path, _ in [*every_route(job), *extra]:
         assert ask(lab, None, method, path)[0] == 401
         assert ask(lab, None, method, path, Authorization="Bearer operator-admin~1~9~0")[0] == 401
-        for machine in (Identity.server(0), Identity.replica(0)):
-            assert ask(lab, machine, method, path)[0] == 403
+        assert ask(lab, Identity.server(0), method, path)[0] == 403
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            ask(lab, Identity.replica(0), method, path)
 
 
 def test_a_user_reaches_no_other_s_job_and_no_operator_s_route(lab: Lab, job: str) -> None:

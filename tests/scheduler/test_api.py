@@ -18,6 +18,7 @@ from hocket.model.messages import (
     Exit,
     LogChunk,
     Measurement,
+    NewEpoch,
     Ping,
     Pong,
     RankStatus,
@@ -156,6 +157,7 @@ def test_an_operator_changes_the_site_without_a_restart(served: Served) -> None:
     admin.call(routes.HANDOVER, api.Handover())
     assert admin.cluster().leader != before.leader
     agent.send(Ping(0.0))
+    assert agent.expect(NewEpoch).epoch > before.epoch
     assert agent.expect(Pong).epoch > before.epoch
     eventually(lambda: admin.why(job).explanation == Waiting("quota"))
     admin.call(routes.SET_QUOTA, api.Quota(None), tenant="default")

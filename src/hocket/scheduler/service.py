@@ -115,22 +115,22 @@ async def _listen(
         partial(AgentConnection, replica, door),
     )
     staff = Staff(site, me, {"people": people, "agents": agents})
-    # Callers wait for a start that goes well. After one that does not, they are told why.
     start = tasks.create_task(until(lambda: replica.ready, STARTING_S))
 
-    async def admit_agents_while_ready() -> None:
+    async def admit() -> None:
+        """People may ask why it is not ready. Agents would only shake hands to be sent away."""
         await asyncio.shield(start)
         while True:
+            staff.admit("people", "agents")
             await until(lambda: not replica.ready, math.inf)
             staff.admit("people")
             await until(lambda: replica.ready, math.inf)
-            staff.admit("people", "agents")
 
     stack.callback(start.cancel)
     stack.callback(tasks.create_task(staff.run(servers, lambda: asyncio.shield(start))).cancel)
     stack.push_async_callback(runner.cleanup)
     stack.callback(staff.admit)
-    stack.callback(tasks.create_task(admit_agents_while_ready()).cancel)
+    stack.callback(tasks.create_task(admit()).cancel)
     stack.callback(tasks.create_task(thin_crowds(runner.server)).cancel)
 
 

@@ -27,6 +27,7 @@ class Orders(Struct, frozen=True):
     replica: int
     trunk_file: int
     listener_files: dict[Port, int]
+    admitted: frozenset[Port]
 
 
 class _Splice(asyncio.Protocol):
@@ -64,7 +65,7 @@ class _Caller(_Splice):
 
 async def serve(orders: Orders) -> None:
     site, loop = load_site(Path(orders.site)), asyncio.get_running_loop()
-    admitted, numbers = frozenset(orders.listener_files), itertools.count()
+    admitted, numbers = orders.admitted, itertools.count()
 
     def hear(_: Trunk, order: Opened | Admit) -> None:
         nonlocal admitted

@@ -34,7 +34,7 @@ class Staff:
         self._site = site
         self._replica = replica
         self._entrances = entrances
-        self._admitted = Admit(frozenset(entrances))
+        self._admitted: frozenset[Port] = frozenset({"agents"})
         self._trunks: set[Trunk] = set()
 
     async def run(self, servers: int, started: Callable[[], Awaitable[object]]) -> None:
@@ -44,9 +44,10 @@ class Staff:
                 tasks.create_task(self._keep_one(started))
 
     def admit(self, *ports: Port) -> None:
-        self._admitted = Admit(frozenset(ports))
+        """Callers at any other port are dropped from now on. At first only agents are let in."""
+        self._admitted = frozenset(ports)
         for trunk in self._trunks:
-            trunk.send(self._admitted)
+            trunk.send(Admit(self._admitted))
 
     async def _keep_one(self, started: Callable[[], Awaitable[object]]) -> NoReturn:
         while True:
@@ -64,7 +65,8 @@ class Staff:
 
     async def _spawn(self, trunk: socket.socket) -> asyncio.subprocess.Process:
         files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
-        orders = porter.Orders(str(self._site.folder), self._replica, trunk.fileno(), files)
+        folder = str(self._site.folder)
+        orders = porter.Orders(folder, self._replica, trunk.fileno(), files, self._admitted)
         command = sys.executable, "-m", porter.__name__, json.encode(orders)
         return await asyncio.create_subprocess_exec(
             *command, pass_fds=[trunk.fileno(), *files.values()]
@@ -75,7 +77,7 @@ class Staff:
         await asyncio.get_running_loop().connect_accepted_socket(lambda: trunk, near.dup())
         self._trunks.add(trunk)
         try:
-            trunk.send(self._admitted)
+            trunk.send(Admit(self._admitted))
             await trunk.ended.wait()
         finally:
             self._trunks.remove(trunk)

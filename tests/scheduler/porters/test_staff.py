@@ -1,0 +1,43 @@
+"""Real porters, in front of real replicas."""
+
+import contextlib
+import socket
+from pathlib import Path
+
+import psutil
+import pytest
+
+from hocket.model.messages import Ping, Pong
+from hocket.scheduler.porters import porter
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+
+def porters() -> list[psutil.Process]:
+    found = []
+    for child in psutil.Process().children():
+        with contextlib.suppress(psutil.Error):
+            found += [child] if porter.__name__ in child.cmdline() else []
+    return found
+
+
+def test_a_dead_porter_s_agents_are_dropped_and_a_new_one_takes_them(served: Served) -> None:
+    agent = served.agent(0)
+    assert served.client().cluster().servers["up"] == 1
+    for each in porters():
+        each.kill()
+    with pytest.raises((AssertionError, OSError)):
+        agent.expect(Pong)
+    eventually(lambda: not served.client().cluster().servers.get("up"))
+    agent = served.agent(0)
+    agent.send(Ping(7.0))
+    assert agent.expect(Pong).sent_s == 7.0
+
+
+def test_no_porter_outlives_its_replica(tmp_path: Path) -> None:
+    with Served(tmp_path, replicas=1) as served:
+        assert len(porters()) == 1
+        assert request(served.http(None), "GET", "/healthz")[0] == 200
+    assert not porters()
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection((served.site.replicas[0].host, served.site.replicas[0].api_port))

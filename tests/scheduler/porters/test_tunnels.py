@@ -1,0 +1,124 @@
+import asyncio
+import socket
+from collections.abc import Awaitable, Callable
+from typing import cast
+
+import pytest
+
+from hocket.scheduler.porters.tunnels import WINDOW_BYTES, Admit, Opened, Trunk
+from hocket.scheduler.timeouts import until
+from tests.waiting import DEADLINE_S
+
+
+class End(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.received = b""
+        self.may_write = True
+        self.losses: list[Exception | None] = []
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.tunnel = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        if data == b"bug":
+            raise ValueError
+        self.received += data
+
+    def pause_writing(self) -> None:
+        self.may_write = False
+
+    def resume_writing(self) -> None:
+        self.may_write = True
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.losses.append(exc)
+
+
+class Pair:
+    def __init__(self) -> None:
+        self._far_ends: list[End] = []
+        self.near, self.far = Trunk(self._hear), Trunk(self._hear)
+
+    async def connect(self) -> None:
+        loop, (near, far) = asyncio.get_running_loop(), socket.socketpair()
+        await loop.connect_accepted_socket(lambda: self.near, near)
+        await loop.connect_accepted_socket(lambda: self.far, far)
+
+    async def open(self) -> tuple[End, End]:
+        near, far = End(), End()
+        opened = Opened(len(self._far_ends), "people", None)
+        self._far_ends.append(far)
+        self.near.send(opened)
+        self.near.open(opened, near)
+        await comes(lambda: opened.tunnel in self.far.tunnels)
+        return near, far
+
+    def _hear(self, trunk: Trunk, opened: Opened | Admit) -> None:
+        assert isinstance(opened, Opened)
+        trunk.open(opened, self._far_ends[opened.tunnel])
+
+
+async def comes(holds: Callable[[], object]) -> None:
+    assert await until(holds, DEADLINE_S)
+
+
+def play(story: Callable[[Pair], Awaitable[None]]) -> None:
+    async def main() -> None:
+        pair = Pair()
+        await pair.connect()
+        await story(pair)
+        pair.near.close()
+        await pair.far.ended.wait()
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("piece_bytes", [1, 1000, 3 * WINDOW_BYTES])
+def test_a_reader_that_pauses_stops_its_own_writer_and_no_other(piece_bytes: int) -> None:
+    async def story(pair: Pair) -> None:
+        (writer, reader), (other, others_reader) = await pair.open(), await pair.open()
+        reader.tunnel.pause_reading()
+        sent = b""
+        while writer.may_write:
+            writer.tunnel.write(piece := bytes([len(sent) % 251]) * piece_bytes)
+            sent += piece
+            assert len(sent) <= WINDOW_BYTES + piece_bytes
+        for _ in range(2):
+            others_reader.received = b""
+            other.tunnel.write(b"x" * 2 * WINDOW_BYTES)
+            await comes(lambda: others_reader.received and other.may_write)
+        assert not writer.may_write
+        reader.tunnel.resume_reading()
+        await comes(lambda: writer.may_write)
+        assert reader.received == sent
+
+    play(story)
+
+
+@pytest.mark.parametrize("abruptly", [False, True])
+def test_each_end_hears_once_of_the_close_and_after_all_that_was_written(abruptly: bool) -> None:
+    async def story(pair: Pair) -> None:
+        near, far = await pair.open()
+        near.tunnel.write(b"last words")
+        for _ in range(2):
+            (near.tunnel.abort if abruptly else near.tunnel.close)()
+        near.tunnel.write(b" and more")
+        await comes(lambda: far.losses)
+        assert far.received == b"last words"
+        assert list(map(bool, near.losses)) == list(map(bool, far.losses)) == [abruptly]
+        assert not pair.near.tunnels and not pair.far.tunnels
+
+    play(story)
+
+
+def test_a_bug_costs_one_tunnel_and_a_lost_trunk_costs_all() -> None:
+    async def story(pair: Pair) -> None:
+        (unlucky, _), (near, far) = await pair.open(), await pair.open()
+        unlucky.tunnel.write(b"bug")
+        near.tunnel.write(b"still here")
+        await comes(lambda: unlucky.losses and far.received)
+        assert not near.losses
+        pair.far.close()
+        await comes(lambda: near.losses and far.losses)
+
+    play(story)
