@@ -91,6 +91,16 @@ def test_a_paused_job_is_woken_to_hear_its_warning(scheduler: Scheduler) -> None
 
 
 @pytest.mark.usefixtures("agent")
+def test_a_job_that_saves_its_work_in_a_shutdown_has_not_succeeded(scheduler: Scheduler) -> None:
+    script = "trap 'echo saved; exit 0' TERM; echo $PPID; while :; do sleep 0.01; done"
+    scheduler.desire(launch("1", script, grace_s=600))
+    [keeper] = processes_of(scheduler, "1")
+    keeper.terminate()
+    assert scheduler.exit_of("1").cause == "lost"
+    assert scheduler.log("1").endswith("saved\n")
+
+
+@pytest.mark.usefixtures("agent")
 @pytest.mark.parametrize("ending", ["stop", "stray", "rank killed", "keeper killed"])
 def test_no_exit_is_reported_while_a_descendant_lives(scheduler: Scheduler, ending: str) -> None:
     job = launch("1", f"{ESCAPE}; sleep 600", grace_s=0.2)

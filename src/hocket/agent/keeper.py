@@ -11,8 +11,9 @@ It holds all that an agent needs in open files, which a later agent opens again 
     BELL     a pipe that gets a byte when the job has started, and another when it is gone
     CHANNEL  the memory shared with the job's gates
 
-Its one command is STOP: warn the job, wait, then kill what is left. It imports the standard
-library only, to start quickly and stay small.
+Its one command is STOP: warn the job, wait, then kill what is left. SIGTERM, which a shutdown
+sends, does the same, but the job then counts as lost however well it exits. It imports the
+standard library only, to start quickly and stay small.
 """
 
 import ctypes
@@ -30,8 +31,8 @@ from hocket.agent.logs import copy_to_log
 from hocket.agent.marks import bear_mark, remove_channel
 
 RECORD, BELL, ERRORS, CHANNEL = range(4)
-STOP = signal.SIGTERM
-SIGNALS = (signal.SIGCHLD, STOP)  # blocked from birth, and waited for
+STOP = signal.SIGUSR1
+SIGNALS = (signal.SIGCHLD, STOP, signal.SIGTERM)  # blocked from birth, and waited for
 
 _SET_CHILD_SUBREAPER = 36
 _LOOK_AGAIN_S = 0.1  # no signal announces a new orphan
@@ -114,6 +115,9 @@ class Keeper:
                 self._failure = Outcome(cause="time_limit", code=None, detail=detail)
             elif (caught := signal.sigtimedwait(SIGNALS, left_s)) and caught.si_signo == STOP:
                 return
+            elif caught and caught.si_signo == signal.SIGTERM:
+                detail = "its keeper got SIGTERM, as in a shutdown"
+                self._failure = Outcome(cause="lost", code=None, detail=detail)
 
     def _warn(self) -> None:
         deadline_s = time.monotonic() + self._orders["grace_s"]
