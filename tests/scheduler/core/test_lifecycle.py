@@ -106,6 +106,19 @@ def test_a_new_boot_adopts_what_it_has_and_loses_the_rest(site: Driver) -> None:
     assert (site.state_of(job), site.busy_slots) == ("stopping", [8, 0, 0, 0])
 
 
+@pytest.mark.parametrize(("crash_s", "outcome"), [(101, "failed"), (50, "queued")])
+def test_a_crash_that_a_peers_time_limit_caused_is_no_reason_to_restart(
+    site: Driver, crash_s: float, outcome: str
+) -> None:
+    job = site.run(JobSpec(("train",), 16, restarts=1, time_limit_s=100), 0, 1)
+    site.now_s += crash_s
+    site.report(1, job, Exit("exited", 1))
+    site.now_s = START_S + 110
+    site.report(0, job, Exit("time_limit"))
+    assert site.state_of(job) == outcome
+    assert ("time limit" in site.state.jobs[job].reason) == (outcome == "failed")
+
+
 def test_a_silent_server_keeps_its_slots_until_it_is_fenced(site: Driver) -> None:
     job = site.run(PAIR, 0, 1)
     site.do(commands.Detached(0, (1,)), commands.Cancel(job, "alice"))

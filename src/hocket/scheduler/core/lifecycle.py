@@ -57,13 +57,21 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
     _put_rank(state, number, rank, None)
     job = state.jobs[rank.job]
     job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
-    if job.state != "stopping" and (end.cause, end.code) != ("exited", 0):
+    failed_first = job.state != "stopping" and (end.cause, end.code) != ("exited", 0)
+    if failed_first or (end.cause == "time_limit" and _may_have_died_of_its_limit(job)):
         job = replace(job, exit_code=end.code, restartable=end.cause != "time_limit")
+        job = replace(job, failed_uptime_s=state.ledger.uptime_s)
         job = _stop(state, job, _failure(rank, state.server_name(number), end))
     if job.gone_ranks < len(job.placement.servers):
         state.put_job(job)
     else:
         _end_attempt(state, job)
+
+
+def _may_have_died_of_its_limit(job: Job) -> bool:
+    """A rank that reaches its limit has its grace, in which its peers may crash for want of it."""
+    lasted_s = job.failed_uptime_s - job.placed_uptime_s
+    return job.restartable and not job.cancelled and lasted_s >= (job.spec.time_limit_s or 0)
 
 
 def abort_gang(state: State, command: AbortGang) -> None:

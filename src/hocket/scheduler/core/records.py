@@ -43,6 +43,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     gone_ranks: int = 0
     exit_code: int | None = None
     restartable: bool = False  # its failure is of a kind that a restart may cure
+    failed_uptime_s: float = 0.0  # when a rank of it first failed
     loss: float = 0.0
     disbanded: bool = False
 
