@@ -150,8 +150,11 @@ class Client:
     def _follow_attempt(
         self, job: str, rank: int, attempt: int, offset: int
     ) -> Iterator[api.LogPage]:
-        """A log that was lost with its server is given up once the job has moved on."""
-        pauses_s = _pauses_s()
+        """A log that was lost with its server is given up once the job has moved on.
+
+        It has one more try then, since it may only have been the scheduler that was away.
+        """
+        pauses_s, moved_on = _pauses_s(), False
         while True:
             try:
                 for page in self.read_log(job, rank, attempt, offset):
@@ -163,10 +166,12 @@ class Client:
                         return
             except Refused as refusal:
                 status = self._status_through_outage(job)
-                if status.attempt > attempt or status.state in ("queued", "held"):
-                    return
-                if status.state in api.FINISHED or not isinstance(refusal, Unavailable):
+                goes_on = status.attempt > attempt or status.state in ("queued", "held")
+                if moved_on or not isinstance(refusal, Unavailable):
+                    if goes_on:
+                        return
                     raise
+                moved_on = goes_on or status.state in api.FINISHED
             time.sleep(next(pauses_s))
 
 

@@ -1,0 +1,40 @@
+"""Following a log, against scripted answers."""
+
+import ssl
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import pytest
+
+from hocket.client import Client, Unavailable
+from hocket.client.caller import Caller
+from hocket.model.api import LogPage
+
+OUTAGE = Unavailable("unavailable", "no replica could serve this")
+RUNNING = SimpleNamespace(state="running", attempt=1)
+SUCCEEDED = SimpleNamespace(state="succeeded", attempt=1)
+RESTARTED = SimpleNamespace(state="succeeded", attempt=2)
+
+
+def follow(*answers: object) -> list[bytes]:
+    with patch.object(Caller, "call", side_effect=answers):
+        client = Client(["https://replica:1"], ssl.create_default_context())
+        return [page.data for page in client.follow_log("1")]
+
+
+def last_page(attempt: int, data: bytes) -> LogPage:
+    return LogPage(attempt, data, 0, len(data), complete=True)
+
+
+def test_a_job_that_ends_while_the_scheduler_is_away_is_followed_to_its_end() -> None:
+    assert follow(RUNNING, OUTAGE, SUCCEEDED, last_page(1, b"end"), SUCCEEDED) == [b"end"]
+
+
+def test_a_restart_while_the_scheduler_is_away_costs_no_output() -> None:
+    first, second = last_page(1, b"first"), last_page(2, b"second")
+    assert follow(RUNNING, OUTAGE, RESTARTED, first, RESTARTED, second) == [b"first", b"second"]
+
+
+def test_a_log_that_stays_out_of_reach_is_given_up() -> None:
+    with pytest.raises(Unavailable):
+        follow(RUNNING, OUTAGE, SUCCEEDED, OUTAGE, SUCCEEDED)
