@@ -61,7 +61,7 @@ class MemoryStore:
         return self._keys.carry_out(guards, operations)
 
     async def peek(self, *ranges: Range) -> Outcome:
-        return Outcome(True, 0, [read(self._keys.pasts[-1], keys) for keys in ranges])
+        return Outcome(True, [read(self._keys.pasts[-1], keys) for keys in ranges])
 
     def _written(self, put: Put) -> None:
         if put.key.startswith(b"hocket/log/"):

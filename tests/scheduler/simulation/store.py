@@ -33,7 +33,7 @@ class KeyValues:
             contents.get(guard.key) == (None if isinstance(guard, Absent) else guard.value)
             for guard in guards
         ):
-            return Outcome(False, 0, [])
+            return Outcome(False, [])
         if not all(isinstance(operation, Range) for operation in operations):
             self.pasts.append(contents := dict(contents))
         for operation in operations:
@@ -43,7 +43,7 @@ class KeyValues:
             elif isinstance(operation, Delete):
                 for item in read(contents, Range(operation.key, operation.range_end)):
                     del contents[item.key]
-        return Outcome(True, 0, [read(contents, o) for o in operations if isinstance(o, Range)])
+        return Outcome(True, [read(contents, o) for o in operations if isinstance(o, Range)])
 
 
 class Store(KeyValues):
@@ -83,7 +83,7 @@ class StoreClient:
         def look() -> Outcome:
             stale = store.timeline.chance(3 * store.unreliability)
             contents = store.timeline.random.choice(store.pasts) if stale else store.pasts[-1]
-            return Outcome(True, 0, [read(contents, keys) for keys in ranges])
+            return Outcome(True, [read(contents, keys) for keys in ranges])
 
         return await self._call(look)
 

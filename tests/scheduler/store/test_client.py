@@ -20,8 +20,9 @@ def test_guards_and_ranges(tmp_path: Path) -> None:
         async with running_members(tmp_path, count=1) as members:
             store = members.store
             await members.insist(Put(b"a/1", b"\xff\x00"))
-            refused = await store.transact([Absent(b"a/1")], [Put(b"a/2", b"")], [Range(b"a/1")])
-            assert (refused.succeeded, refused.ranges) == (False, [[Item(b"a/1", b"\xff\x00")]])
+            refused = await store.transact([Absent(b"a/1")], [Put(b"a/2", b"")])
+            assert not refused.succeeded
+            assert (await store.peek(Range(b"a/", b"a0"))).ranges == [[Item(b"a/1", b"\xff\x00")]]
             assert not (await store.transact([Equals(b"a/9", b"")], [])).succeeded
 
             large = Item(b"a/2", bytes(1_000_000))
@@ -29,9 +30,7 @@ def test_guards_and_ranges(tmp_path: Path) -> None:
             assert (
                 await store.transact([guard], [Delete(b"a/1"), Put(b"a/2", large.value)])
             ).succeeded
-            assert (await store.peek(Range(b"a/", b"a0", keys_only=True))).ranges == [
-                [Item(b"a/2")]
-            ]
+            assert (await store.peek(Range(b"a/", b"a0"))).ranges == [[large]]
 
             own_etcd = Site(members.site.folder, members.site.replicas, members.site.store_urls)
             async with open_store(own_etcd, 0, tmp_path / "unused") as given:

@@ -18,8 +18,6 @@ from msgspec import Struct, structs
 from hocket.model.errors import HocketError
 from hocket.scheduler.store.gateway import Gateway, NoAnswer, NotTaken, OutcomeUnknown, StoreFull
 
-MOST_OPERATIONS = 120  # in one transaction; etcd allows 128, and this client adds its own
-MOST_BYTES = 1_400_000  # in one transaction
 SHORTEST_DEADLINE_S = 0.5
 LONGEST_DEADLINE_S = 8.0
 RESTORED_KEY = b"hocket-restored"
@@ -54,7 +52,6 @@ class Range(Struct, frozen=True):
     key: bytes
     range_end: bytes = b""  # as in Delete
     limit: int = 0  # 0: no limit
-    keys_only: bool = False
 
 
 Guard = Equals | Absent
@@ -68,7 +65,6 @@ class Item(Struct, frozen=True):
 
 class Outcome(Struct, frozen=True):
     succeeded: bool  # every guard held
-    revision: int
     ranges: list[list[Item]]  # for each Range that was carried out, its items in key order
 
 
@@ -79,28 +75,18 @@ class Store:
         self._endpoints = list(endpoints)  # the one in use comes first
         self._deadline_s = SHORTEST_DEADLINE_S
 
-    async def transact(
-        self,
-        guards: Sequence[Guard],
-        operations: Sequence[Operation],
-        otherwise: Sequence[Operation] = (),
-    ) -> Outcome:
+    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome:
         """Carry out `operations` if every guard holds. It is never sent a second time."""
         if self.restored_s is None:
-            await self._run([], [], [], ordered=True)
-        return await self._run(guards, operations, otherwise, ordered=True)
+            await self._run([], [], ordered=True)
+        return await self._run(guards, operations, ordered=True)
 
     async def peek(self, *ranges: Range) -> Outcome:
         """What one member has, at one revision. It may be out of date."""
-        return await self._run([], ranges, [], ordered=False)
+        return await self._run([], ranges, ordered=False)
 
     async def _run(
-        self,
-        guards: Sequence[Guard],
-        operations: Sequence[Operation],
-        otherwise: Sequence[Operation],
-        *,
-        ordered: bool,
+        self, guards: Sequence[Guard], operations: Sequence[Operation], *, ordered: bool
     ) -> Outcome:
         expected = self.restored_s
         if expected is not None:
@@ -108,16 +94,16 @@ class Store:
             guards = [same_past, *guards]
         # A write in either branch sends a transaction through the log. This one changes nothing,
         # and is allowed in a full store.
-        ordering = [Delete(b"hocket-nothing")] if ordered else []
+        ordering: list[Operation] = [Delete(b"hocket-nothing")] if ordered else []
         request = {
             "compare": [_compare(guard) for guard in guards],
             "success": [_operation(step) for step in (Range(RESTORED_KEY), *operations)],
-            "failure": [_operation(step) for step in (Range(RESTORED_KEY), *otherwise, *ordering)],
+            "failure": [_operation(step) for step in (Range(RESTORED_KEY), *ordering)],
         }
         answer = await self._call(request, ordered)
         restored, *ranges = (r.response_range.kvs for r in answer.responses if r.response_range)
         self._check_past(int(restored[0].value) if restored else 0)
-        return Outcome(answer.succeeded, answer.header.revision, ranges)
+        return Outcome(answer.succeeded, ranges)
 
     def _check_past(self, restored_s: int) -> None:
         if self.restored_s is None:
@@ -175,10 +161,6 @@ def _operation(operation: Operation) -> dict[str, Any]:
             return {"request_range": structs.asdict(operation) | {"serializable": True}}
 
 
-class _Header(Struct):
-    revision: int
-
-
 class _Items(Struct):
     kvs: list[Item] = []
 
@@ -188,6 +170,5 @@ class _Response(Struct):
 
 
 class _Transacted(Struct):
-    header: _Header
     responses: list[_Response]
     succeeded: bool = False
