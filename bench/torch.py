@@ -1,20 +1,25 @@
 """What timing gains for two real PyTorch jobs that share the links between two racks.
 
 Both are examples/train.py over gloo, on one server in each rack, and declare no profile. A trial
-job first finds the batch at which a burst is about 45% of a loop on this machine. The two batches
-differ by 6 to 12%, because jobs with equal loops slide apart by themselves.
+job first finds the batch at which a burst is the wanted share of a loop on this machine. The two
+batches differ by 6 to 12%, because jobs with equal loops slide apart by themselves.
 
-They run timed from their submission, so learning their profiles is counted, and then free. The
+They run timed from their submission, so learning their profiles is counted, then free for two
+spells, and then timed again, so that a machine that slows down or speeds up favours neither. The
 gain comes from the step times that the jobs print.
 """
 
 import argparse
 import json
+import os
 import random
 import re
+import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from importlib.util import find_spec
 from pathlib import Path
 from statistics import fmean, median, quantiles
@@ -27,14 +32,34 @@ CLUSTER = lab_cluster(racks=2, servers_per_rack=2, accelerators_per_server=1)
 TRAIN = Path(__file__).parents[1] / "examples" / "train.py"
 TRIAL_BATCH = 640
 TRIAL_STEPS = 30
-BURST_SHARE = 0.45
+SPELLS = True, False, False, True  # whether each is timed
 WARM_UP_STEPS = 3
 POLL_S = 1.0
+
+# One thread, and memory that is kept from step to step, as an accelerator's allocator keeps it.
+JOB_VARIABLES = {
+    "OMP_NUM_THREADS": "1",
+    "MALLOC_TRIM_THRESHOLD_": str(1 << 30),
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+}
+KEEP_AWAKE = ["chrt", "--idle", "0", "sh", "-c", "while kill -0 $PPID; do :; done"]
+
+
+@contextmanager
+def core_for_each_server(lab: Lab) -> Iterator[None]:
+    """It stands for the accelerator. A virtual core that falls idle wakes up cold, and often
+    beside a busy one, so each is kept awake by a loop that runs only when nothing else would."""
+    with ExitStack() as stack:
+        for agent, core in zip(lab.agents, sorted(os.sched_getaffinity(0)), strict=False):
+            on_core = ["taskset", "--cpu-list", str(core)]
+            agent.command[:0] = on_core
+            stack.callback(stack.enter_context(subprocess.Popen([*on_core, *KEEP_AWAKE])).kill)
+        yield
 
 
 def submit(client: Client, batch: int) -> str:
     command = (sys.executable, str(TRAIN), "--steps=1000000", f"--batch={batch}")
-    job = client.submit(JobSpec(command, accelerators=2, env={"OMP_NUM_THREADS": "1"})).job
+    job = client.submit(JobSpec(command, accelerators=2, env=JOB_VARIABLES)).job
     while client.status(job).state == "queued":
         time.sleep(0.05)
     return job
@@ -57,14 +82,14 @@ def next_steps_ms(client: Client, jobs: list[str], steps: int) -> list[list[floa
             return new
 
 
-def fitting_batch(client: Client) -> float:
+def fitting_batch(client: Client, burst_share: float) -> float:
+    """A rank's burst includes its wait for a slower rank, so only the shortest is all network."""
     job = submit(client, TRIAL_BATCH)
-    next_steps_ms(client, [job], TRIAL_STEPS)
-    loops = client.loops(job)
+    step_ms = median(next_steps_ms(client, [job], TRIAL_STEPS)[0])
+    burst_ms = min(loop.burst_ms for loop in client.loops(job))
     client.cancel(job)
     client.wait(job)
-    wanted_ms = median(loop.burst_ms for loop in loops) * (1 - BURST_SHARE) / BURST_SHARE
-    return TRIAL_BATCH * wanted_ms / median(loop.compute_ms for loop in loops)
+    return TRIAL_BATCH * (burst_ms / burst_share - burst_ms) / (step_ms - burst_ms)
 
 
 def describe(job: api.JobDetail) -> str:
@@ -77,11 +102,30 @@ def describe(job: api.JobDetail) -> str:
     )
 
 
-def measure(client: Client, batch_ratio: float, steps: int) -> dict[str, object]:
+def run_spell(client: Client, jobs: list[str], timed: bool, steps: int) -> list[list[float]]:
+    client.set_timing(timed)
+    began_s = time.time()
+    spell = next_steps_ms(client, jobs, steps)
+    for job, its_steps_ms in zip(jobs, spell, strict=True):
+        loops = [loop for loop in client.loops(job) if loop.at_s > began_s]
+        parts = ", ".join(
+            f"{part} {fmean(getattr(loop, f'{part}_ms') for loop in loops):.0f}"
+            for part in ("compute", "hold", "burst")
+        )
+        print(
+            f"{'timed' if timed else 'free'}: step {fmean(its_steps_ms):.0f} ms, {parts}, "
+            f"{sum(loop.skips for loop in loops):.0f} skips; {describe(client.status(job))}"
+        )
+    return spell
+
+
+def measure(
+    client: Client, burst_share: float, batch_ratio: float, steps: int
+) -> dict[str, object]:
     one_in_each_rack = 1, 3
     for server in one_in_each_rack:
         client.call(routes.DRAIN, api.Reason("so that a job must span the racks"), server=server)
-    batch = fitting_batch(client)
+    batch = fitting_batch(client, burst_share)
     batches = [round(batch * batch_ratio**power) for power in (-0.5, 0.5)]
     jobs = [submit(client, batches[0])]
     for server in one_in_each_rack:
@@ -89,11 +133,12 @@ def measure(client: Client, batch_ratio: float, steps: int) -> dict[str, object]
     jobs.append(submit(client, batches[1]))
     next_steps_ms(client, jobs, WARM_UP_STEPS)
 
-    timed = next_steps_ms(client, jobs, steps)
-    for job in jobs:
-        print(describe(client.status(job)))
-    client.set_timing(False)
-    free = next_steps_ms(client, jobs, steps)
+    timed: list[list[float]] = [[], []]
+    free: list[list[float]] = [[], []]
+    for is_timed in SPELLS:
+        spell = run_spell(client, jobs, is_timed, steps // 2)
+        for so_far, more in zip(timed if is_timed else free, spell, strict=True):
+            so_far += more
 
     timed_ms, free_ms = (fmean(map(fmean, run)) for run in (timed, free))
     timed_p99_ms, free_p99_ms = (quantiles(a + b, n=100)[-1] for a, b in (timed, free))
@@ -109,16 +154,17 @@ def measure(client: Client, batch_ratio: float, steps: int) -> dict[str, object]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--steps", type=int, default=400, help="of the slower job, in each run")
+    parser.add_argument("--steps", type=int, default=400, help="of the slower job, in each arm")
+    parser.add_argument("--burst-share", type=float, default=0.45, help="of a loop with no rival")
     options = parser.parse_args()
     if not find_spec("torch"):
         sys.exit("This needs PyTorch: see docs/pytorch.md.")
+    if len(os.sched_getaffinity(0)) < CLUSTER.servers:
+        sys.exit(f"This needs {CLUSTER.servers} cores: one for each server.")
     batch_ratio = random.Random(options.seed).uniform(1.06, 1.12)
-    with (
-        Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-bench-"))) as lab,
-        lab.client() as client,
-    ):
-        print(json.dumps(measure(client, batch_ratio, options.steps)))
+    lab = Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-bench-")))
+    with core_for_each_server(lab), lab, lab.client() as client:
+        print(json.dumps(measure(client, options.burst_share, batch_ratio, options.steps)))
 
 
 if __name__ == "__main__":
