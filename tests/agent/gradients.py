@@ -2,6 +2,7 @@
 
 import copy
 import sys
+import time
 
 import torch
 from torch import distributed, nn
@@ -10,7 +11,7 @@ from torch.nn.parallel import DistributedDataParallel
 from hocket.gate.pytorch import take_turns
 
 
-def compare(steps: int, **options: bool) -> None:
+def compare(steps: int, lag_s: float, **options: bool) -> None:
     layers = nn.Sequential(*(nn.Linear(64, 64) for _ in range(4)))
     plain, timed = (
         DistributedDataParallel(copy.deepcopy(layers), bucket_cap_mb=0.01, **options)
@@ -20,6 +21,8 @@ def compare(steps: int, **options: bool) -> None:
     for _ in range(steps):
         first, second = torch.randn(2, 8, 64)
         for model in plain, timed:
+            if model is timed and distributed.get_rank() == 1:
+                time.sleep(lag_s)
             model.zero_grad()
             with model.no_sync():
                 model(first).square().sum().backward()
@@ -32,6 +35,7 @@ def compare(steps: int, **options: bool) -> None:
 if __name__ == "__main__":
     distributed.init_process_group("gloo")
     torch.manual_seed(distributed.get_rank())
-    compare(3, find_unused_parameters=True)
-    compare(int(sys.argv[1]))
+    lag_s = float(sys.argv[2])  # of one rank behind the others
+    compare(3, lag_s, find_unused_parameters=True)
+    compare(int(sys.argv[1]), lag_s)
     distributed.destroy_process_group()

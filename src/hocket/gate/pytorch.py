@@ -5,6 +5,9 @@
 A burst runs from the first bucket of gradients to the end of the last. Only the first is held, so
 the others overlap the backward pass as they always do. Under `no_sync` no bucket is sent, so
 accumulating steps count as compute.
+
+The ranks meet just before the gate. A burst cannot begin without the slowest of them, and only the
+first server reports to the planner, which would otherwise plan a period that the job cannot keep.
 """
 
 import os
@@ -36,6 +39,7 @@ class _Burst:
         gradients, ranks = bucket.buffer(), self._group.size()
         if bucket.index() == 0:
             self._averages, self._gradient_bytes = [], 0
+            distributed.all_reduce(gradients.new_zeros(1), group=self._group)  # the ranks meet
             _await_device(gradients)
             self._gate.begin_burst()
         gradients.mul_(1 / ranks)  # as PyTorch does it; dividing would round differently
