@@ -11,7 +11,7 @@ from hocket.agent.events import RankId
 from hocket.agent.logs import copy_to_log, read_log
 from hocket.agent.loops import LoopReader, summarise
 from hocket.gate import Loop
-from hocket.gate.channel import CHANNEL_BYTES, loop_offset, pack_loop
+from hocket.gate.channel import CHANNEL_BYTES, ring_of, write_loop
 from tests.waiting import eventually
 
 
@@ -64,7 +64,7 @@ def test_only_new_sound_loops_of_the_newest_plan_are_reported(tmp_path: Path) ->
         0, 2, 5000, compute_ms=9e3, hold_ms=1, burst_ms=40, drift_ms=0, skips=1, sent_bytes=8
     )
     with (tmp_path / "channel").open("w+b", buffering=0) as channel:
-        channel.truncate(CHANNEL_BYTES)
+        memory = bytearray(CHANNEL_BYTES)
         for each in (
             loop,
             loop._replace(number=254, version=1),
@@ -72,7 +72,8 @@ def test_only_new_sound_loops_of_the_newest_plan_are_reported(tmp_path: Path) ->
             loop._replace(number=257, compute_ms=60, burst_ms=30),
             loop._replace(number=258, burst_ms=math.nan),
         ):
-            os.pwrite(channel.fileno(), pack_loop(each), loop_offset(each.number))
+            write_loop(ring_of(memory), each)
+        channel.write(memory)
         reader = LoopReader(channel.fileno())
         report = summarise(RankId("1", 1), reader.new_loops()).report
         assert (report.loops, report.compute_ms, report.compute_sd_ms) == (2, 55, 5)

@@ -1,3 +1,4 @@
+import math
 import subprocess
 import sys
 from pathlib import Path
@@ -9,9 +10,11 @@ from hocket.gate.channel import (
     CHANNEL_BYTES,
     CHANNEL_VARIABLE,
     LOOP_BYTES,
-    loop_offset,
+    RING_OFFSET,
     pack_timing,
+    ring_of,
     unpack_loop,
+    write_loop,
 )
 
 GRID = Timing(version=1, period_ms=100, shift_ms=20, slip_ms=15)
@@ -80,7 +83,7 @@ def test_it_measures_early_late_and_skipped_loops(channel: Path) -> None:
     assert host.loop(70) == pytest.approx(Loop(3, 1, 1_000_520, 70, 80, 40, 0, 1, 7), abs=1e-6)
     skipped = host.gate.last_loop
     host.gate.begin_burst()
-    assert unpack_loop(channel.read_bytes()[loop_offset(3) :][:LOOP_BYTES]) == skipped
+    assert unpack_loop(channel.read_bytes()[RING_OFFSET + 3 * LOOP_BYTES :][:LOOP_BYTES]) == skipped
 
 
 def test_it_keeps_its_plan_against_older_torn_and_missing_ones(channel: Path) -> None:
@@ -98,8 +101,26 @@ def test_it_keeps_its_plan_against_older_torn_and_missing_ones(channel: Path) ->
 def test_a_plan_without_a_period_sets_it_free(channel: Path) -> None:
     host = Host()
     assert host.loop().hold_ms > 0
+    late = host.loop(compute_ms=170)
+    assert late.skips and late.drift_ms
     publish(channel, pack_timing(Timing(version=2)))
-    assert host.loop().hold_ms == 0
+    free = host.loop()
+    assert (free.hold_ms, free.drift_ms, free.skips) == (0, 0, 0)
+
+
+def test_a_loop_that_is_half_written_or_not_finite_is_ignored() -> None:
+    def record(loop: Loop) -> bytes:
+        channel = bytearray(CHANNEL_BYTES)
+        write_loop(ring_of(channel), loop)
+        return bytes(channel[RING_OFFSET:][:LOOP_BYTES])
+
+    old = Loop(0, 1, 1.8e12, 50.1, 9.2, 40.3, 0.1, 0, 7)
+    new = Loop(256, 2, 1.8e12 + 25_600, 50.2, 9.1, 40.4, 0.2, 1, 8)
+    assert unpack_loop(record(new)) == new
+    for cut in range(8, LOOP_BYTES, 8):
+        assert unpack_loop(record(new)[:cut] + record(old)[cut:]) is None
+    assert unpack_loop(record(old._replace(hold_ms=math.inf))) is None
+    assert unpack_loop(bytes(LOOP_BYTES)) is None
 
 
 @pytest.mark.usefixtures("channel")

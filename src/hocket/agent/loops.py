@@ -12,6 +12,7 @@ from hocket.agent.events import RankId
 from hocket.gate.channel import (
     CHANNEL_BYTES,
     LOOP_BYTES,
+    RING_OFFSET,
     TIMING_BYTES,
     Loop,
     Timing,
@@ -50,7 +51,7 @@ class LoopReader:
         """Oldest first. A gate's first loop is left out, since it includes the job's start-up."""
         seen, self._seen = self._seen, os.pread(self._channel, CHANNEL_BYTES, 0)
         places = (
-            slice(at, at + LOOP_BYTES) for at in range(TIMING_BYTES, CHANNEL_BYTES, LOOP_BYTES)
+            slice(at, at + LOOP_BYTES) for at in range(RING_OFFSET, CHANNEL_BYTES, LOOP_BYTES)
         )
         loops = (unpack_loop(self._seen[at]) for at in places if self._seen[at] != seen[at])
         return sorted(loop for loop in loops if loop and loop.number and _is_sane(loop))

@@ -5,8 +5,12 @@ behind it. Nobody takes a lock, so a paused or killed process can hold up nobody
 ends in a checksum instead, and a reader that catches one half written ignores it.
 """
 
+import math
+import mmap
 import struct
 import zlib
+from functools import reduce
+from operator import add
 from typing import NamedTuple
 
 CHANNEL_VARIABLE = "HOCKET_GATE"
@@ -38,38 +42,51 @@ class Loop(NamedTuple):
 LoopFields = tuple[int, int, float, float, float, float, float, int, float]
 
 _TIMING = struct.Struct("<q3d")
-_LOOP = struct.Struct("<2q5dqd")
 _CHECKSUM_BYTES = 4
+_LOOP_WORDS = len(Loop._fields) + 1
+_WORD_BYTES = 8
+_FIRST_SUM = 1.0  # so that a record of zeros is not intact
 
 RING_LOOPS = 256
 TIMING_BYTES = _TIMING.size + _CHECKSUM_BYTES
-LOOP_BYTES = _LOOP.size + _CHECKSUM_BYTES
-CHANNEL_BYTES = TIMING_BYTES + RING_LOOPS * LOOP_BYTES
-
-
-def loop_offset(number: int) -> int:
-    return TIMING_BYTES + number % RING_LOOPS * LOOP_BYTES
+RING_OFFSET = math.ceil(TIMING_BYTES / _WORD_BYTES) * _WORD_BYTES
+LOOP_BYTES = _LOOP_WORDS * _WORD_BYTES
+CHANNEL_BYTES = RING_OFFSET + RING_LOOPS * LOOP_BYTES
 
 
 def pack_timing(timing: Timing) -> bytes:
     return _sealed(_TIMING.pack(*timing))
 
 
-def pack_loop(loop: LoopFields) -> bytes:
-    return _sealed(_LOOP.pack(*loop))
-
-
 def unpack_timing(record: bytes) -> Timing | None:
-    return Timing(*_TIMING.unpack_from(record)) if _intact(record, TIMING_BYTES) else None
+    intact = len(record) == TIMING_BYTES and record == _sealed(record[:-_CHECKSUM_BYTES])
+    return Timing(*_TIMING.unpack_from(record)) if intact else None
+
+
+def ring_of(channel: mmap.mmap | bytearray) -> "memoryview[float]":
+    return memoryview(channel)[RING_OFFSET:].cast("d")
+
+
+def write_loop(ring: "memoryview[float]", loop: LoopFields) -> None:
+    """Word by word, and then their sum. With cold caches that is far cheaper than packing."""
+    word, total = loop[0] % RING_LOOPS * _LOOP_WORDS, _FIRST_SUM
+    for value in loop:
+        ring[word] = value
+        total += value
+        word += 1
+    ring[word] = total
 
 
 def unpack_loop(record: bytes) -> Loop | None:
-    return Loop(*_LOOP.unpack_from(record)) if _intact(record, LOOP_BYTES) else None
+    if len(record) != LOOP_BYTES:
+        return None
+    *words, total = memoryview(record).cast("d")
+    expected = reduce(add, words, _FIRST_SUM)  # from Python 3.12, `sum` rounds differently
+    if total != expected or not math.isfinite(total):
+        return None
+    number, version, began, compute, hold, burst, drift, skips, sent = words
+    return Loop(int(number), int(version), began, compute, hold, burst, drift, int(skips), sent)
 
 
 def _sealed(body: bytes) -> bytes:
     return body + zlib.crc32(body).to_bytes(_CHECKSUM_BYTES, "little")
-
-
-def _intact(record: bytes, size: int) -> bool:
-    return len(record) == size and record == _sealed(record[:-_CHECKSUM_BYTES])

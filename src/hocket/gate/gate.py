@@ -8,6 +8,7 @@ inside the collective, they finish together, and their clocks then give both the
 
 Compute leaves the processor's caches cold, so every step here costs microseconds. That is why a
 finished loop is kept as a plain tuple, and written out only in the next hold, where time is free.
+A job that runs free has no hold, so its way through the gate makes as few calls as it can.
 """
 
 import mmap
@@ -20,14 +21,13 @@ from typing import Protocol, Self
 from hocket.gate.channel import (
     CHANNEL_BYTES,
     CHANNEL_VARIABLE,
-    LOOP_BYTES,
     TIMING_BYTES,
     Loop,
     LoopFields,
     Timing,
-    loop_offset,
-    pack_loop,
+    ring_of,
     unpack_timing,
+    write_loop,
 )
 from hocket.gate.rule import NO_TURN, next_turn
 
@@ -49,7 +49,8 @@ class Gate:
         self.timing = Timing()  # in force for the latest burst
         self._clock = clock
         self._channel = _open_channel()
-        self._speaks_for_server = os.environ.get("LOCAL_RANK", "0") == "0"
+        speaks_for_server = os.environ.get("LOCAL_RANK", "0") == "0"
+        self._ring = ring_of(self._channel) if self._channel and speaks_for_server else None
         self._timing_record = b""
         self._turn = NO_TURN
         self._finished: LoopFields | None = None
@@ -66,25 +67,21 @@ class Gate:
         self._sent_bytes = sent_bytes
         return self
 
-    def __enter__(self) -> None:
-        self.begin_burst()
-
-    def __exit__(self, *exception: object) -> None:
-        self.end_burst(self._sent_bytes)
-
     def begin_burst(self) -> None:
         """Returns when it is this job's turn."""
         self._arrived_s = self._released_s = self._clock.monotonic()
-        now_ms = self._clock.time() * 1000
-        if self._channel is not None:
-            self._exchange(self._channel)
-        self._skips, turn_ms = self._take_turn(now_ms) if self.timing.period_ms else (0, now_ms)
-        if turn_ms > now_ms:
-            release_s = self._arrived_s + (turn_ms - now_ms) / 1000
-            self._clock.sleep(max(0.0, release_s - self._clock.monotonic()))
-            self._released_s = self._clock.monotonic()
-        self._began_ms = now_ms + (self._released_s - self._arrived_s) * 1000
-        self._drift_ms = self._began_ms - turn_ms if self._began_ms > turn_ms else 0.0
+        self._began_ms = self._clock.time() * 1000.0
+        if self._ring is not None and self._finished:
+            write_loop(self._ring, self._finished)
+        if self._channel is not None and self._channel[:TIMING_BYTES] != self._timing_record:
+            self._read_timing(self._channel[:TIMING_BYTES])
+        if self.timing.period_ms:
+            self._hold(self._began_ms)
+
+    __enter__ = begin_burst
+
+    def __exit__(self, *exception: object) -> None:
+        self.end_burst(self._sent_bytes)
 
     def end_burst(self, sent_bytes: float = 0) -> None:
         ended_s = self._clock.monotonic()
@@ -92,9 +89,9 @@ class Gate:
             self._loops,
             self.timing.version,
             self._began_ms,
-            (self._arrived_s - self._ended_s) * 1000,
-            (self._released_s - self._arrived_s) * 1000,
-            (ended_s - self._released_s) * 1000,
+            (self._arrived_s - self._ended_s) * 1000.0,
+            (self._released_s - self._arrived_s) * 1000.0,
+            (ended_s - self._released_s) * 1000.0,
             self._drift_ms,
             self._skips,
             sent_bytes,
@@ -102,16 +99,21 @@ class Gate:
         self._loops += 1
         self._ended_s = ended_s
 
-    def _exchange(self, channel: mmap.mmap) -> None:
-        """Writes the last loop for the agent, and takes a newer timing from it."""
-        if self._finished and self._speaks_for_server:
-            offset = loop_offset(self._loops - 1)
-            channel[offset : offset + LOOP_BYTES] = pack_loop(self._finished)
-        if (record := channel[:TIMING_BYTES]) != self._timing_record:
-            self._timing_record = record
-            timing = unpack_timing(record)
-            if timing is not None and timing.version > self.timing.version:
-                self.timing, self._turn = timing, NO_TURN
+    def _read_timing(self, record: bytes) -> None:
+        self._timing_record = record
+        timing = unpack_timing(record)
+        if timing is not None and timing.version > self.timing.version:
+            self.timing, self._turn = timing, NO_TURN
+            self._skips, self._drift_ms = 0, 0.0
+
+    def _hold(self, now_ms: float) -> None:
+        self._skips, turn_ms = self._take_turn(now_ms)
+        if turn_ms > now_ms:
+            release_s = self._arrived_s + (turn_ms - now_ms) / 1000
+            self._clock.sleep(max(0.0, release_s - self._clock.monotonic()))
+            self._released_s = self._clock.monotonic()
+        self._began_ms = now_ms + (self._released_s - self._arrived_s) * 1000
+        self._drift_ms = self._began_ms - turn_ms if self._began_ms > turn_ms else 0.0
 
     def _take_turn(self, now_ms: float) -> tuple[int, float]:
         """How many turns were skipped, and the moment of the one taken."""
@@ -131,7 +133,7 @@ def _open_channel() -> mmap.mmap | None:
         return None
     try:
         with Path(path).open("r+b") as file:
-            return mmap.mmap(file.fileno(), CHANNEL_BYTES)
+            return mmap.mmap(file.fileno(), CHANNEL_BYTES, mmap.MAP_SHARED | mmap.MAP_POPULATE)
     except (OSError, ValueError) as error:
         warnings.warn(f"This job runs untimed: its gate cannot open {path}: {error}", stacklevel=3)
         return None
