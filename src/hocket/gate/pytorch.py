@@ -34,36 +34,24 @@ class _Burst:
         self._gate = Gate()
         self._averages: list[Future[torch.Tensor]] = []
         self._gradient_bytes = 0
-        self._gathering = False
-        self._unsent: list[tuple[torch.Tensor, Future[torch.Tensor]]] = []
 
     def average(self, bucket: distributed.GradBucket) -> Future[torch.Tensor]:
-        """A timed job gathers its buckets, and sends them all when the last is ready."""
         gradients, ranks = bucket.buffer(), self._group.size()
         if bucket.index() == 0:
             self._averages, self._gradient_bytes = [], 0
-            self._gathering = self._gate.timing.period_ms > 0
-        if bucket.is_last() if self._gathering else bucket.index() == 0:
             distributed.all_reduce(gradients.new_zeros(1), group=self._group)  # the ranks meet
             _await_device(gradients)
             self._gate.begin_burst()
         gradients.mul_(1 / ranks)  # as PyTorch does it; dividing would round differently
-        self._averages.append(Future())
-        self._unsent.append((gradients, self._averages[-1]))
+        sending = distributed.all_reduce(gradients, group=self._group, async_op=True)
+        self._averages.append(sending.get_future().then(lambda summed: summed.value()[0]))
         self._gradient_bytes += gradients.nbytes
-        if bucket.is_last() or not self._gathering:
-            while self._unsent:
-                self._send(*self._unsent.pop(0))
         if bucket.is_last():
             for average in self._averages:
                 average.wait()
             _await_device(gradients)
             self._gate.end_burst(2 * (ranks - 1) / ranks * self._gradient_bytes)  # as a ring sends
         return self._averages[-1]
-
-    def _send(self, gradients: torch.Tensor, average: Future[torch.Tensor]) -> None:
-        sending = distributed.all_reduce(gradients, group=self._group, async_op=True)
-        sending.get_future().then(lambda summed: average.set_result(summed.value()[0]))
 
 
 def _await_device(tensor: torch.Tensor) -> None:
