@@ -30,6 +30,9 @@ three tries came after 7.0 s. The whole request now has one deadline, of 4.75 s.
 After both fixes, three tries each of `live-fence`, `slow-read` and `reads-when-full` showed no
 violation. Keys, permissions and reads of a full store held from the start.
 
+Then every schedule but 16 was played at 44cda09, on three cores: 113 faults, 3,151 acknowledged
+jobs, and no violation. That run was made by the author of the fixes, and is no independent check.
+
 ## Mistakes in the test
 
 - The first schedule for the 5 s let the store run for 50 ms in every 3 s. It never caught the bug:
