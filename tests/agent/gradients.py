@@ -3,6 +3,7 @@
 import copy
 import sys
 import time
+from pathlib import Path
 
 import torch
 from torch import distributed, nn
@@ -38,4 +39,6 @@ if __name__ == "__main__":
     lag_s = float(sys.argv[2])  # of one rank behind the others
     compare(3, lag_s, find_unused_parameters=True)
     compare(int(sys.argv[1]), lag_s)
+    while not Path(sys.argv[3]).exists():  # a job on one server is seldom reported
+        time.sleep(0.05)
     distributed.destroy_process_group()

@@ -71,16 +71,18 @@ def test_the_example_without_a_framework_runs(scheduler: Scheduler) -> None:
 @needs_torch
 @pytest.mark.usefixtures("agent")
 def test_the_hook_takes_turns_reports_the_slowest_rank_and_changes_no_gradient(
-    scheduler: Scheduler, peers: tuple[Peer, ...]
+    scheduler: Scheduler, peers: tuple[Peer, ...], tmp_path: Path
 ) -> None:
-    command = (sys.executable, str(Path(__file__).with_name("gradients.py")), "20", "0.12")
+    program, may_end = Path(__file__).with_name("gradients.py"), tmp_path / "may_end"
+    command = (sys.executable, str(program), "20", "0.12", str(may_end))
     plan = Plan(Turns(200, 0, 5))
     scheduler.desire(launch(command=command, slots=(0, 1, 2), peers=peers, plan=plan))
+    eventually(lambda: any(each.report.hold_ms for each in scheduler.measurements))
+    may_end.touch()
     assert scheduler.exit_of("1") == Exit("exited", 0), scheduler.log("1")
     report = scheduler.measurements[-1].report
     assert report.sent_bytes == pytest.approx(2 * 2 / 3 * 4 * (64 * 64 + 64) * 4)
     assert report.compute_ms >= 120
-    assert any(each.report.hold_ms for each in scheduler.measurements)
 
 
 @needs_torch
