@@ -31,7 +31,7 @@ SERVERS_PER_RACK = 25
 ACCELERATORS = 8
 FULL = 0.9
 WAVES = 9
-AGENTS_A_PROCESS = 1000
+FLEETS = 12  # at the least. A fleet does its agents' handshakes one by one, as no real site would
 READS_PER_S = 50
 OVERVIEWS_PER_S = 0.5
 PATIENCE_S = 180.0
@@ -91,8 +91,13 @@ class Rig:
         await self.until_up(self.servers)
         await self.run_all([job for job in jobs if job[1].accelerators <= ACCELERATORS])
         await self.until_quiet()
-        plans = [self.witness.plans[job] for job in self.witness.running]
-        return {"running_jobs": len(plans), "timed_jobs": sum(bool(plan.turns) for plan in plans)}
+        running = self.witness.running
+        racks = ({server // SERVERS_PER_RACK for server in job.servers} for job in running.values())
+        return {
+            "running_jobs": len(running),
+            "cross_rack_jobs": sum(len(some) > 1 for some in racks),
+            "timed_jobs": sum(bool(self.witness.plans[job].turns) for job in running),
+        }
 
     def short_job(self) -> tuple[str, JobSpec]:
         """A stream of these leaves the cluster about as full as it was."""
@@ -160,8 +165,9 @@ class Rig:
     def _start_agents(self, servers: list[int]) -> None:
         addresses = [(replica.host, replica.agent_port) for replica in self.site.replicas]
         addresses.append(self.stale_leader.address)
-        for first in range(0, len(servers), AGENTS_A_PROCESS):
-            some = servers[first : first + AGENTS_A_PROCESS]
+        most = self.servers // FLEETS
+        for first in range(0, len(servers), most):
+            some = servers[first : first + most]
             records = self._folder / f"fleet{some[0]}.records"
             orders = fleet.Orders(str(self.site.folder), str(records), some, addresses)
             command = [sys.executable, "-m", fleet.__name__, json.encode(orders).decode()]

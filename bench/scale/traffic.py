@@ -17,12 +17,12 @@ T = TypeVar("T")
 
 USERS = [f"user{number:03}" for number in range(500)]
 TENANTS = 30
-POPULAR_LOOPS_MS = (400.0, 800.0, 400.0, 1200.0, 400.0, 300.0)
-RECIPE_SHARE = 0.85
+POPULAR_LOOPS_MS = (400.0, 400.0, 400.0, 800.0, 400.0, 400.0)  # alike, so that many can be timed
+RECIPE_SHARE = 0.95
 UNDECLARED_SHARE = 0.1
 
 # How often each number of accelerators is asked for: 20,000 jobs fill 90% of 12,000 servers.
-SIZES = {1: 720, 2: 140, 4: 25, 8: 10, 16: 48, 32: 34, 48: 10, 64: 7, 128: 1, 256: 0.3, 512: 0.1}
+SIZES = {1: 780, 2: 140, 4: 25, 8: 10, 16: 150, 32: 12, 48: 4, 64: 2, 128: 0.5, 256: 0.2, 512: 0.1}
 
 _ZIPF = list(accumulate(1 / rank for rank in range(1, 200_001)))
 
