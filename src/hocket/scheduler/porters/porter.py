@@ -19,7 +19,6 @@ from hocket.site.config import load_site
 from hocket.site.identity import credential_of
 from hocket.site.tls import server_context
 
-GAP_S = 0.005  # waking the replica costs more than what it is woken for
 MOST_BACKLOG_BYTES = 16 << 20  # beyond it the replica is stuck, and new callers had better move on
 
 
@@ -78,7 +77,7 @@ async def serve(orders: Orders) -> None:
             return _Caller(trunk, next(numbers), port)
         return None
 
-    trunk = Trunk(hear, GAP_S)
+    trunk = Trunk(hear)
     await loop.connect_accepted_socket(lambda: trunk, socket.socket(fileno=orders.trunk_file))
     async with asyncio.TaskGroup() as tasks:
         listening = []

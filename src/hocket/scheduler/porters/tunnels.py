@@ -59,11 +59,9 @@ _BATCH: "msgpack.Decoder[list[_Any]]" = msgpack.Decoder(list[_Any])
 
 
 class Trunk(asyncio.Protocol):
-    """What is sent within `gap_s` of one write goes together in the next."""
+    """What is sent in one turn of the event loop goes in one write."""
 
-    def __init__(self, hear: Callable[["Trunk", Opened | Admit], None], gap_s: float = 0) -> None:
-        self._gap_s = gap_s
-        self._flushed_s = 0.0
+    def __init__(self, hear: Callable[["Trunk", Opened | Admit], None]) -> None:
         self.tunnels: dict[int, Tunnel] = {}
         self.ended = asyncio.Event()
         self._hear = hear
@@ -82,8 +80,7 @@ class Trunk(asyncio.Protocol):
 
     def send(self, signal: _Any) -> None:
         if not self._unsent:
-            loop = asyncio.get_running_loop()
-            loop.call_later(self._flushed_s + self._gap_s - loop.time(), self._flush)
+            asyncio.get_running_loop().call_soon(self._flush)
         self._unsent.append(signal)
 
     def close(self) -> None:
@@ -108,7 +105,6 @@ class Trunk(asyncio.Protocol):
 
     def _flush(self) -> None:
         batch, self._unsent = self._unsent, []
-        self._flushed_s = asyncio.get_running_loop().time()
         if batch and not self._transport.is_closing():
             self._transport.write(frame(batch))
 
