@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from hocket.model.job import BYTES_PER_GBIT_MS, Profile, Report
-from hocket.planner.profiles import Learner
+from hocket.planner.profiles import MANY_LOOPS, Learner
 
 TRUTH = Profile(500, 0.4, 300)
 
@@ -56,6 +56,16 @@ def test_the_real_profile_is_learned_and_then_left_alone(declared: Profile | Non
     host, truth = Host(declared), Profile(500, 0.4, 300, jitter=0.06)
     assert_near(host.run(truth, 3000), truth)
     assert host.changes <= 4
+
+
+def test_a_first_profile_is_replaced_once_by_one_from_many_loops() -> None:
+    host = Host(None)
+    host.run(TRUTH, MANY_LOOPS // 4 - 1)
+    assert host.changes == 1
+    host.run(TRUTH, 1)
+    assert host.changes == 2
+    host.run(TRUTH, 3000)
+    assert host.changes == 2
 
 
 def test_a_loop_that_changes_is_learned_again() -> None:

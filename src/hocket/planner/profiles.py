@@ -4,7 +4,8 @@ Compute is measured directly, in stretches of loops. A stretch far from the rest
 left out, and several in a row mean that the loop has changed. A burst is not measured directly,
 because the network lengthens it: the fastest one seen is a bound from above, and the worst that
 the network could have done gives a bound from below. The profile changes only when it is further
-from the evidence than chance would explain, so a steady job is never planned again.
+from the evidence than chance would explain, so a steady job is never planned again. One that was
+learned from few loops is replaced once there are many, or its error would be found at any odd time.
 """
 
 import math
@@ -20,6 +21,7 @@ from hocket.model.job import BYTES_PER_GBIT_MS, DEFAULT_JITTER, Profile, Report
 LOOPS_PER_STRETCH = 12
 STRETCHES = 24  # remembered
 RECENT = 3  # stretches that must agree that the loop has changed
+MANY_LOOPS = 96
 LEAST_JITTER = 0.003
 
 _LEAST_BURST_MS = 0.001
@@ -47,6 +49,7 @@ class Learner:
         self._whole: Report  # all of the steady stretches as one
         self._wander_ms = 0.0  # jitter as it adds up over many loops, which may be correlated
         self._since_change: deque[Report] = deque(maxlen=STRETCHES)
+        self._provisional = False
         self._odd: list[Report] = []  # the latest stretches, if they are unlike the steady ones
         self._bursts_ms: deque[tuple[float, ...]] = deque(maxlen=RECENT)  # least, most and spread
 
@@ -101,7 +104,10 @@ class Learner:
         )
         jitter_ms = math.hypot(math.sqrt(whole.compute_sd_ms * wander_ms), spread_ms)
         seen = Profile(loop_ms, burst_ms / loop_ms, gbps, max(LEAST_JITTER, jitter_ms / loop_ms))
-        if known is None or not _agree(known, seen, wander_ms, whole.loops):
+        many = whole.loops >= MANY_LOOPS
+        due = many and self._provisional
+        if known is None or due or not _agree(known, seen, wander_ms, whole.loops):
+            self._provisional = not many
             return seen
         return self._more_careful(known, seen)
 
@@ -112,6 +118,7 @@ class Learner:
         jitter = 1.5 * max(known.jitter, seen.jitter)
         if skips < 4 + _MOST_SKIPS * loops or jitter > _MOST_CARE * seen.jitter:
             return None
+        self._provisional = False
         return replace(known, jitter=jitter)
 
 
