@@ -45,7 +45,8 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         raise Refused("impossible", f"the next new rack is number {cluster.racks}")
     link_gbps = cluster.link_gbps
     if new.rack == cluster.racks:
-        link_gbps += (new.link_gbps or max(link_gbps[-2 * cluster.spines :]),) * 2 * cluster.spines
+        gbps = max(link_gbps[-2 * cluster.spines :]) if new.link_gbps is None else new.link_gbps
+        link_gbps += (gbps,) * 2 * cluster.spines
     elif new.link_gbps is not None:
         raise Refused("conflict", f"rack {new.rack} already has its links")
     state.ledger.cluster = replace(
