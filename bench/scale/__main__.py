@@ -48,7 +48,7 @@ async def _overload(rig: Rig, replicas: Replicas) -> Figures:
 
 async def _failovers(rig: Rig, replicas: Replicas) -> Figures:
     await floods.queue_up(rig, floods.QUEUED)
-    await rig.stale_leader.read_state()
+    await failovers.settle(rig)
     first_s = time.time() + 2 * failovers.NOTICE_S
     figures, _ = await asyncio.gather(
         failovers.observe(rig, first_s), failovers.inflict(replicas, rig.users, first_s)

@@ -42,7 +42,7 @@ async def _load(site: Site, folder: Path, warden: Warden, first_s: float) -> obj
     figures = await rig.fill()
     await floods.queue_up(rig, floods.QUEUED)
     figures |= await floods.steady_acks(rig)
-    await rig.stale_leader.read_state()
+    await failovers.settle(rig)
     if time.time() > first_s - failovers.NOTICE_S:
         raise TimeoutError("the site was not ready by the first fault; name a later time")
     figures |= await failovers.observe(rig, first_s)

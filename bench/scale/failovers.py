@@ -31,6 +31,12 @@ class Recovery(NamedTuple):
     disturbed: set[str]
 
 
+async def settle(rig: Rig) -> None:
+    """Every job is new, and is planned again as its loop is learned. No fault causes that."""
+    await rig.until_quiet(quiet_s=30.0, limit_s=150.0)
+    await rig.stale_leader.read_state()
+
+
 async def inflict(replicas: Replicas, operator: Users, first_s: float) -> None:
     """A leader is killed, and the next paused, with its planner and its member of the store."""
 
