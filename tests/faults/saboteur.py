@@ -15,6 +15,8 @@ from hocket.lab import processes
 from hocket.lab.node import Node
 from hocket.model import api, routes
 from hocket.model.messages import Desired
+from hocket.scheduler import planner_process
+from hocket.scheduler.porters import porter
 from tests.faults import ballast
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
@@ -25,8 +27,10 @@ from tests.faults.tap import Hold
 from tests.faults.tripwires import Point
 
 RUNNING_S = 0.05  # between the stops of a stutter
+PLANNER = planner_process.HOST
+PORTER = porter.__name__
 
-Part = Literal["scheduler", "member", "machine"]  # of a replica; the last is both the others
+Part = Literal["scheduler", "member", "machine"]  # of a replica; the last is both, and the porters
 Amnesia = Literal["old disk", "empty disk"]
 
 
@@ -101,15 +105,22 @@ class Saboteur:
         self._pause(self._parts(replica, part))
 
     def resume(self, node: Node) -> None:
-        processes.send_signal(self._process_of(node), signal.SIGCONT)
+        processes.send_signal(self._process_of(node) + self._children(node, PORTER), signal.SIGCONT)
 
     def resume_member(self, replica: int) -> None:
         processes.send_signal(self._rig.member(replica), signal.SIGCONT)
 
     def kill_planner(self, replica: int) -> None:
         self.note("kill", replicas=[replica], detail="planner")
-        family = processes.with_descendants(self._process_of(self._lab.replicas[replica]))
-        processes.kill([each for each in family[1:] if each not in self._rig.member(replica)])
+        processes.kill(self._children(self._lab.replicas[replica], PLANNER))
+
+    def kill_porter(self, replica: int) -> None:
+        self.note("kill", replicas=[replica], detail="porter")
+        processes.kill(self._children(self._lab.replicas[replica], PORTER)[:1])
+
+    def pause_porter(self, replica: int) -> None:
+        self.note("pause", replicas=[replica], detail="porter")
+        self._pause(self._children(self._lab.replicas[replica], PORTER)[:1])
 
     def stutter(self, replicas: Collection[int], part: Part, stopped_s: float) -> None:
         """It stands in for a slow disk or a starved machine, by running only now and then."""
@@ -253,8 +264,15 @@ class Saboteur:
         self._undos.append(partial(processes.send_signal, targets, signal.SIGCONT))
 
     def _parts(self, replica: int, part: Part) -> list[psutil.Process]:
-        scheduler = [] if part == "member" else self._process_of(self._lab.replicas[replica])
-        return scheduler + ([] if part == "scheduler" else self._rig.member(replica))
+        """A scheduler that is halted alone still has porters, which shake hands for it."""
+        node = self._lab.replicas[replica]
+        scheduler = [] if part == "member" else self._process_of(node)
+        porters = self._children(node, PORTER) if part == "machine" else []
+        return scheduler + porters + ([] if part == "scheduler" else self._rig.member(replica))
+
+    def _children(self, node: Node, module: str) -> list[psutil.Process]:
+        family = processes.with_descendants(self._process_of(node))
+        return [each for each in family if _runs(each, module)]
 
     def _process_of(self, node: Node) -> list[psutil.Process]:
         return [node.process] if node.process else []
@@ -272,6 +290,12 @@ class Saboteur:
         servers = tuple(n for n, agent in enumerate(self._lab.agents) if agent in nodes)
         replicas = tuple(n for n, replica in enumerate(self._lab.replicas) if replica in nodes)
         return Fault(kind, time.monotonic(), 0, servers, replicas, detail)
+
+
+def _runs(process: psutil.Process, module: str) -> bool:
+    with suppress(psutil.Error):
+        return module in process.cmdline()
+    return False
 
 
 def _is_stopped(node: Node) -> bool:

@@ -11,7 +11,7 @@ from hocket.model.planning import Decision, Explanation, Fact, Policy
 
 FIRST_ROUND_S = 180.0  # it may have to wait for the compiler
 HUNG_S = 20.0
-_HOST = "hocket.scheduler.planner_host"  # not imported, so that a replica loads no NumPy
+HOST = "hocket.scheduler.planner_host"  # not imported, so that a replica loads no NumPy
 
 
 class Round(Struct, frozen=True):
@@ -59,7 +59,7 @@ class PlannerProcess:
         if self._process is None:
             pipe = asyncio.subprocess.PIPE
             self._process = await asyncio.create_subprocess_exec(
-                sys.executable, "-m", _HOST, self._policy, stdin=pipe, stdout=pipe
+                sys.executable, "-m", HOST, self._policy, stdin=pipe, stdout=pipe
             )
         requests, replies = self._process.stdin, self._process.stdout
         assert requests and replies

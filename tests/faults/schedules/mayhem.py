@@ -6,6 +6,7 @@ Only one replica forgets in each, since nothing can survive the loss of a majori
 import signal
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from hocket.site.config import Replica
 from tests.faults.history import read_starts
@@ -25,6 +26,7 @@ PORT_GROUPS = [
 PARTS: list[Part] = ["scheduler", "member", "machine"]
 AMNESIAS: list[Amnesia] = ["old disk", "empty disk"]
 CLOCK_STEPS_S = [0.05, 2.0, 90.0, 7200.0]
+PORTER_CHANCE = 0.25
 
 
 class Mayhem:
@@ -40,7 +42,7 @@ class Mayhem:
         self._suspects = [self._forgetful]
         strikes = [self._kill_replica, self._pause_replica, self._forget_replica]
         strikes += [self._part] * 3 + [self._fill_disk, self._step_clock] + [self._stutter] * 2
-        for strike in self._draws.choices(strikes, k=self._draws.randint(1, 2)):
+        for strike in self._with_porters(self._draws.choices(strikes, k=self._draws.randint(1, 2))):
             strike()
         self._scene.carry_on()
 
@@ -53,10 +55,18 @@ class Mayhem:
         ]
         if self._draws.random() < 0.4:
             self._faults.remember_disk(self._lab.replicas[self._forgetful])
-        for strike in self._draws.choices(strikes, k=self._draws.randint(1, 4)):
+        for strike in self._with_porters(self._draws.choices(strikes, k=self._draws.randint(1, 4))):
             strike()
             self._scene.wait(0.0, 2.0)
         self._scene.wait(0.0, self._draws.choice([1.0, 3.0, 8.0]))
+
+    def _with_porters(self, strikes: list[Callable[[], None]]) -> list[Callable[[], None]]:
+        """On top of the others, so that none of those becomes rarer."""
+        for strike in (self._faults.kill_porter, self._faults.pause_porter):
+            if self._draws.random() < PORTER_CHANCE:
+                place = self._draws.randint(0, len(strikes))
+                strikes.insert(place, partial(strike, self._replica()))
+        return strikes
 
     def _replica(self) -> int:
         return self._draws.choice(self._suspects)
