@@ -23,8 +23,8 @@ from hocket.model.messages import (
     Status,
     ToAgent,
 )
-from hocket.scheduler.api.crowding import MOST_WITHOUT_CERTIFICATE
 from hocket.scheduler.api.server import HANDLERS
+from hocket.scheduler.porters.crowds import MOST_WITHOUT_CERTIFICATE
 from hocket.site.authority import issue
 from hocket.site.door import revoke
 from hocket.site.identity import Identity

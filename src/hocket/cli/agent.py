@@ -9,13 +9,13 @@ from typing import Annotated
 import msgspec
 import typer
 
-from hocket.cli.node_logs import start_logging
 from hocket.cli.options import SiteFolder
 from hocket.model.errors import HocketError
 from hocket.model.spec import Name
 from hocket.site.config import find_site
 from hocket.site.files import read_toml
 from hocket.site.identity import Identity
+from hocket.site.node_logs import start_logging
 
 
 def agent(

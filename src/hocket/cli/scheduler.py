@@ -7,12 +7,12 @@ from typing import Annotated
 
 import typer
 
-from hocket.cli.node_logs import start_logging
 from hocket.cli.options import SiteFolder
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
 from hocket.site.config import find_site
 from hocket.site.identity import Identity
+from hocket.site.node_logs import start_logging
 
 # At Python's 700, requests in flight outlive the young collections and bring on full ones.
 ALLOCATIONS_A_COLLECTION = 20_000

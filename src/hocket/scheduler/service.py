@@ -17,7 +17,6 @@ from aiohttp import web
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.scheduler.api.calls import Services
-from hocket.scheduler.api.crowding import thin_crowds
 from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.server import make_runner
 from hocket.scheduler.connections import AgentConnection, Mesh
@@ -131,7 +130,6 @@ async def _listen(
     stack.push_async_callback(runner.cleanup)
     stack.callback(staff.admit)
     stack.callback(tasks.create_task(admit()).cancel)
-    stack.callback(tasks.create_task(thin_crowds(runner.server)).cancel)
 
 
 async def _hand_over(replica: Replica) -> None:

@@ -6,17 +6,20 @@ import itertools
 import signal
 import socket
 import sys
-from functools import partial
+from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
 from typing import cast
 
 import uvloop
 from msgspec import Struct, json
 
+from hocket.scheduler.porters.crowds import Crowd
 from hocket.scheduler.porters.listening import listen
 from hocket.scheduler.porters.tunnels import Admit, Opened, Port, Trunk
 from hocket.site.config import load_site
-from hocket.site.identity import credential_of
+from hocket.site.identity import Identity, credential_of
+from hocket.site.node_logs import start_logging
 from hocket.site.tls import server_context
 
 MOST_BACKLOG_BYTES = 16 << 20  # beyond it the replica is stuck, and new callers had better move on
@@ -53,19 +56,31 @@ class _Splice(asyncio.Protocol):
 
 
 class _Caller(_Splice):
-    def __init__(self, trunk: Trunk, number: int, port: Port) -> None:
-        self._trunk, self._number, self._port = trunk, number, port
+    def __init__(
+        self, trunk: Trunk, number: int, port: Port, crowd_of: Callable[[Identity | None], Crowd]
+    ) -> None:
+        self._trunk, self._number, self._port, self._crowd_of = trunk, number, port, crowd_of
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._own = cast(asyncio.Transport, transport)
         credential = credential_of(transport.get_extra_info("peercert"))
         opened = Opened(self._number, self._port, credential)
         self._trunk.send(opened)
-        self._other = self._trunk.open(opened, _Splice(cast(asyncio.Transport, transport)))
+        self._other = self._trunk.open(opened, _Splice(self._own))
+        self._crowd = self._crowd_of(credential.identity if credential else None)
+        self._crowd.join(self._own, self._other)
+
+    def data_received(self, data: bytes) -> None:
+        self._crowd.pass_on(self._own, data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._crowd.leave(self._own)
+        super().connection_lost(exc)
 
 
 async def serve(orders: Orders) -> None:
     site, loop = load_site(Path(orders.site)), asyncio.get_running_loop()
-    admitted, numbers = orders.admitted, itertools.count()
+    admitted, numbers, crowd_of = orders.admitted, itertools.count(), cache(Crowd)
 
     def hear(_: Trunk, order: Opened | Admit) -> None:
         nonlocal admitted
@@ -74,7 +89,7 @@ async def serve(orders: Orders) -> None:
 
     def welcome(port: Port) -> _Caller | None:
         if port in admitted and trunk.backlog_bytes < MOST_BACKLOG_BYTES:
-            return _Caller(trunk, next(numbers), port)
+            return _Caller(trunk, next(numbers), port, crowd_of)
         return None
 
     trunk = Trunk(hear)
@@ -93,4 +108,6 @@ async def serve(orders: Orders) -> None:
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()
-    uvloop.run(serve(json.decode(sys.argv[1], type=Orders)))
+    given = json.decode(sys.argv[1], type=Orders)
+    start_logging(Identity.replica(given.replica))
+    uvloop.run(serve(given))
