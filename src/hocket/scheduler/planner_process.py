@@ -59,7 +59,7 @@ class PlannerProcess:
         if self._process is None:
             pipe = asyncio.subprocess.PIPE
             self._process = await asyncio.create_subprocess_exec(
-                sys.executable, "-m", HOST, self._policy, stdin=pipe, stdout=pipe
+                sys.executable, "-P", "-m", HOST, self._policy, stdin=pipe, stdout=pipe
             )
         requests, replies = self._process.stdin, self._process.stdout
         assert requests and replies

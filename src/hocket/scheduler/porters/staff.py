@@ -1,7 +1,9 @@
 """A replica's porters, from the replica's side. They share its listening sockets."""
 
 import asyncio
+import ctypes
 import logging
+import signal
 import socket
 import sys
 from collections.abc import Awaitable, Callable, Mapping
@@ -19,6 +21,9 @@ SERVERS_A_PORTER = 5000
 MOST_PORTERS = 6
 RESTART_S = 0.5
 FAREWELL_S = 1.0
+
+_SET_PARENT_DEATH_SIGNAL = 1
+_prctl = ctypes.CDLL(None).prctl
 
 logger = logging.getLogger(__name__)
 
@@ -67,9 +72,9 @@ class Staff:
         files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
         folder = str(self._site.folder)
         orders = porter.Orders(folder, self._replica, trunk.fileno(), files, self._admitted)
-        command = sys.executable, "-m", porter.__name__, json.encode(orders)
+        command = sys.executable, "-P", "-m", porter.__name__, json.encode(orders)
         return await asyncio.create_subprocess_exec(
-            *command, pass_fds=[trunk.fileno(), *files.values()]
+            *command, pass_fds=[trunk.fileno(), *files.values()], preexec_fn=_die_with_parent
         )
 
     async def _converse(self, near: socket.socket) -> None:
@@ -86,6 +91,11 @@ class Staff:
     def _hear(self, trunk: Trunk, opened: Opened | Admit) -> None:
         assert isinstance(opened, Opened)
         trunk.open(opened, self._entrances[opened.port].protocol())
+
+
+def _die_with_parent() -> None:
+    """A porter that was stuck would keep the ports from the next replica."""
+    _prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)
 
 
 async def _dismiss(process: asyncio.subprocess.Process) -> None:
