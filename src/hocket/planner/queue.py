@@ -6,7 +6,7 @@ from itertools import chain
 
 from hocket.model.job import Request
 
-_Level = tuple[int, bool]  # the priority, and whether the job has come back
+_Level = int  # twice the priority, and one more for a job that has come back
 
 
 class Queue:
@@ -30,9 +30,9 @@ class Queue:
 
         A job older than all of its equals has had its turn and come back, and goes before them.
         """
-        equals = self._levels.get((request.priority, False))
+        equals = self._levels.get(2 * request.priority)
         returning = equals is not None and request.submit_s < next(iter(equals.values())).submit_s
-        level = self._level_of.setdefault(request.name, (request.priority, returning))
+        level = self._level_of.setdefault(request.name, 2 * request.priority + returning)
         self._levels.setdefault(level, OrderedDict())[request.name] = request
 
     def discard(self, name: str) -> None:

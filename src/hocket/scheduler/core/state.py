@@ -12,6 +12,7 @@ from hocket.model.planning import Fact, ServerChanged
 from hocket.scheduler.core.census import Census
 from hocket.scheduler.core.commands import Refused, Result
 from hocket.scheduler.core.records import PLACED, Job, Ledger, Server
+from hocket.scheduler.core.thrift import thrifty
 
 HISTORY_EVENTS = 40
 
@@ -63,6 +64,7 @@ class State:
             job = replace(job, history=history)
             self.changes.notes.append(f"Job {job.id} {event}.")
         old = self.jobs.get(job.id)
+        job = job if old else thrifty(job)
         self.jobs[job.id] = self.by_state[job.state][job.id] = job
         if old is None:
             self.by_key[job.user][job.key] = job.id

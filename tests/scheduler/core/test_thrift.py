@@ -1,0 +1,17 @@
+from msgspec import msgpack
+
+from hocket.model.job import Profile
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.thrift import thrifty
+
+
+def test_jobs_stay_equal_and_share_their_words() -> None:
+    declared, learned = Profile(500, 0.4, 300), Profile(600, 0.4, 300)
+    spec = JobSpec(("python", "x" * 1000), env={"MODE": "fast"}, workdir="", declared=declared)
+    jobs = [Job("1", "alice", "key", spec, 0, 0.0, True, profile=it) for it in (declared, learned)]
+    one, other = (thrifty(msgpack.decode(msgpack.encode(job), type=Job)) for job in jobs)
+    assert [one, other] == jobs
+    assert one.spec.command[0] is other.spec.command[0]
+    assert one.spec.env["MODE"] is other.spec.env["MODE"]
+    assert one.spec.command[1] is not other.spec.command[1]
