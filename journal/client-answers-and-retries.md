@@ -44,7 +44,7 @@ been paused. Three replicas in the lab, three runs each:
 | first wait | a follower paused | the leader paused |
 | --- | --- | --- |
 | 6 s | 6.02, 6.02, 6.03 | 6.02, 6.02, 6.03 |
-| 1.5 s, doubling each round up to 6 s (chosen) | 1.52, 1.52, 1.52 | 1.52, 1.52, 1.52 |
+| 1.5 s, doubling each round up to 6 s (chosen at first) | 1.52, 1.52, 1.52 | 1.52, 1.52, 1.52 |
 
 The cost: when every replica takes over 1.5 s, clients send each request up to three times in the first
 round, and some answers that would have been refusals become unknown. The doubling ends that by the

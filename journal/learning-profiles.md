@@ -18,6 +18,21 @@ rest is put aside as a stall, and three in a row begin a new loop. Chance is jud
 stretches themselves wander, so correlated jitter is not taken for a change, and is padded for. A true
 profile now survives 20,000 loops unchanged (a test), and the scale benchmark saw no more disturbed jobs.
 
+**A second look at 96 loops.** A job that declares nothing gets its first profile from 12 loops, and
+that is off by 1% or so. Such an error is near the threshold, so it was found at any odd time in the
+next ten minutes, and up to 11 jobs got new turns at once. The scale benchmark blamed failovers for
+these. Now a profile that was learned from few loops is replaced when there are 96, significant or
+not. We ran the planner alone on that benchmark's jobs at 3,000 servers, for 48 seeds, and counted
+new plans:
+
+| | minute 1 | minute 2 | minutes 3 to 10 | the same, with five new planners |
+| --- | --- | --- | --- | --- |
+| before | 1,719 | 82 | 215 | 99 |
+| after | 2,651 | 87 | 15 | 5 |
+
+So a young job is planned about half as often again, and an old one is left alone. In `bench/run
+drift` the pair with no profile went from losing 1.9% to 1.7%, and nothing else moved by 0.1 point.
+
 ## Bursts cannot be measured
 
 The network lengthens them. We first took the fastest burst seen, and kept the declared one whenever
@@ -37,7 +52,7 @@ and each new leader would undo what the last one had learned.
 
 ## What it costs
 
-`bench/run drift`: a pair with no profile loses 1.9% over 10,000 loops, against 1.4% when told. With
+`bench/run drift`: a pair with no profile loses 1.7% over 10,000 loops, against 1.4% when told. With
 jitter of 8% it loses about 8.1%, against 7.3% for the best fixed setting, found with hindsight.
 
 Fuzzing the planner with any facts at all found one real fault here: a reported burst of 1e-309 ms
