@@ -12,7 +12,7 @@ import pytest
 from hocket.scheduler.porters import guarded_tls
 from hocket.scheduler.timeouts import until
 from hocket.site.identity import Identity
-from hocket.site.tls import client_context, server_context
+from hocket.site.tls import client_context, peer_context, server_context
 from tests.scheduler.served import Served, request
 from tests.waiting import DEADLINE_S, eventually
 
@@ -46,20 +46,30 @@ def test_tls_that_can_renegotiate_is_refused(served: Served) -> None:
 
 
 @pytest.mark.parametrize(
-    ("known", "record_bytes", "cut_off"), [(False, 1, True), (False, 1000, False), (True, 1, False)]
+    ("who", "record_bytes", "cut_off"),
+    [
+        (None, 1, True),
+        (None, 1000, False),
+        (Identity("user", "alice"), 1, True),
+        (Identity.server(0), 1, True),
+        (Identity.replica(0), 1, False),
+    ],
 )
-def test_a_stranger_may_send_much_but_not_in_crumbs(
-    served: Served, known: bool, record_bytes: int, cut_off: bool
+def test_anyone_may_send_much_but_only_a_peer_in_crumbs(
+    served: Served, who: Identity | None, record_bytes: int, cut_off: bool
 ) -> None:
     context = ssl.create_default_context(cafile=served.site.ca_file)
     context.check_hostname = False
-    if known:
-        context = client_context(served.site, Identity("user", "alice"))
+    if who:
+        context = client_context(served.site, who)
+    serving = server_context(served.site, 0, browsers=True)
+    if who and who.role == "replica":
+        serving = peer_context(served.site, 0)
     incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
     caller, above = context.wrap_bio(incoming, outgoing), Mock()
     beneath = Mock(write=incoming.write)
     beneath.is_closing = lambda: beneath.abort.called
-    tls = guarded_tls.GuardedTls(server_context(served.site, 0, browsers=True), above)
+    tls = guarded_tls.GuardedTls(serving, above)
 
     def shaken() -> object:
         with suppress(ssl.SSLWantReadError):

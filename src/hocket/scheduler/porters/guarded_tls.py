@@ -9,6 +9,8 @@ import ssl
 from contextlib import suppress
 from typing import Any, cast
 
+from hocket.site.identity import identity_of
+
 PATIENCE_S = 10.0  # for a handshake, and for a farewell
 RECORD_BYTES = 16 * 1024
 MOST_WASTED_BYTES = 2 * RECORD_BYTES  # of one read: an unfinished record, and hundreds of headers
@@ -109,12 +111,12 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
             self._decrypt(self._incoming.read())
 
     def _decrypt(self, data: bytes) -> None:
-        """Key updates and one-byte records are so costly that a stranger could stall the loop."""
+        """Key updates and one-byte records are so costly that one caller could stall the loop."""
         plain, taken_bytes, going_on = bytearray(), 0, True
         for start in range(0, len(data), RECORD_BYTES):
             taken_bytes += self._incoming.write(data[start : start + RECORD_BYTES])
             going_on = self._read_into(plain)
-            if taken_bytes - len(plain) > MOST_WASTED_BYTES and not self._tls.getpeercert():
+            if taken_bytes - len(plain) > MOST_WASTED_BYTES and not self._is_peer():
                 going_on = False
             if not going_on:
                 break
@@ -122,6 +124,11 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
             self._above.data_received(bytes(plain))
         if not going_on:
             self.abort()
+
+    def _is_peer(self) -> bool:
+        """After a pause, a replica rightly sends thousands of small records at once."""
+        identity = identity_of(self._tls.getpeercert())
+        return identity is not None and identity.role == "replica"
 
     def _read_into(self, plain: bytearray) -> bool:
         """Whether more may follow."""
