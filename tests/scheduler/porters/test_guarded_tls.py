@@ -1,9 +1,12 @@
 """What a stranger can do to a replica beneath HTTP and the agent protocol."""
 
 import asyncio
+import ctypes
+import importlib
 import select
 import socket
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from unittest.mock import Mock
 
@@ -45,19 +48,10 @@ def test_tls_that_can_renegotiate_is_refused(served: Served) -> None:
         context.wrap_socket(call(served, served.site.replicas[0].api_port))
 
 
-@pytest.mark.parametrize(
-    ("who", "record_bytes", "cut_off"),
-    [
-        (None, 1, True),
-        (None, 1000, False),
-        (Identity("user", "alice"), 1, True),
-        (Identity.server(0), 1, True),
-        (Identity.replica(0), 1, False),
-    ],
-)
-def test_anyone_may_send_much_but_only_a_peer_in_crumbs(
-    served: Served, who: Identity | None, record_bytes: int, cut_off: bool
-) -> None:
+def converse(
+    served: Served, who: Identity | None, say: Callable[[ssl.SSLObject], object], read_bytes: int
+) -> tuple[bytes, bool]:
+    """What got through, and whether the caller was cut off."""
     context = ssl.create_default_context(cafile=served.site.ca_file)
     context.check_hostname = False
     if who:
@@ -78,15 +72,49 @@ def test_anyone_may_send_much_but_only_a_peer_in_crumbs(
             tls.data_received(outgoing.read())
         return above.connection_made.called
 
-    async def converse() -> None:
+    async def run() -> None:
         tls.connection_made(beneath)
         assert await until(shaken, DEADLINE_S)
-        for _ in range(records):
-            caller.write(b"x" * record_bytes)
-        tls.data_received(outgoing.read())
+        say(caller)
+        while outgoing.pending:
+            tls.data_received(outgoing.read(read_bytes))
 
-    records = 250_000 // (record_bytes + 22)
-    asyncio.run(converse())
-    assert beneath.abort.called == cut_off
-    delivered_bytes = sum(len(call.args[0]) for call in above.data_received.call_args_list)
-    assert (delivered_bytes < records * record_bytes) == cut_off
+    asyncio.run(run())
+    delivered = b"".join(call.args[0] for call in above.data_received.call_args_list)
+    return delivered, beneath.abort.called
+
+
+@pytest.mark.parametrize(
+    ("who", "record_bytes", "read_bytes", "cut_off"),
+    [
+        (None, 1, 250_000, True),
+        (None, 1000, 250_000, False),
+        (None, 1000, 3, False),
+        (Identity("user", "alice"), 1, 250_000, True),
+        (Identity.server(0), 1, 250_000, True),
+        (Identity.replica(0), 1, 250_000, False),
+    ],
+)
+def test_anyone_may_send_much_but_only_a_peer_in_crumbs(
+    served: Served, who: Identity | None, record_bytes: int, read_bytes: int, cut_off: bool
+) -> None:
+    records = [bytes([n % 256]) * record_bytes for n in range(250_000 // (record_bytes + 22))]
+    delivered, aborted = converse(served, who, lambda tls: [*map(tls.write, records)], read_bytes)
+    assert aborted == cut_off
+    assert (delivered != b"".join(records)) == cut_off
+
+
+@pytest.mark.parametrize(("updates", "cut_off"), [(1, False), (10, True)])
+def test_a_caller_may_update_its_key_but_not_over_and_over(
+    served: Served, updates: int, cut_off: bool
+) -> None:
+    def say(caller: ssl.SSLObject) -> None:
+        """Python cannot ask for an update, so this reaches into its object for OpenSSL's."""
+        inner = vars(caller)["_sslobj"]
+        openssl = ctypes.CDLL(importlib.import_module("_ssl").__dict__.get("__file__"))
+        session = ctypes.c_void_p.from_address(id(inner) + object.__basicsize__ + 8)
+        for _ in range(updates):
+            assert openssl.SSL_key_update(session, 0) == openssl.SSL_do_handshake(session) == 1
+        caller.write(b"hello")
+
+    assert converse(served, None, say, 250_000) == (b"" if cut_off else b"hello", cut_off)

@@ -13,7 +13,9 @@ from hocket.site.identity import identity_of
 
 PATIENCE_S = 10.0  # for a handshake, and for a farewell
 RECORD_BYTES = 16 * 1024
-MOST_WASTED_BYTES = 2 * RECORD_BYTES  # of one read: an unfinished record, and hundreds of headers
+HEADER_BYTES = 5  # of a record; the last two give its length
+MOST_WORK_A_READ = 256  # in records
+KEY_UPDATE_WORK = 64  # or any other record that gives no plain text
 MOST_AWAITED = 2048  # with nine bytes, a stranger can make OpenSSL set aside 128 KiB
 
 _awaited: dict["GuardedTls", None] = {}  # unfinished handshakes, the longest silent first
@@ -28,6 +30,7 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
         self._open = False
+        self._unfinished = b""
         self._socket: asyncio.Transport
         self._deadline: asyncio.TimerHandle
 
@@ -111,17 +114,24 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
             self._decrypt(self._incoming.read())
 
     def _decrypt(self, data: bytes) -> None:
-        """Key updates and one-byte records are so costly that one caller could stall the loop."""
-        plain, taken_bytes, going_on = bytearray(), 0, True
-        for start in range(0, len(data), RECORD_BYTES):
-            taken_bytes += self._incoming.write(data[start : start + RECORD_BYTES])
-            going_on = self._read_into(plain)
-            if taken_bytes - len(plain) > MOST_WASTED_BYTES and not self._is_peer():
+        """Record by record, so that no caller can make one read take long."""
+        unread, start = self._unfinished + data, 0
+        plain, work, going_on = list[bytes](), 0, True
+        while going_on and (end := _end_of_record(unread, start)) <= len(unread):
+            self._incoming.write(unread[start:end])
+            start, work = end, work + 1
+            try:
+                plain.append(self._tls.read(RECORD_BYTES))
+                going_on = bool(plain[-1])
+            except ssl.SSLWantReadError:
+                work += KEY_UPDATE_WORK
+            except ssl.SSLError:
                 going_on = False
-            if not going_on:
-                break
-        if plain and not self.is_closing():
-            self._above.data_received(bytes(plain))
+            if work > MOST_WORK_A_READ:
+                work, going_on = 0, going_on and self._is_peer()
+        self._unfinished = unread[start:]
+        if any(plain) and not self.is_closing():
+            self._above.data_received(b"".join(plain))
         if not going_on:
             self.abort()
 
@@ -130,15 +140,8 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
         identity = identity_of(self._tls.getpeercert())
         return identity is not None and identity.role == "replica"
 
-    def _read_into(self, plain: bytearray) -> bool:
-        """Whether more may follow."""
-        try:
-            while self._incoming.pending:
-                if not (record := self._tls.read(RECORD_BYTES)):
-                    return False
-                plain += record
-        except ssl.SSLWantReadError:
-            pass
-        except ssl.SSLError:
-            return False
-        return True
+
+def _end_of_record(data: bytes, start: int) -> int:
+    """Beyond the data, if even the header is not whole."""
+    body = start + HEADER_BYTES
+    return body + int.from_bytes(data[body - 2 : body])
