@@ -31,7 +31,7 @@ Medians for the end of a burst alone, interleaved in one process on that busy ma
 The checksum is cheap, so it stayed. The write moved into the next hold, where a timed job has time
 to spare. The price is that a loop is reported one compute later, and a job's last loop never.
 
-## Result
+## First result
 
 `bench/run agent`, three runs side by side on an idle machine, in microseconds:
 
@@ -41,11 +41,39 @@ to spare. The price is that a loop is reported one compute later, and a job's la
 | running free | 47 to 49 | 104 to 118 |
 | waking late from a hold | 124 to 130 | 175 to 213 |
 
-A free job's p99 is just over the limit. Waking late is the kernel's timer. It counts as hold, and
+A free job's p99 was just over the limit. Waking late is the kernel's timer. It counts as hold, and
 does not add up, because the grid is absolute. Spinning would remove it, but would keep the
 interpreter's lock from the job's other threads.
 
 In the same runs the agent, with eight jobs reporting, used 42 MiB and 0.1% of a core.
+
+## A cheaper way through for a free job
+
+A free job has no hold in which to write its loop. Medians of a whole pass, with cold caches, on a
+busy machine where an empty `with` block took 23 microseconds:
+
+| | microseconds |
+| --- | --- |
+| as it was | 90 to 102 |
+| fewer calls, and packed straight into the channel | 77 to 90 |
+| the same with no checksum | 81 |
+| one call to pack, with a hash for a checksum | 73 to 82 |
+| fewer calls, and stored word by word | 59 to 62 |
+| fewer calls, and not written at all | 47 |
+
+The cost was the `struct` module, cold. So a loop is now stored as plain floats, and its checksum is
+their sum. The channel's pages are also mapped at the start, which spares five page faults.
+
+`bench/run agent --starts 10`, old (44cda09) and new (5748e7a) side by side on an idle machine, three
+times:
+
+| | old median | old p99 | new median | new p99 |
+| --- | --- | --- | --- | --- |
+| running free | 48, 45, 50 | 107, 106, 113 | 34, 31, 31 | **87, 63, 71** |
+| timed, beyond the hold | 29, 26, 26 | 96, 44, 42 | 29, 26, 27 | 97, 39, 44 |
+
+Both are now within the limit. These are the gate's own figures: the PyTorch hook adds a small
+collective ([pytorch-hook.md](pytorch-hook.md)).
 
 ## Clocks
 
