@@ -95,7 +95,7 @@ The last two do better, but neither reaches 1.1. They change what a plan means, 
 to know who began first, which a gate cannot see.
 
 I expected the learner to be at fault, and tried 13 changes to it: more or less padding, shorter
-memory, quicker or slower to change its mind, no setting aside of stalls. None gained more than 0.3
+memory, quicker or slower to change its mind, no setting aside of stalls. None gained more than 0.7
 points. Nor did a floor under the slip, or keeping the next turn in place when the period changes.
 
 **The tail stays worse.** A skipped turn is longer than any collision, so the 99th percentile gains
@@ -118,7 +118,7 @@ rank of each job given a quarter more work:
 | without meeting | 1.008, 0.984, 0.993 | 12 to 14 |
 | meeting | 1.079, 1.027, 1.088 | 5 to 6 |
 
-With equal ranks the replay shows no change in the mean, and about a fifth fewer skips. A job that
+With equal ranks the replay shows no change in the mean, and 15 to 30% fewer skips. A job that
 calls the gate by itself still has the fault, unless its ranks meet first too.
 
 ## Steadier processors
@@ -149,9 +149,13 @@ these, and one of the old benchmark and hook (44cda09, 350 steps).
 | `p99_gain`, `--burst-share 0.5` | 0.86 | 0.85 | 0.81 | 0.83 | 0.80 | 0.79 |
 | `p99_gain`, old | 0.84 | | 0.86 | | 0.85 | |
 
-**The target is missed, and these runs show no gain over the old ones.** Compute moved by up to a
-quarter between the spells of one run. On another, busy machine, two runs before the ranks met gave
-1.137, and 1.128 with bursts of 55%. The example and its 45% are unchanged.
+Three more, each alone on an idle machine, with 240 steps in each arm (seeds 110 to 112), gave a
+`mean_gain` of 1.083, 1.043 and 1.100, and a `p99_gain` of 1.09, 0.79 and 0.75.
+
+**The target is missed, and these runs show no gain over the old ones.** The median of the nine at
+45% is 1.078, and two reached 1.1. Compute moved by up to a quarter between the spells of one run.
+On another, busy machine, two runs before the ranks met gave 1.137, and 1.128 with bursts of 55%.
+The example and its 45% are unchanged.
 
 ## What went wrong first
 
