@@ -26,6 +26,7 @@ PLACEMENTS = 6  # jobs placed in full for one start
 class Line:
     def __init__(self, placer: Placer, twin: Twin, prices: Prices) -> None:
         self._placer, self._slots, self._twin, self._prices = placer, placer.slots, twin, prices
+        self.hurrying = False  # whether the job that it gave last was part of a flood
         self._entries: dict[str, Entry] = {}
         self._gathering: Entry | None = None
         self._passed = 0  # servers taken by others while these are being gathered
@@ -39,6 +40,7 @@ class Line:
             entry.cost = entry.candidate = None
 
     def next(self, waiting: Iterable[Request], now_s: float) -> tuple[Request, Candidate] | None:
+        self.hurrying = False
         if self._slots.free_accelerators == 0:
             return None
         window: list[Entry] = []
@@ -85,6 +87,7 @@ class Line:
             for entry in window:
                 entry.hurried = True
         if window[0].hurried and window[0].job.servers <= self._slots.idle_servers:
+            self.hurrying = True
             return window[0]
         set_patience(window, self._slots, self._twin, self._prices)
         priority = window[0].request.priority

@@ -76,14 +76,14 @@ class Phased(Planner):
                     self._redraw(each)
 
     def decide(self, now_s: float) -> list[Decision]:
-        changed, self._relearned = self._relearned + self._upkeep.settle(), []
+        changed, self._relearned = self._relearned + self._settle(), []
         self._twin.advance(now_s)
         started: dict[str, Job] = {}
         while len(started) < STARTS_PER_CALL:
             if (chosen := self._line.next(self._eligible(), now_s)) is None:
                 break
             started[chosen[0].name] = self._start(*chosen, now_s)
-            changed += self._upkeep.settle()
+            changed += self._settle()
         self.busy = len(started) == STARTS_PER_CALL or self._upkeep.busy
         decisions: list[Decision] = [
             Start(name, job.placement, self._plan(job), job.profile)
@@ -94,6 +94,10 @@ class Phased(Planner):
                 job = self.running[name]
                 decisions.append(Replan(name, self._plan(job), job.profile))
         return decisions
+
+    def _settle(self) -> list[str]:
+        """A flood is started first and timed afterwards, since each start would undo the last."""
+        return [] if self._line.hurrying else self._upkeep.settle()
 
     def _eligible(self) -> Iterator[Request]:
         most = self._largest()

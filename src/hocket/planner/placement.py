@@ -143,7 +143,8 @@ class Placer:
             else:
                 self._shake(costs, pieces, job)
         likeliest = sorted(drafts.values(), key=self._cost)[:TIMED_CANDIDATES]
-        best = min((self._timed(job, draft) for draft in likeliest), key=self._cost)
+        solved = likeliest if hurried else [self._timed(job, draft) for draft in likeliest]
+        best = min(solved, key=self._cost)
         return Candidate(self._cost(best), best.network.timed, best.servers, best.route)
 
     def _shake(self, costs: Floats, pieces: Ints, job: Applicant) -> None:
