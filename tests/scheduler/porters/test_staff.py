@@ -1,6 +1,7 @@
 """Real porters, in front of real replicas."""
 
 import contextlib
+import signal
 import socket
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import psutil
 import pytest
 
 from hocket.model.messages import Ping, Pong
-from hocket.scheduler.porters import porter
+from hocket.scheduler.porters import porter, staff
 from tests.scheduler.served import Served, request
 from tests.waiting import eventually
 
@@ -21,12 +22,16 @@ def porters() -> list[psutil.Process]:
     return found
 
 
-def test_a_dead_porter_s_agents_are_dropped_and_a_new_one_takes_them(served: Served) -> None:
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_dead_or_hung_porter_s_agents_are_dropped_and_a_new_one_takes_them(
+    served: Served, monkeypatch: pytest.MonkeyPatch, fate: signal.Signals
+) -> None:
     agent = served.agent(0)
     assert served.client().cluster().servers["up"] == 1
     for each in porters():
-        each.kill()
-    with pytest.raises((AssertionError, OSError)):
+        each.send_signal(fate)
+    with monkeypatch.context() as hurry, pytest.raises((AssertionError, ConnectionError)):
+        hurry.setattr(staff, "ASK_EVERY_S", 0.1)
         agent.expect(Pong)
     eventually(lambda: not served.client().cluster().servers.get("up"))
     agent = served.agent(0)

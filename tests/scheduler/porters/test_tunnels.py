@@ -44,12 +44,12 @@ class Pair:
         await loop.connect_accepted_socket(lambda: self.near, near)
         await loop.connect_accepted_socket(lambda: self.far, far)
 
-    async def open(self) -> tuple[End, End]:
+    async def open(self, gap_s: float = 0.0) -> tuple[End, End]:
         near, far = End(), End()
         opened = Opened(len(self._far_ends), "people", None)
         self._far_ends.append(far)
         self.near.send(opened)
-        self.near.open(opened, near)
+        self.near.open(opened, near, gap_s)
         await comes(lambda: opened.tunnel in self.far.tunnels)
         return near, far
 
@@ -120,5 +120,16 @@ def test_a_bug_costs_one_tunnel_and_a_lost_trunk_costs_all() -> None:
         assert not near.losses
         pair.far.close()
         await comes(lambda: near.losses and far.losses)
+
+    play(story)
+
+
+def test_what_may_wait_goes_with_the_first_thing_that_may_not() -> None:
+    async def story(pair: Pair) -> None:
+        (patient, its_reader), (hasty, _) = await pair.open(gap_s=1e6), await pair.open()
+        patient.tunnel.write(b"ping")
+        assert not await until(lambda: its_reader.received, 0.2)
+        hasty.tunnel.write(b"request")
+        await comes(lambda: its_reader.received == b"ping")
 
     play(story)

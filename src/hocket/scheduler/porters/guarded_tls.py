@@ -44,6 +44,7 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
         self._deadline.cancel()
         if self._open:
             self._above.connection_lost(exc)
+        self._above = asyncio.Protocol()  # or OpenSSL's memory would wait for a full collection
 
     def data_received(self, data: bytes) -> None:
         if self._open:

@@ -22,6 +22,7 @@ from hocket.site.identity import Identity, credential_of
 from hocket.site.node_logs import start_logging
 from hocket.site.tls import server_context
 
+GAP_S = {"people": 0.0, "agents": 0.02}  # waking the replica costs as much as answering a ping
 MOST_BACKLOG_BYTES = 16 << 20  # beyond it the replica is stuck, and new callers had better move on
 
 
@@ -66,7 +67,7 @@ class _Caller(_Splice):
         credential = credential_of(transport.get_extra_info("peercert"))
         opened = Opened(self._number, self._port, credential)
         self._trunk.send(opened)
-        self._other = self._trunk.open(opened, _Splice(self._own))
+        self._other = self._trunk.open(opened, _Splice(self._own), GAP_S[self._port])
         self._crowd = self._crowd_of(credential.identity if credential else None)
         self._crowd.join(self._own, self._other)
 
@@ -86,6 +87,7 @@ async def serve(orders: Orders) -> None:
         nonlocal admitted
         assert isinstance(order, Admit)
         admitted = order.ports
+        trunk.send(order)
 
     def welcome(port: Port) -> _Caller | None:
         if port in admitted and trunk.backlog_bytes < MOST_BACKLOG_BYTES:

@@ -19,6 +19,8 @@ from hocket.site.tls import server_context
 
 SERVERS_A_PORTER = 5000
 MOST_PORTERS = 6
+ASK_EVERY_S = 1.0
+MOST_UNANSWERED = 20  # counted, not timed, since it may be the replica that was paused
 RESTART_S = 0.5
 FAREWELL_S = 1.0
 
@@ -40,7 +42,7 @@ class Staff:
         self._replica = replica
         self._entrances = entrances
         self._admitted: frozenset[Port] = frozenset({"agents"})
-        self._trunks: set[Trunk] = set()
+        self._trunks: dict[Trunk, int] = {}  # with the orders that it has not answered
 
     async def run(self, servers: int, started: Callable[[], Awaitable[object]]) -> None:
         """Until `started` returns, porters shake hands and keep whatever their callers say."""
@@ -62,7 +64,7 @@ class Staff:
             try:
                 await started()
                 await self._converse(near)
-                logger.error("Starting a new porter, because one died. Its callers will return.")
+                logger.error("Starting a new porter, because one died or hung.")
             finally:
                 near.close()
                 await _dismiss(process)
@@ -80,17 +82,22 @@ class Staff:
     async def _converse(self, near: socket.socket) -> None:
         trunk = Trunk(self._hear)
         await asyncio.get_running_loop().connect_accepted_socket(lambda: trunk, near.dup())
-        self._trunks.add(trunk)
+        self._trunks[trunk] = 0
         try:
-            trunk.send(Admit(self._admitted))
-            await trunk.ended.wait()
+            while not trunk.ended.is_set() and self._trunks[trunk] < MOST_UNANSWERED:
+                self._trunks[trunk] += 1
+                trunk.send(Admit(self._admitted))
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(trunk.ended.wait(), ASK_EVERY_S)
         finally:
-            self._trunks.remove(trunk)
+            del self._trunks[trunk]
             trunk.close()
 
-    def _hear(self, trunk: Trunk, opened: Opened | Admit) -> None:
-        assert isinstance(opened, Opened)
-        trunk.open(opened, self._entrances[opened.port].protocol())
+    def _hear(self, trunk: Trunk, heard: Opened | Admit) -> None:
+        if isinstance(heard, Opened):
+            trunk.open(heard, self._entrances[heard.port].protocol())
+        else:
+            self._trunks[trunk] = 0
 
 
 def _die_with_parent() -> None:

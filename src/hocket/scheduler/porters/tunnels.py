@@ -6,6 +6,7 @@ each direction. A writer is told to pause while more than that has not been take
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from typing import Any, Literal, cast
 
@@ -33,7 +34,7 @@ class Opened(_Signal, frozen=True):
 
 
 class Admit(_Signal, frozen=True):
-    """From the replica: at which ports to let new callers in."""
+    """At which ports to let new callers in. A porter repeats it, to show that it lives."""
 
     ports: frozenset[Port]
 
@@ -59,7 +60,7 @@ _BATCH: "msgpack.Decoder[list[_Any]]" = msgpack.Decoder(list[_Any])
 
 
 class Trunk(asyncio.Protocol):
-    """What is sent in one turn of the event loop goes in one write."""
+    """What is sent in one turn of the event loop, or more, goes in one write."""
 
     def __init__(self, hear: Callable[["Trunk", Opened | Admit], None]) -> None:
         self.tunnels: dict[int, Tunnel] = {}
@@ -67,21 +68,27 @@ class Trunk(asyncio.Protocol):
         self._hear = hear
         self._reader = FrameReader(_BATCH, limit_bytes=2**32)
         self._unsent: list[_Any] = []
+        self._flushed_s, self._due_s = 0.0, math.inf
+        self._timer: asyncio.Handle | None = None
         self._transport: asyncio.Transport
 
     @property
     def backlog_bytes(self) -> int:
         return self._transport.get_write_buffer_size()
 
-    def open(self, opened: Opened, protocol: asyncio.Protocol) -> "Tunnel":
-        tunnel = self.tunnels[opened.tunnel] = Tunnel(self, opened, protocol)
+    def open(self, opened: Opened, protocol: asyncio.Protocol, gap_s: float = 0.0) -> "Tunnel":
+        tunnel = self.tunnels[opened.tunnel] = Tunnel(self, opened, protocol, gap_s)
         protocol.connection_made(tunnel)
         return tunnel
 
-    def send(self, signal: _Any) -> None:
-        if not self._unsent:
-            asyncio.get_running_loop().call_soon(self._flush)
+    def send(self, signal: _Any, gap_s: float = 0.0) -> None:
+        """It may wait for company until that long after the last write."""
         self._unsent.append(signal)
+        if (due_s := self._flushed_s + gap_s) < self._due_s:
+            self._due_s = due_s
+            if self._timer:
+                self._timer.cancel()
+            self._timer = asyncio.get_running_loop().call_at(due_s, self._flush)
 
     def close(self) -> None:
         self._flush()
@@ -105,6 +112,7 @@ class Trunk(asyncio.Protocol):
 
     def _flush(self) -> None:
         batch, self._unsent = self._unsent, []
+        self._flushed_s, self._due_s = asyncio.get_running_loop().time(), math.inf
         if batch and not self._transport.is_closing():
             self._transport.write(frame(batch))
 
@@ -112,6 +120,7 @@ class Trunk(asyncio.Protocol):
 class Tunnel(asyncio.Transport):
     __slots__ = (
         "_credential",
+        "_gap_s",
         "_in_flight_bytes",
         "_number",
         "_protocol",
@@ -120,8 +129,11 @@ class Tunnel(asyncio.Transport):
         "_trunk",
     )
 
-    def __init__(self, trunk: Trunk, opened: Opened, protocol: asyncio.Protocol) -> None:
+    def __init__(
+        self, trunk: Trunk, opened: Opened, protocol: asyncio.Protocol, gap_s: float
+    ) -> None:
         self._trunk = trunk
+        self._gap_s = gap_s
         self._number = opened.tunnel
         self._credential = opened.credential
         self._protocol: asyncio.Protocol | None = protocol  # none once it is closed
@@ -149,7 +161,7 @@ class Tunnel(asyncio.Transport):
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if self._protocol:
-            self._trunk.send(_Piece(self._number, bytes(data)))
+            self._trunk.send(_Piece(self._number, bytes(data)), self._gap_s)
             was_full = self._in_flight_bytes > WINDOW_BYTES
             self._in_flight_bytes += len(data) + PIECE_OVERHEAD_BYTES
             if not was_full and self._in_flight_bytes > WINDOW_BYTES:
