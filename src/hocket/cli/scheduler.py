@@ -15,7 +15,7 @@ from hocket.site.identity import Identity
 from hocket.site.node_logs import start_logging
 
 # At Python's 700, requests in flight outlive the young collections and bring on full ones.
-ALLOCATIONS_A_COLLECTION = 20_000
+ALLOCATIONS_A_COLLECTION = 5_000
 
 
 def scheduler(

@@ -29,7 +29,7 @@ from hocket.scheduler.store.client import (
 )
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
-CHUNKS_A_READ = 4
+CHUNKS_A_READ = 32
 
 _HEAD = b"hocket/head"
 _MANIFEST = b"hocket/snapshot"

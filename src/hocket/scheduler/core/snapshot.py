@@ -8,7 +8,7 @@ from hocket.model.frames import FrameReader, frame
 from hocket.scheduler.core.records import Job, Ledger, Server
 from hocket.scheduler.core.state import State
 
-CHUNK_BYTES = 256 * 1024
+CHUNK_BYTES = 64 * 1024  # a commit that comes behind one waits for it
 _JOBS_A_FRAME = 100
 
 
