@@ -50,6 +50,9 @@ The cost: when every replica takes over 1.5 s, clients send each request up to t
 round, and some answers that would have been refusals become unknown. The doubling ends that by the
 third round. With two of three replicas paused, `hocket submit` gave up after 15.7 and 15.9 s.
 
+At 12,000 servers that cost showed. A failover takes about 2 s, so every waiting client left a healthy
+replica and shook hands with another. The first wait is [now 2.5 s](porters.md).
+
 ## A mistake found by hand
 
 `hocket link degraded rack0:spine0 --gbps nan` put the link back to full capacity. msgspec writes NaN as

@@ -1,7 +1,9 @@
 # Failover and the storm
 
 Unless it says otherwise, a figure is one run of `bench/run scale` on 8 cores that also ran the
-load. [The final figures](../docs/scale.md) are repeated, and were also taken on separate machines.
+load.
+
+This is the first half of the story. What missed here was mended by [porters](porters.md).
 
 ## The problem
 
@@ -56,7 +58,7 @@ are. These are single runs, and the spread between runs is nearly as large. We k
 real replica has a machine to itself. The variant in the loop is `_begin_step` calling `_shake`
 directly; uvloop's own TLS was in use until ee41bd2.
 
-## Not done
+## Not done then
 
 - OpenSSL sends the authority's certificate along with each party's own, and the other end parses
   it. Switching that off through ctypes cut a handshake from 1.5 to 1.1 ms on each side. Python has
@@ -64,7 +66,7 @@ directly; uvloop's own TLS was in use until ee41bd2.
 - A second, idle connection from each agent would make a failover need no handshake. It would double
   the connections, and there is no memory to spare.
 
-## What still misses
+## What still missed
 
 With three replicas and 12,000 servers, agents are under the new epoch 6.7 to 7.7 s after a leader
 is paused, against a target of 5. An agent needs up to 3.5 s to notice, and then thousands of agents
@@ -75,7 +77,7 @@ first acknowledgement, in starting Python and reading the state.
 ## Was the load generator the limit?
 
 We guessed so, since it had shared 8 cores with everything else. On 14 to 20 cores of another
-machine, [the figures were far worse](../docs/scale.md#more-cores-do-not-help). At 12,000 servers a
+machine, agents needed 17 to 31 s to converge. At 12,000 servers a
 replica's main thread there was half busy with no submissions, and 75 to 95% busy with 500 a second.
 After a kill the two survivors stayed at about 90%. In a profile, a third of that went to ordinary
 messages from agents, such as pings and telemetry, and no single function stood out.
