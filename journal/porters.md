@@ -104,3 +104,6 @@ allocations and not 20,000. Three spells of 500 submissions a second then had a 
 
 The load generator was a limit too. At 3,000 servers, two storms in four took 5.5 s, while one process
 shook hands for 900 agents, one after another. No process now has more than a twelfth of the agents.
+The next storm took 4.8 s. The stale leader is the only one listening for the first half second, so
+nearly every agent queued at its one porter, which turned away 770 a second. A replica for 3,000
+servers now has two, and so has the stale leader, which is built like one.

@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import logging
+import math
 import signal
 import socket
 import sys
@@ -17,8 +18,7 @@ from hocket.scheduler.porters.tunnels import Admit, Opened, Port, Trunk
 from hocket.site.config import Site
 from hocket.site.tls import server_context
 
-SERVERS_A_PORTER = 5000
-MOST_PORTERS = 6
+SERVERS_FOR_TWO = 3000  # a third porter comes at four times as many, a fourth at nine times
 ASK_EVERY_S = 1.0
 MOST_UNANSWERED = 20  # counted, not timed, since it may be the replica that was paused
 RESTART_S = 0.5
@@ -47,7 +47,7 @@ class Staff:
     async def run(self, servers: int, started: Callable[[], Awaitable[object]]) -> None:
         """Until `started` returns, porters shake hands and keep whatever their callers say."""
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(min(1 + servers // SERVERS_A_PORTER, MOST_PORTERS)):
+            for _ in range(1 + math.isqrt(servers // SERVERS_FOR_TWO)):
                 tasks.create_task(self._keep_one(started))
 
     def admit(self, *ports: Port) -> None:
