@@ -119,3 +119,11 @@ def test_a_job_goes_beside_the_neighbour_whose_loop_is_like_its_own() -> None:
     driver.tell(JobQueued(Request("new", 16, declared=loop(500))))
     assert set(driver.placements["new"].servers) == {5, 7}
     assert driver.turns("new").period_ms == driver.turns("alike").period_ms
+
+
+def test_a_flood_is_started_first_and_timed_afterwards() -> None:
+    driver = Driver(one_spine(120, 2))
+    flood = [JobQueued(Request(str(number), 24, declared=loop(500))) for number in range(80)]
+    decisions = driver.tell(*flood)
+    assert [isinstance(each, Replan) for each in decisions[:80]] == [False] * 80
+    assert sum(bool(plan.turns) for plan in driver.plans.values()) > 40
