@@ -75,6 +75,7 @@ def test_each_folder_holds_only_its_own_secrets() -> None:
         ("store create", "start every replica first"),
         ("store recover --yes", "does not answer"),
         ("store backup file", "no leader"),
+        ("store backup nowhere/file", "no folder nowhere"),
     ],
 )
 def test_mistakes_get_one_line(line: str, words: str, capsys: Output) -> None:

@@ -153,6 +153,6 @@ def _role(replica: ReplicaView) -> str:
 
 
 def _server_row(server: ServerView) -> list[object]:
-    strays = f"{words.count(server.strays, 'stray rank')} still to be stopped" * bool(server.strays)
+    strays = "takes no jobs while a forgotten one runs" if server.strays else ""
     state, jobs = coloured(server.state), ",".join(server.jobs)
     return [server.name, server.rack, state, server.busy_slots, jobs, server.reason or strays]

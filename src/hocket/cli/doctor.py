@@ -121,7 +121,7 @@ def _store(site: Site) -> Iterator[Finding]:
     members = asyncio.run(look())
     unwell = [member for member in members if member.note or member.state != "voter"]
     for member in unwell:
-        yield Finding("problem", f"member {member.replica} is {member.state}: {member.note}")
+        yield Finding("problem", f"member {member.replica} ({member.state}): {member.note}")
     if not unwell:
         yield Finding("ok", f"all {len(members)} members vote")
     for member in members:

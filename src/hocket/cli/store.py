@@ -48,6 +48,8 @@ def create(site: SiteFolder = None) -> None:
 @store.command()
 def backup(file: Path, site: SiteFolder = None) -> None:
     """Save every job and setting to a file, while the cluster runs."""
+    if not file.parent.is_dir():
+        raise HocketError(f"there is no folder {file.parent}; make it first")
     _run(site, lambda operator: operator.back_up(file))
     typer.echo(f"Saved and checked {file}. It holds users' commands and environments.")
 
