@@ -33,8 +33,9 @@ function jobFacts(job) {
     Command: h("code", spec.command.join(" ")),
     User: `${job.user}, in tenant ${job.tenant}, at priority ${job.priority}`,
     Accelerators: format.number(job.accelerators),
-    Time: jobTime(job) + (spec.time_limit_s ? ` of ${format.duration(spec.time_limit_s)}` : ""),
-    Attempt: spec.restarts && `${job.attempt} of at most ${spec.restarts + 1}`,
+    Time: jobTime(job),
+    "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s),
+    Attempt: spec.restarts && job.attempt && `${job.attempt} of at most ${spec.restarts + 1}`,
     "Exit code": job.exit_code?.toString(),
     Plan: plan.turns && `version ${job.version}: a turn every ${format.ms(plan.turns.period_ms)}, `
       + `at a shift of ${format.ms(plan.turns.shift_ms)}`,

@@ -6,6 +6,7 @@ import * as format from "./format.js";
 import { badge, card, choices, empty, jobLink, jobTime, table } from "./parts.js";
 
 const ROWS = 100;
+const STRAYS = "takes no jobs while a forgotten one runs";
 const JOB_STATES = { active: "Active", queued: "Queued", running: "Running", finished: "Finished" };
 
 export async function jobsPage({ state = "active", before }) {
@@ -48,14 +49,14 @@ export async function serversPage({ rack, show = "all", from = 0 }) {
       "Busy slots#": (server) => server.busy_slots,
       Jobs: (server) => server.jobs.map((job) => [jobLink(job), " "]),
       Replica: (server) => server.replica,
-      Note: (server) => server.reason || null,
+      Note: (server) => server.reason || (server.strays ? STRAYS : null),
     }, found.slice(from, next)),
     next < found.length && h("a.more", { href: `${hrefOf(show)}&from=${next}` },
       `${format.number(found.length - next)} more`));
 }
 
 export async function usagePage() {
-  const { rows, quotas } = await get("usage");
+  const { rows, quotas, priority_limits: limits } = await get("usage");
   const lostShare = (row) => row.lost_accelerator_hours / (row.accelerator_hours || 1);
   return card("Usage", null, rows.length === 0 ? empty("No job has run yet.") : table({
     Tenant: (row) => row.tenant,
@@ -65,5 +66,6 @@ export async function usagePage() {
       `${format.number(row.lost_accelerator_hours, 2)} (${format.percent(lostShare(row))})`,
     "Accelerators in use#": (row) => format.number(row.held_accelerators),
     "Tenant's quota#": (row) => (Object.hasOwn(quotas, row.tenant) ? quotas[row.tenant] : null),
+    "Priority limit#": (row) => (Object.hasOwn(limits, row.tenant) ? limits[row.tenant] : 0),
   }, rows));
 }
