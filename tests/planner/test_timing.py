@@ -125,5 +125,5 @@ def test_a_flood_is_started_first_and_timed_afterwards() -> None:
     driver = Driver(one_spine(120, 2))
     flood = [JobQueued(Request(str(number), 24, declared=loop(500))) for number in range(80)]
     decisions = driver.tell(*flood)
-    assert not any(each.plan.turns for each in decisions[:72])
+    assert not any(each.plan.turns for each in decisions[:64])
     assert sum(bool(plan.turns) for plan in driver.plans.values()) > 40

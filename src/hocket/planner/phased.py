@@ -36,6 +36,7 @@ from hocket.planner.twin import Twin
 from hocket.planner.upkeep import Upkeep
 
 STARTS_PER_CALL = 8
+STARTS_PER_CALL_IN_A_FLOOD = 32  # the caller commits one call's before it makes the next
 
 
 class Phased(Planner):
@@ -79,12 +80,12 @@ class Phased(Planner):
         changed, self._relearned = self._relearned + self._settle(), []
         self._twin.advance(now_s)
         started: dict[str, Job] = {}
-        while len(started) < STARTS_PER_CALL:
+        while len(started) < self._most_starts():
             if (chosen := self._line.next(self._eligible(), now_s)) is None:
                 break
             started[chosen[0].name] = self._start(*chosen, now_s)
             changed += self._settle()
-        self.busy = len(started) == STARTS_PER_CALL or self._upkeep.busy
+        self.busy = len(started) >= self._most_starts() or self._upkeep.busy
         decisions: list[Decision] = [
             Start(name, job.placement, self._plan(job), job.profile)
             for name, job in started.items()
@@ -94,6 +95,9 @@ class Phased(Planner):
                 job = self.running[name]
                 decisions.append(Replan(name, self._plan(job), job.profile))
         return decisions
+
+    def _most_starts(self) -> int:
+        return STARTS_PER_CALL_IN_A_FLOOD if self._line.hurrying else STARTS_PER_CALL
 
     def _settle(self) -> list[str]:
         """A flood is started first and timed afterwards, since each start would undo the last."""
