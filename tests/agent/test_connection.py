@@ -46,7 +46,14 @@ def test_the_quickest_round_trip_sets_the_estimate() -> None:
     error = ClockError()
     for round_trip_s, own_now_s in (0.5, 10.9), (0.002, 10.031), (0.1, 10.0):
         error.observe(round_trip_s, own_now_s, replica_now_s=10)
-    assert error.estimate_ms == pytest.approx(30)
+    assert error.estimate_ms == pytest.approx(29)
+
+
+@pytest.mark.parametrize(("own_now_s", "proven_ms"), [(10.0, 0), (10.02, 0), (9.993, -7)])
+def test_a_slow_trip_is_not_taken_for_a_wrong_clock(own_now_s: float, proven_ms: float) -> None:
+    error = ClockError()
+    error.observe(0.02, own_now_s, replica_now_s=10)
+    assert error.estimate_ms == pytest.approx(proven_ms, abs=1e-6)
 
 
 def test_the_route_hook_hears_each_change_until_it_takes_it(
