@@ -111,10 +111,11 @@ def _put_rank(state: State, number: int, old: Rank, new: Rank | None) -> None:
 def _failure(rank: Rank, server_name: str, end: Exit) -> str:
     if end.cause == "exited" and end.detail:
         return f"{end.detail} on {server_name}"
+    if end.cause == "time_limit":
+        return end.detail or "it reached its time limit"
     who = f"rank {rank.rank} on {server_name}"
     what = {
         "exited": f"{who} exited with code {end.code}",
-        "time_limit": "it reached its time limit",
         "spawn_failed": f"{who} could not be started",
         "unstarted": f"{who} was not started",
         "lost": f"{who} was lost",

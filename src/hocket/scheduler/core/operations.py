@@ -32,7 +32,8 @@ def drain(state: State, command: commands.Drain) -> Done:
     state.put_server(command.server, replace(server, drained=command.reason))
     if command.reason is None:
         return Done(f"{name} is no longer drained.")
-    return Done(f"{name} takes no new jobs, and still has {words.count(len(server.ranks), 'job')}.")
+    rest = f"still has {words.count(len(server.ranks), 'job')}" if server.ranks else "is idle"
+    return Done(f"{name} takes no new jobs, and {rest}.")
 
 
 def add_server(state: State, command: commands.AddServer) -> Done:
