@@ -22,9 +22,15 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
 
     async def open(self, host: str, port: int, tls: ssl.SSLContext, patience_s: float) -> None:
-        """Returns once the replica has spoken."""
+        """Returns once the replica has spoken, which one that is starting may not do at once.
+
+        The handshake gets half the time. A whole site may be queueing at the one replica that was
+        listening, when the others have come back meanwhile.
+        """
+        loop = asyncio.get_running_loop()
         async with asyncio.timeout(patience_s):
-            await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=tls)
+            async with asyncio.timeout(patience_s / 2):
+                await loop.create_connection(lambda: self, host, port, ssl=tls)
             await self._greeted.wait()
         if self.closed.done():
             raise ConnectionError(self.closed.result())
