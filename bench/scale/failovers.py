@@ -74,6 +74,8 @@ async def observe(rig: Rig, first_s: float) -> dict[str, float]:
     stormed = await _recovery(rig, storm_s)
     if not rig.stale_leader.always_refused:
         raise RuntimeError("the stale leader ended; see its log")
+    if not (rejections := rig.witness.rejections(storm_s)):
+        raise RuntimeError("no agent heard the stale leader")
     return {
         "failover_s": max(killed.next_ack_s, paused.next_ack_s),
         "failover_killed_s": killed.next_ack_s,
@@ -84,6 +86,7 @@ async def observe(rig: Rig, first_s: float) -> dict[str, float]:
         "converged_paused_s": paused.converged_s,
         "storm_s": stormed.all_up_s,
         "storm_next_ack_s": stormed.next_ack_s,
+        "storm_rejections": rejections,
         "disturbed_jobs": len(killed.disturbed | paused.disturbed | stormed.disturbed),
     }
 

@@ -108,6 +108,13 @@ class Witness:
             and self.started_s.get(record.job, to_s) < from_s <= record.at_s <= to_s
         }
 
+    def rejections(self, from_s: float) -> int:
+        """Of messages that were behind an agent's floor."""
+        return sum(
+            isinstance(record, Audited) and record.at_s >= from_s and "older" in record.audit.why
+            for record in self.records
+        )
+
     def _note(self, record: Record) -> None:
         self.records.append(record)
         match record:
