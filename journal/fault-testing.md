@@ -138,3 +138,51 @@ answers reads, and the 5 s for an answer. [Those were added later](checking-the-
 One fix to agents' connections landed during that run (4d9d568). It had only short runs: schedules 1,
 2, 3, 6, 12, 13-old, 14, `rolling-restart`, `cold-start` and `outage-while-starting`, with 36 faults,
 638 jobs and no violation.
+
+## An independent check, after the porters
+
+Each run had a fresh seed and 16 cores of a shared machine, and was made once. The second and third
+were made because the code had moved on.
+
+| commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ed39290, seed 26751 | 805 | 15,559 | 1,551 | 3,805 | 2.8 s | 6.2 s | 10.8 s | 0 |
+| bb06708, seed 271675 | 829 | 16,394 | 1,722 | 4,273 | 2.6 s | 3.2 s | 11.0 s | 0 |
+| 8592150, seed 779672, 15 schedules | 46 | 995 | 101 | 275 | 1.6 s | 2.7 s | 3.2 s | 0 |
+| 8592150, seed 730908, schedule 16 alone: **unfinished** | 20 | 389 | 32 | 83 | | 2.3 s | 2.4 s | 0 |
+
+The two full runs played every schedule, and a new job ran after each of their 547 healings. They
+killed a porter 104 times and paused one 100 times. At ed39290 the simulation found no violation in
+3,000 seeds from 26575000, with 47,371 faults.
+
+**A second opinion.** A separate script, which shares no code with the checkers, judged the raw
+records for P1 to P6, P8, P9 and parts of P10 and P11. It caught each of seven errors that were
+planted in a copy of them. It agreed on the counts, and found nothing outside the two clusters where
+promises are waived. There it found what the waivers say: jobs that a restore had taken back, that
+a wrong fence had ended, or that had been forgotten. P2 to P6 and P8 held there too.
+
+One answer took 5.3 s, which is over the promised 5 and within the checker's grace. Its replica had
+no quorum, and its porter had just been killed. The replica's own deadline begins only when a new
+porter hands the request over.
+
+**Schedule 16 misjudges its own situation.** It needed all three tries in the first run, and failed
+all three in the last. The fault is the test's, in two ways.
+
+- It counts open sockets to tell whether agents are still reconnecting. Porters accept them all at
+  once. By the agents' own records, the two tries of the last run that were called misses for this
+  were midway: 2,316 and 1,499 of 3,022 had accepted the new epoch at the kill. Counting those would
+  be as strict.
+- On a later try the crowd is already there. The resident gang may then land on servers that only
+  pretend, and end at once, or find no neighbour to take turns with. Draining the crowd until the
+  gang is timed would put that right.
+
+**Changes to the tests** since b1c117f loosened no promise checker and no deadline. The scale
+benchmark became easier in two ways, which [the porters' page](porters.md) gives: its faults wait for
+30 s without a new plan, and its agents are spread over more processes. So it no longer has a
+failover while every loop is being learned. Nothing made sure that its stale leader was heard. In a
+run with 600 servers, 584 agents did hear and reject it, and the benchmark now insists (8592150).
+
+**What no fault run checks:** revoked and expired credentials, jobs' accounts, the bounds on callers,
+time limits, a server's orderly shutdown, logs' contents, quotas and drains, `hocket store recover`,
+an upgrade between versions, and the loss of one porter out of several. Real power loss has not been
+tried since db7e1d0, which is before the porters.
