@@ -5,11 +5,15 @@ started and ended. They write no telemetry.
 """
 
 import asyncio
+import math
 import resource
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -25,13 +29,15 @@ from hocket.agent.events import (
     StartRank,
     Survivor,
 )
+from hocket.model import api, routes
 from hocket.model.messages import Exit, Launch, LogChunk, Measurement, ReadLog
 from hocket.site.config import Site, load_site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from tests.faults.clients import PYTHON_PATH
+from tests.faults.history import read_verdicts
 from tests.faults.records import Exited, Order, RecordFile, Started
-from tests.faults.rig import Missed, expect
+from tests.faults.rig import Missed, Rig, expect
 from tests.faults.schedules.scene import Scene
 
 AGENTS_A_PROCESS = 1000
@@ -42,7 +48,8 @@ def reconnection_storm(scene: Scene) -> None:
     """16. Thousands reconnect to a slow store, with bad clocks and no telemetry. A leader dies."""
     rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
     servers = lab.cluster.servers
-    scene.timed_gang()
+    with _drained(rig, range(len(rig.servers), rig.expected_servers)):  # from an earlier try
+        scene.timed_gang()
     if rig.expected_servers < servers:
         for first in range(len(rig.servers), servers, AGENTS_A_PROCESS):
             last = min(first + AGENTS_A_PROCESS, servers)
@@ -62,19 +69,46 @@ def reconnection_storm(scene: Scene) -> None:
 
     expect("a new leader", lambda: rig.view().epoch > epoch)
     leader = rig.leader()
-    expect("a tenth of the crowd", lambda: _sessions(scene) > servers / 10, GATHERING_S)
-    midway = _sessions(scene) < servers
+    some = range(0, servers, 10)  # all would take too long to count
+    expect("a sixth", lambda: _under_later_epoch(rig, some, epoch) > len(some) / 6, GATHERING_S)
+    before_s = time.monotonic()
     faults.kill_replica(leader, "scheduler")
-    if not midway:
+    least, most = (
+        _under_later_epoch(rig, range(servers), epoch, by_s)
+        for by_s in (before_s, time.monotonic())
+    )
+    if not servers / 10 < least <= most < servers:
         raise Missed("a reconnection that is still going on")
     scene.successor(leader)
     expect("the crowd again", lambda: rig.view().servers.get("up") == servers, GATHERING_S)
 
 
-def _sessions(scene: Scene) -> int:
-    """The agents' open connections. The log's count lags, and is high just after a restart."""
-    port = f":{scene.rig.lab.site.replicas[0].agent_port:04X} 01 "
-    return Path("/proc/net/tcp").read_text().count(port)
+def _under_later_epoch(rig: Rig, servers: range, epoch: int, by_s: float = math.inf) -> int:
+    """By the agents' own account. The log's count lags, and is high just after a restart."""
+    return sum(
+        any(
+            each.verdict == "accept" and each.epoch > epoch and each.at_s <= by_s
+            for each in read_verdicts(rig.records, server)
+        )
+        for server in servers
+    )
+
+
+@contextmanager
+def _drained(rig: Rig, servers: range) -> Iterator[None]:
+    """A resident must not land on servers that only pretend, where it would end at once."""
+    call = rig.clients.operator.call
+
+    def for_each(change: Callable[..., object]) -> None:
+        with ThreadPoolExecutor(16) as threads:
+            changes = (partial(change, server=server) for server in servers)
+            list(threads.map(partial(expect, "a drain or its end"), changes))
+
+    try:
+        for_each(partial(call, routes.DRAIN, api.Reason("it only pretends")))
+        yield
+    finally:
+        for_each(partial(call, routes.UNDRAIN, api.Input()))
 
 
 class Pretender:
