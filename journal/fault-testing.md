@@ -186,3 +186,62 @@ run with 600 servers, 584 agents did hear and reject it, and the benchmark now i
 time limits, a server's orderly shutdown, logs' contents, quotas and drains, `hocket store recover`,
 an upgrade between versions, and the loss of one porter out of several. Real power loss has not been
 tried since db7e1d0, which is before the porters.
+
+## An independent check, after the last fix
+
+All at 46ddc43, on 16 cores of a shared machine. Each run had a fresh seed and was made once.
+
+| run | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| everything, seed 629854 | 854 | 16,043 | 1,648 | 4,142 | 1.6 s | 4.7 s | 10.4 s | 0 |
+| schedule 16 three times, seed 307745 | 40 | 388 | 37 | 101 | | 2.0 s | 1.7 s | 0 |
+| simulation, 1,000 seeds from 44259000 | 16,386 | 35,327 | | | | | | 0 |
+
+Nothing was unfinished. In the full run every schedule reached its situation at the first try, and a
+new job ran after each of the 277 healings. So it never tried schedule 16 again, and the second run
+was made to see that work.
+
+**The promises, from the raw records** of the full run. The separate script of the last check judged
+them again, and agreed on the counts. This is what it had to go on.
+
+| promise | evidence | found |
+| --- | --- | --- |
+| never lost (P1), linearizable (P9) | 16,043 jobs, 132,070 calls | nothing, outside the waivers below |
+| never twice (P2), one job a slot (P3) | 21,043 processes; a slot changed hands 43,132 times | nothing |
+| older epochs are rejected (P4) | 70,178 accepts; 13 rejects of an older epoch | nothing |
+| one shift a version, in order (P5, P6) | 170,622 loops | nothing |
+| jobs loop on (P7), and none stalls (P12) | 4,815 loops while cut off | 0.39 s between loops at most |
+| nothing is dropped silently (P8) | 834 keys only refused, 122 only unknown | none of the first ran, and 52 of the second |
+| no answer before catching up (P10) | 770 requests with no intact quorum | none was carried out |
+| work goes on (P11) | 277 healings | 4.7 s to a new job at most |
+| permissions, fences, expired keys | 12,887, 10 and 108 attempts | none got through |
+
+Whether a bystander is replanned (P12) was judged by the project's checkers alone.
+
+- Where P1 and P9 are waived, every job that the script named had been wrongly fenced, submitted
+  before a restore was over, or forgotten. Reads also went back in the cluster that was restored.
+- Eight jobs were forgotten before their 8 s were up, all as the clocks were stepped 600 s forward.
+  Such a step [counts as two minutes](keys-that-expire.md), which in production is out of 7 days.
+- One answer took 5.03 s, over the promised 5 and within the checker's grace. As before, its replica
+  had no quorum and its porter had just been killed.
+
+**The new schedule 16 is at least as strict as the old, and true to the schedule.** The crowd, the
+faults, the checkers, the deadlines and the three tries are unchanged. The bounds are still a tenth
+and all. But an agent must now have accepted the new epoch, where an open socket was enough, and the
+count must lie between the bounds both just before the kill and just after it.
+
+Counted separately from the audits, 823 of 3,022 had accepted at the kill in the full run. In the
+second run it was 914, 2,102, 3,022 and 1,858. The third of those was rightly called a miss and tried
+again. The drain hides nothing, since it ends before the first fault. It was used three times, the
+residents were timed each time, and all 3,022 agents accepted the next epoch after every kill.
+
+Three weaknesses remain, and the old test had them all.
+
+- The resident may lose its turns while the crowd gathers. In the full run it had, so the jobs that
+  looped through the storm were untimed. In the first try of the second run, two timed gangs kept
+  their plans throughout.
+- Killing the replicas is recorded as a kill on every server, so the checkers would excuse a job that
+  failed then. Judged without that excuse, none failed or was restarted except by design.
+- Its failover is not held to the 10 s. A new job was acknowledged within 1.8 s of every such kill.
+
+The list above of what no fault run checks still stands.
