@@ -212,7 +212,7 @@ them again, and agreed on the counts. This is what it had to go on.
 | one shift a version, in order (P5, P6) | 170,622 loops | nothing |
 | jobs loop on (P7), and none stalls (P12) | 4,815 loops while cut off | 0.39 s between loops at most |
 | nothing is dropped silently (P8) | 834 keys only refused, 122 only unknown | none of the first ran, and 52 of the second |
-| no answer before catching up (P10) | 770 requests with no intact quorum | none was carried out |
+| no answer before catching up (P10) | 770 requests with no intact quorum | none got a result |
 | work goes on (P11) | 277 healings | 4.7 s to a new job at most |
 | permissions, fences, expired keys | 12,887, 10 and 108 attempts | none got through |
 
