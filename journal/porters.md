@@ -107,3 +107,34 @@ shook hands for 900 agents, one after another. No process now has more than a tw
 The next storm took 4.8 s. The stale leader is the only one listening for the first half second, so
 nearly every agent queued at its one porter, which turned away 770 a second. A replica for 3,000
 servers now has two, and so has the stale leader, which is built like one.
+
+## The storm's last second
+
+On separate machines the storm at 3,000 servers still took 5.1, 6.1 and 5.4 s. In the one we traced,
+a leader had been elected after 2.5 s. But agents were still leaving the stale leader's queue, 800 a
+second, until 4.5 s. An agent now gives a handshake only half its patience, 1.75 s at first, and then
+tries the next replica (ddbb7f1). It still waits the whole time for a replica that has shaken hands and
+is reading its state. The same machines then took 4.3 s, and two other sets 4.8 and 3.9.
+
+The risk is the old one: a caller who gives up adds a handshake. At 12,000 servers the storm took 7.3 s
+on machines that had given 7.5, 10.3 and 10.2. With 16 cores of a busy machine it took 8.3, 11.0, 9.3
+and 15.3, and we have no run without the change to set beside those.
+
+Pings that wait in a porter had a cost that we missed. They made an agent's clock look 8 ms slow to
+`hocket doctor`. An agent now reports only the error that a round trip proves.
+
+The burst still took 3.1 to 4.0 s on machines of 8 cores, since each 8 starts waited for their commit.
+A flood now starts 32 at a time. On three machines, before and after: 2.5 and 2.1, 1.7 and 1.4, 2.3 and
+1.7. The slowest machine went from 4.0 to 2.1, 2.2 and 2.3.
+
+## Memory that creeps
+
+In both soaks a replica went on growing after its history was full: by 32 MiB in 15 minutes at 12,000
+servers, and by 16 at 3,000. This is not yet mended.
+
+We suspected the planner's twin, and then the shared strings. Both stay bounded when run alone. So we ran
+the soak at 3,000 servers with a history a fifteenth as long, and watched each process. Porters and
+planners were flat, followers nearly so, and the leader grew by about 1 MiB a minute, all of it in the C heap.
+We walked that heap twice, 30 s apart. What was in use grew by 5 KB, and what was free by 477 KB, to
+11.6 MB. One call of `malloc_trim` gave 8 MB back. So it is fragmentation, perhaps from the large buffers
+of snapshots, which only the leader makes. Trimming after each snapshot is the next thing to try.

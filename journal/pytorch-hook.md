@@ -157,6 +157,10 @@ Three more, each alone on an idle machine, with 240 steps in each arm (seeds 110
 On another, busy machine, two runs before the ranks met gave 1.137, and 1.128 with bursts of 55%.
 The example and its 45% are unchanged.
 
+Five more seeds, each alone on another kind of virtual machine, gave 1.094, 1.083, 1.073, 1.062 and
+1.110, with a `p99_gain` of 0.85, 0.83, 1.10, 0.82 and 0.81 (ed39290, 250 steps). The one that reached
+1.1 was the one whose learned jitter stayed under 4%.
+
 ## What went wrong first
 
 The first runs were on a machine with twice as much work as cores. They gave 1.14, 0.81 and 0.91,

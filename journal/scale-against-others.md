@@ -30,6 +30,31 @@ clusters, so we suspect the machine, but we do not know. The burst and memory di
 their spread. A time limit cut off the failovers of one old run in its storm, and of one new run
 before its verdict. All the others had no violations.
 
+## b1c117f against cc73679
+
+Before and after [the porters](porters.md), alternately, on 32 cores: 18 for 12,000 servers, and 14 for
+3,000 at the same time. Each commit ran its own benchmark. The newer has more timed jobs, which is
+harder. It also spreads its agents over more processes and lets the planner settle first, which is easier.
+
+| | old | new |
+| --- | --- | --- |
+| 12,000: `failover_s` | 2.7, 2.4, 2.4 | 1.8, 1.8, 1.8 |
+| `converged_s` | 14.3, 22.0, 22.1 | 3.8, 3.9, 3.8 |
+| the slowest acknowledgement then, s | 13.9, 8.9, 9.3 | 2.8, 3.0, 2.8 |
+| `storm_s` | 15.9, 16.7, 18.5 | 7.0, 7.3, 13.4 |
+| the next acknowledgement in the storm, s | 3.9, 5.5, 5.3 | 5.6, 5.9, 7.9 |
+| `disturbed_jobs` | 6, 0, 0 | 0, 0, 0 |
+| `replica_mib` | 812, 909, 908 | 771, 828, 821 |
+| 3,000: `converged_s` | 4.4, 4.3, 4.7 | 3.7, 3.4, 3.8 |
+| the slowest acknowledgement then, s | 2.4, 2.4, 2.5 | 2.7, 2.7, 2.8 |
+| `storm_s` | 6.6, 6.5, 7.4 | 5.1, 5.2, 5.5 |
+| `ack_p99_ms` | 19, 15, 16 | 17, 14, 19 |
+| the same at 3,000 a second | 158, 142, 1,978 | 39, 29, 101 |
+
+Two things got worse. In a storm the first acknowledgement comes later, probably since agents now
+arrive first. And a client waits longer for a paused replica. The third new run waited 99 s for its
+host's processors, and the others under 3. No run had a violation.
+
 ## Slurm
 
 Debian's Slurm 22.05.8, with a primary and a backup controller, munge, one real `slurmd` for each
