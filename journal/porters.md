@@ -120,6 +120,16 @@ The risk is the old one: a caller who gives up adds a handshake. At 12,000 serve
 on machines that had given 7.5, 10.3 and 10.2. With 16 cores of a busy machine it took 8.3, 11.0, 9.3
 and 15.3, and we have no run without the change to set beside those.
 
+On one machine at 3,000 servers it gained nothing, and may have cost something. Old and new ran
+alternately, two at a time on 16 cores each:
+
+| `storm_s` | |
+| --- | --- |
+| the whole patience (bb06708) | 4.6, 4.3, 3.6, 3.7, 4.6, 4.5 |
+| half for the handshake (ddbb7f1) | 4.0, 5.8, 4.5, 3.5, 4.8, 5.9 |
+
+We have not traced the two slow runs. The change stays for now, because real sites have separate machines.
+
 Pings that wait in a porter had a cost that we missed. They made an agent's clock look 8 ms slow to
 `hocket doctor`. An agent now reports only the error that a round trip proves.
 
