@@ -72,12 +72,17 @@ def test_a_stream_of_small_jobs_overtakes_a_large_one_but_cannot_starve_it() -> 
     assert overtakers > 2
 
 
-def test_a_job_waits_for_a_better_hole_and_says_so_but_not_for_ever() -> None:
+def waiting_for_a_better_hole() -> Driver:
     driver = Driver(one_spine(2, 3))
     driver.adopt("stranger", (0, 3), loop(1300, 0.6), limit_s=90 * HOUR_S)
     driver.adopt("ending", (1,), None, limit_s=300)
     driver.adopt("staying", (4,), None, limit_s=90 * HOUR_S)
     driver.tell(JobQueued(Request("new", 16, declared=loop(300, 0.6), time_limit_s=9 * HOUR_S)))
+    return driver
+
+
+def test_a_job_waits_for_a_better_hole_and_says_so_but_not_for_ever() -> None:
+    driver = waiting_for_a_better_hole()
     why = driver.planner.explain("new")
     assert isinstance(why, Waiting) and why.reason == "fit"
     assert why.loss and why.loss > 0.2 and why.until_s
@@ -165,11 +170,7 @@ def test_a_clock_that_steps_back_holds_no_job_up() -> None:
 
 
 def test_a_job_keeps_its_turn_when_its_timing_is_switched() -> None:
-    driver = Driver(one_spine(2, 3))
-    driver.adopt("stranger", (0, 3), loop(1300, 0.6), limit_s=90 * HOUR_S)
-    driver.adopt("ending", (1,), None, limit_s=300)
-    driver.adopt("staying", (4,), None, limit_s=90 * HOUR_S)
-    driver.tell(JobQueued(Request("new", 16, declared=loop(300, 0.6), time_limit_s=9 * HOUR_S)))
+    driver = waiting_for_a_better_hole()
     before = driver.planner.explain("new")
     driver.tell(TimingSwitched("new", on=False), after_s=60)
     after = driver.planner.explain("new")
