@@ -1,4 +1,4 @@
-"""Churn for long enough that the history of finished jobs fills up and starts to be forgotten."""
+"""Churn until the history of finished jobs is full, and then for 30 minutes more."""
 
 import asyncio
 
@@ -8,7 +8,8 @@ from hocket.model import api, routes
 
 ARRIVALS_PER_S = 100
 REPLACEMENTS_PER_S = 2
-MINUTES = 30
+FILLING_MINUTES = 15
+MINUTES = FILLING_MINUTES + 30
 MINUTE_S = 60
 
 
@@ -42,7 +43,7 @@ async def soak(rig: Rig, replicas: Replicas) -> dict[str, float]:
         }
         samples.append(sample)
         say(f"minute {minute}: {sample}")
-    spans = {"middle": samples[15:20], "end": samples[-5:]}
+    spans = {"first": samples[FILLING_MINUTES:][:5], "last": samples[-5:]}
     return {
         f"soak_{when}_{name}": max(sample[name] for sample in span)
         for name in samples[0]
