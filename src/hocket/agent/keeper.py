@@ -16,7 +16,6 @@ sends, does the same, but the job then counts as lost however well it exits. It 
 standard library only, to start quickly and stay small.
 """
 
-import ctypes
 import json
 import os
 import signal
@@ -29,12 +28,12 @@ from typing import NoReturn, TypedDict
 
 from hocket.agent.logs import copy_to_log
 from hocket.agent.marks import bear_mark, remove_channel
+from hocket.site.kinship import adopt_orphans
 
 RECORD, BELL, ERRORS, CHANNEL = range(4)
 STOP = signal.SIGUSR1
 SIGNALS = (signal.SIGCHLD, STOP, signal.SIGTERM)  # blocked from birth, and waited for
 
-_SET_CHILD_SUBREAPER = 36
 _LOOK_AGAIN_S = 0.1  # no signal announces a new orphan
 _FLUSH_S = 5.0
 _LINGER_S = 86_400
@@ -199,8 +198,7 @@ def _signal_group(group: int, number: int) -> None:
 def main() -> None:
     mark = int(sys.argv[1])
     bear_mark(mark)
-    if ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
-        sys.exit("this kernel has no subreapers")
+    adopt_orphans()
     os.closerange(CHANNEL + 1, os.sysconf("SC_OPEN_MAX"))
     orders = json.loads(os.pread(RECORD, os.fstat(RECORD).st_size, 0))
     outcome = json.dumps(Keeper(orders).run()).encode() + b"\n"

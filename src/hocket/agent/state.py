@@ -74,7 +74,7 @@ class AgentState:
         return self._desired is not None
 
     def ranks_to_measure(self, all_of_them: bool) -> list[RankId]:
-        """Jobs within one server are nine in ten, and no plan rests on their loops."""
+        """Most jobs are within one server, and no plan rests on their loops."""
         launches = self._desired.launches if self._desired else ()
         return [
             RankId(launch.job, launch.attempt)

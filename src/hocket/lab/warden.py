@@ -6,7 +6,6 @@ asked to on its standard input. When that closes, which the kernel does however 
 kills all its descendants and deletes the folders named in its arguments.
 """
 
-import ctypes
 import os
 import shutil
 import signal
@@ -22,8 +21,8 @@ import psutil
 
 from hocket.lab.processes import power_off
 from hocket.model.errors import HocketError
+from hocket.site.kinship import adopt_orphans
 
-_SET_CHILD_SUBREAPER = 36
 _STOP = b"\n"
 
 
@@ -74,7 +73,7 @@ class Warden:
 
 
 def _serve(folders: Sequence[str]) -> None:
-    ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    adopt_orphans()
     signal.signal(signal.SIGCHLD, _reap)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     try:

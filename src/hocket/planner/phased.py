@@ -171,7 +171,7 @@ class Phased(Planner):
             self._upkeep.changed(sender, self._placer.applicant(job.request, job.profile))
 
     def _why_waiting(self, request: Request) -> Waiting:
-        if not self.slots.fits(request.accelerators) or request.accelerators > self._largest():
+        if request.accelerators > self._largest():
             return Waiting("slots")
         if request.tenant in self._quotas and request not in self._eligible():
             return Waiting("quota")

@@ -87,9 +87,13 @@ class Planner(ABC):
                     self.queue.add(replace(waiting, timing=on))
 
     def explain(self, name: str) -> Explanation | None:
-        if request := self.queue.get(name):
-            return self._why_waiting(request) if self.within_quota(request) else Waiting("quota")
-        return self._why_running(self.running[name]) if name in self.running else None
+        if (request := self.queue.get(name)) is None:
+            return self._why_running(self.running[name]) if name in self.running else None
+        if not self.within_quota(request):
+            return Waiting("quota")
+        if not self.slots.fits(request.accelerators):
+            return Waiting("slots")
+        return self._why_waiting(request)
 
     def within_quota(self, request: Request, claimed: int = 0) -> bool:
         """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
@@ -109,8 +113,7 @@ class Planner(ABC):
                 claimed[tenant] += request.accelerators
 
     def _why_waiting(self, request: Request) -> Waiting:
-        if not self.slots.fits(request.accelerators):
-            return Waiting("slots")
+        """It has room, and is within its quota."""
         first = next(filter(self.within_quota, self.queue))
         return Waiting("new") if first is request else Waiting("behind", behind=first.name)
 

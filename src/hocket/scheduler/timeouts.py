@@ -1,7 +1,7 @@
 """How long a replica waits for things. These decide how quickly it recovers, never what is true."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from hocket.model.routes import ANSWER_WITHIN_S
@@ -38,9 +38,13 @@ async def until(holds: Callable[[], object], limit_s: float) -> bool:
     return True
 
 
-async def wait(event: asyncio.Event, limit_s: float) -> None:
-    """Wait until the event is set or the time is up, and clear the event."""
+async def at_most(limit_s: float, work: Awaitable[object]) -> None:
     with suppress(TimeoutError):
         async with asyncio.timeout(limit_s):
-            await event.wait()
+            await work
+
+
+async def wait(event: asyncio.Event, limit_s: float) -> None:
+    """Wait until the event is set or the time is up, and clear the event."""
+    await at_most(limit_s, event.wait())
     event.clear()

@@ -1,21 +1,20 @@
 """A replica's porters, from the replica's side. They share its listening sockets."""
 
 import asyncio
-import ctypes
 import logging
 import math
-import signal
 import socket
 import sys
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
 from typing import NamedTuple, NoReturn
 
 from msgspec import json
 
 from hocket.scheduler.porters import porter
 from hocket.scheduler.porters.tunnels import Admit, Opened, Port, Trunk
+from hocket.scheduler.timeouts import at_most
 from hocket.site.config import Site
+from hocket.site.kinship import die_with_parent
 from hocket.site.tls import server_context
 
 SERVERS_FOR_TWO = 3000  # a third porter comes at four times as many, a fourth at nine times
@@ -23,9 +22,6 @@ ASK_EVERY_S = 1.0
 MOST_UNANSWERED = 20  # counted, not timed, since it may be the replica that was paused
 RESTART_S = 0.5
 FAREWELL_S = 1.0
-
-_SET_PARENT_DEATH_SIGNAL = 1
-_prctl = ctypes.CDLL(None).prctl
 
 logger = logging.getLogger(__name__)
 
@@ -71,12 +67,13 @@ class Staff:
             await asyncio.sleep(RESTART_S)
 
     async def _spawn(self, trunk: socket.socket) -> asyncio.subprocess.Process:
+        """It dies with the replica, or one that was stuck would keep the ports from the next."""
         files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
         folder = str(self._site.folder)
         orders = porter.Orders(folder, self._replica, trunk.fileno(), files, self._admitted)
         command = sys.executable, "-P", "-m", porter.__name__, json.encode(orders)
         return await asyncio.create_subprocess_exec(
-            *command, pass_fds=[trunk.fileno(), *files.values()], preexec_fn=_die_with_parent
+            *command, pass_fds=[trunk.fileno(), *files.values()], preexec_fn=die_with_parent
         )
 
     async def _converse(self, near: socket.socket) -> None:
@@ -87,8 +84,7 @@ class Staff:
             while not trunk.ended.is_set() and self._trunks[trunk] < MOST_UNANSWERED:
                 self._trunks[trunk] += 1
                 trunk.send(Admit(self._admitted))
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(trunk.ended.wait(), ASK_EVERY_S)
+                await at_most(ASK_EVERY_S, trunk.ended.wait())
         finally:
             del self._trunks[trunk]
             trunk.close()
@@ -100,16 +96,9 @@ class Staff:
             self._trunks[trunk] = 0
 
 
-def _die_with_parent() -> None:
-    """A porter that was stuck would keep the ports from the next replica."""
-    _prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)
-
-
 async def _dismiss(process: asyncio.subprocess.Process) -> None:
     """It passes on the last answers, and ends by itself."""
-    with suppress(TimeoutError):
-        async with asyncio.timeout(FAREWELL_S):
-            await process.wait()
+    await at_most(FAREWELL_S, process.wait())
     if process.returncode is None:
         process.kill()
         await process.wait()
