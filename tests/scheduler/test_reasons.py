@@ -10,7 +10,7 @@ from hocket.model.planning import Explanation, Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.reasons import Circumstances, explain
 
-NOW = Circumstances(now_s=100.0, free_accelerators=20, policy="hocket", timing=True)
+NOW = Circumstances(now_s=100.0, free_accelerators=20, policy="hocket", timing=True, quotas={})
 TIMED = Plan(Turns(440, 0, 50))
 SHARED = [SharedLink(2, "rack1>spine0", ("9", "10"))]
 
@@ -64,6 +64,12 @@ def told(
 )
 def test_a_wait_is_explained(waiting: Waiting, expected: str) -> None:
     assert expected in told("queued", waiting)
+
+
+@pytest.mark.parametrize(("quota", "never"), [(8, True), (16, False)])
+def test_a_job_is_told_if_its_quota_could_never_hold_it(quota: int, never: bool) -> None:
+    words = told("queued", Waiting("quota"), now=NOW._replace(quotas={"speech": quota}))
+    assert ("cannot start until an operator" in words) == never
 
 
 @pytest.mark.parametrize(

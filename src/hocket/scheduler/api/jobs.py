@@ -117,8 +117,8 @@ async def why(call: Call[api.Input]) -> api.Why:
         ],
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
     )
-    free = replica.state.census.free_slots
-    now = Circumstances(replica.clock(), free, call.services.policy, replica.state.ledger.timing)
+    free, ledger = replica.state.census.free_slots, replica.state.ledger
+    now = Circumstances(replica.clock(), free, call.services.policy, ledger.timing, ledger.quotas)
     return replace(answer, words=tuple(explain(answer, now)))
 
 

@@ -1,6 +1,7 @@
 """The planner's reasons, which are data, put into plain words."""
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from hocket.model import words
@@ -16,6 +17,7 @@ class Circumstances(NamedTuple):
     free_accelerators: int
     policy: Policy
     timing: bool
+    quotas: Mapping[str, int]
 
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
@@ -64,6 +66,11 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
                 f"{opening} for a better place. It would fit now, but there the cluster would "
                 f"lose time worth {words.percent(loss or 0)} of the job's own. "
                 f"It stops being choosy {when}."
+            )
+        case Waiting("quota") if job.accelerators > cluster.quotas.get(job.tenant, math.inf):
+            return (
+                f"{opening} because it needs {needs}, and the tenant {job.tenant} may hold only "
+                f"{cluster.quotas[job.tenant]:,}. It cannot start until an operator raises that."
             )
         case Waiting("quota"):
             return (
