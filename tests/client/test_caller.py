@@ -27,6 +27,7 @@ class Script:
     def __init__(self, *steps: str) -> None:
         self.steps = list(steps)
         self.bodies: list[bytes] = []
+        self.keys: list[str] = []
         self.over = threading.Event()
 
     def handler(self) -> type[BaseHTTPRequestHandler]:
@@ -37,6 +38,7 @@ class Script:
 
             def do_POST(self) -> None:
                 script.bodies.append(self.rfile.read(int(self.headers["Content-Length"] or 0)))
+                script.keys.append(self.headers[routes.KEY_HEADER])
                 script.play(self)
 
             do_GET = do_POST
@@ -95,6 +97,16 @@ def test_a_submission_is_tried_again_under_one_key(site: Site, serve: Serve, tro
         assert client.submit(SPEC).job == "7"
     first, second = script.bodies
     assert first == second
+
+
+def test_the_tries_of_a_change_share_a_key_that_no_other_has(site: Site, serve: Serve) -> None:
+    serve(script := Script("drop", "conflict"))
+    with Client.for_site(site.folder) as client:
+        for outcome in OutcomeUnknown, Refused:
+            with pytest.raises(outcome):
+                client.call(routes.UNDRAIN, api.Input(), server=0)
+    first, second, other = script.keys
+    assert first == second != other
 
 
 def test_a_refusal_is_final_and_gives_its_reason(site: Site, serve: Serve) -> None:

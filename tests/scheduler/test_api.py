@@ -81,6 +81,19 @@ def test_a_job_is_seen_through_either_replica(served: Served) -> None:
     assert row.lost_accelerator_hours == pytest.approx(row.accelerator_hours * 3 / 8)
 
 
+def test_a_late_try_does_not_undo_a_later_change(served: Served) -> None:
+    def undrain(replica: int, key: str) -> str | None:
+        path, headers = routes.UNDRAIN.path.format(server=0), {routes.KEY_HEADER: key}
+        connection = served.http(ADMIN, replica)
+        assert request(connection, routes.UNDRAIN.method, path, None, **headers)[0] == 200
+        return served.store.truth.servers[0].drained
+
+    undrain(0, "first")
+    served.client().call(routes.DRAIN, api.Reason("fan"), server=0)
+    assert undrain(1, "first") == "fan"
+    assert undrain(1, "s\xe9cond") is None
+
+
 def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
     job = served.client("alice").submit(PAIR).job
     before = served.contents()

@@ -2,12 +2,13 @@
 
 A try that was sent and not answered may take effect at any later moment. So once a change has had
 such a try, only success settles it. A later refusal speaks for the later try alone, and the call
-ends as unknown, never as refused.
+ends as unknown, never as refused. All tries bear one key, so none takes effect after a success.
 """
 
 import itertools
 import json
 import random
+import secrets
 import time
 from collections.abc import Iterator, Sequence
 from urllib.parse import quote, urlencode
@@ -40,11 +41,12 @@ class Caller:
         self, route: Route[Takes, Gives], given: Takes, within_s: float, **parts: object
     ) -> Gives:
         target, body = _encode(route, given, parts)
+        key = secrets.token_hex(16)
         once = route is routes.HANDOVER  # a second one would move the lead on again
         problems: dict[str, Problem] = {}
         in_doubt = False
         for replica, patience_s in self._tries(within_s, once):
-            answer = replica.ask(route.method, target, body, patience_s)
+            answer = replica.ask(route.method, target, body, patience_s, key)
             if isinstance(answer, bytes):
                 self._prefer(replica)
                 return msgspec.json.decode(answer, type=route.gives)

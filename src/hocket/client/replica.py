@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from hocket.model.api import Problem
+from hocket.model.routes import KEY_HEADER
 
 CONNECT_WITHIN_S = 1.0
 
@@ -21,7 +22,9 @@ class Replica:
         self._tls = tls
         self._idle: deque[HTTPSConnection] = deque()
 
-    def ask(self, method: str, target: str, body: bytes | None, within_s: float) -> bytes | Problem:
+    def ask(
+        self, method: str, target: str, body: bytes | None, within_s: float, key: str = ""
+    ) -> bytes | Problem:
         """Until the request is sent it is known to have done nothing. After that, it is not."""
         try:
             connection = self._reuse() or self._connect(min(within_s, CONNECT_WITHIN_S))
@@ -31,7 +34,8 @@ class Replica:
             return Problem("unavailable", _describe(error))
         try:
             connection.sock.settimeout(within_s)
-            connection.request(method, target, body, {"Content-Type": "application/json"})
+            headers = {"Content-Type": "application/json", KEY_HEADER: key}
+            connection.request(method, target, body, headers)
             response = connection.getresponse()
             content = response.read()
         except (OSError, HTTPException) as error:

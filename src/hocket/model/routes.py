@@ -40,6 +40,7 @@ HTTP_STATUS: dict[api.ProblemCode, int] = {
 }
 
 ANSWER_WITHIN_S = 5.0  # a replica that is running answers every request in about this time
+KEY_HEADER = "Idempotency-Key"  # any string; tries of a change that share it take effect once
 
 SUBMIT = Route("POST", "/v1/jobs", api.Submission, api.Acknowledgement, "Submit a job")
 JOBS = Route("GET", "/v1/jobs", api.JobQuery, api.JobList, "List jobs, newest first")

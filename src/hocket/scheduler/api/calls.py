@@ -1,15 +1,18 @@
 """A request once it is authenticated and decoded, and the table of who handles which route."""
 
+import hashlib
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic
 
+from msgspec import json
+
 from hocket.model.api import Done
 from hocket.model.planning import Policy
 from hocket.model.routes import Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
-from hocket.scheduler.core.commands import Command, Refused
+from hocket.scheduler.core.commands import Command, Once, Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.replica import Replica
 from hocket.site.door import Door
@@ -31,6 +34,7 @@ class Call(Generic[Takes]):
     by_token: bool
     path: Mapping[str, str]
     input: Takes
+    name: str | None  # its target and the key that all its tries bear, if they bear one
 
     @property
     def replica(self) -> Replica:
@@ -69,6 +73,9 @@ class Call(Generic[Takes]):
         return number
 
     async def change(self, command: Command) -> Done:
+        if self.name:
+            call = self.caller.name, self.name, self.input
+            command = Once(hashlib.blake2b(json.encode(call), digest_size=16).digest(), command)
         result = await self.replica.write(command)
         assert isinstance(result, Done)
         return result

@@ -112,7 +112,9 @@ class _Server:
             raise Refused("forbidden", "only an operator may do that")
         given = await _decode(route, request)
         by_token = "Authorization" in request.headers
-        call = Call(self._services, credential, by_token, request.match_info, given)
+        key = request.headers.get(routes.KEY_HEADER)
+        name = key and ascii((route.method, request.raw_path, key))
+        call = Call(self._services, credential, by_token, request.match_info, given, name)
         return await HANDLERS[route](call)
 
     def _authenticate(self, request: web.Request) -> Credential:

@@ -125,6 +125,13 @@ class HandOver(_Command, frozen=True):
     to: int
 
 
+class Once(_Command, frozen=True):
+    """One try of a person's change. A late one must not undo what was done since an earlier one."""
+
+    call: bytes  # the same for all its tries
+    command: "Command"
+
+
 Command = (
     Found
     | Restored
@@ -146,6 +153,7 @@ Command = (
     | SetPriorityLimit
     | SetMembers
     | HandOver
+    | Once
 )
 
 

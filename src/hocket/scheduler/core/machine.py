@@ -17,6 +17,20 @@ from hocket.scheduler.core.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state import Changes, State
 
 LONGEST_STEP_S = 120.0  # more between two entries is an outage, or a clock that was stepped
+ANSWERS_KEPT = 10_000
+
+
+def _once(state: State, once: commands.Once) -> Result:
+    answers = state.ledger.answers
+    if once.call in answers:
+        return Done(f"An earlier try did this: {answers[once.call]}")
+    result = _HANDLERS[type(once.command)](state, once.command)
+    if isinstance(result, Done):
+        answers[once.call] = result.message
+        if len(answers) > ANSWERS_KEPT:
+            del answers[next(iter(answers))]
+    return result
+
 
 _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Submit: admission.submit,
@@ -39,6 +53,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
     commands.HandOver: operations.hand_over,
+    commands.Once: _once,
 }
 
 
