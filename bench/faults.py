@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
-from tests.faults.schedules import FORGETTING, SCHEDULES, WAIVES
+from tests.faults.schedules import FORGETTING, SCHEDULES, WAIVES, WITH_TWO_PORTERS
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 from tests.faults.tally import tally
 
@@ -27,7 +27,8 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    named = [name for name in SCHEDULES if name not in ("16", *RANDOM, *WAIVES, *FORGETTING)] * 2
+    apart = "16", *RANDOM, *WAIVES, *FORGETTING, *WITH_TWO_PORTERS
+    named = [name for name in SCHEDULES if name not in apart] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
     of_five = Campaign(
@@ -35,7 +36,9 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     )
     operated = Campaign([*WAIVES] * 2, seed + clusters + 1)
     forgetting = Campaign([*FORGETTING] * 2, seed + clusters + 2, history_s=SHORT_HISTORY_S)
-    return [[*of_three, of_five, operated, forgetting], [Campaign(["16"], seed, crowd=CROWD)]]
+    staffed = Campaign(WITH_TWO_PORTERS * 2, seed + clusters + 3, 60 * minutes, two_porters=True)
+    crowded = Campaign(["16"], seed, crowd=CROWD)
+    return [[*of_three, of_five, operated, forgetting, staffed], [crowded]]
 
 
 def main() -> int:
@@ -53,7 +56,7 @@ def main() -> int:
         crowd = CROWD * ("16" in options.only)
         history_s = SHORT_HISTORY_S if FORGETTING.keys() & options.only else None
         only = Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)
-        rounds = [[replace(only, history_s=history_s)]]
+        rounds = [[replace(only, history_s=history_s, two_porters="lost-porter" in options.only)]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
     result = run(rounds, folder)

@@ -17,7 +17,7 @@ from hocket.lab.lab import READY_TIMEOUT_S, lab_cluster
 from tests.faults.clients import PYTHON_PATH
 from tests.faults.health import await_recovery
 from tests.faults.load import Load
-from tests.faults.node import HISTORY_VARIABLE
+from tests.faults.node import HISTORY_VARIABLE, PORTERS_VARIABLE
 from tests.faults.records import Episode
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.saboteur import Saboteur
@@ -48,6 +48,7 @@ class Campaign(Struct, frozen=True):
     gangs: int = 6
     bug: str = "none"  # or several, with commas between
     history_s: float | None = None  # how long finished jobs are remembered; none: as in production
+    two_porters: bool = False  # in each replica, however few the servers
 
 
 def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
@@ -65,9 +66,11 @@ def _run(campaign: Campaign, folder: Path) -> None:
     racks = (campaign.servers + campaign.crowd) // SERVERS_A_RACK
     cluster = lab_cluster(racks, SERVERS_A_RACK, accelerators_per_server=SLOTS)
     rig = Rig(folder, cluster, campaign.replicas, campaign.servers, campaign.bug)
-    if campaign.history_s:
-        for replica in rig.lab.replicas:
+    for replica in rig.lab.replicas:
+        if campaign.history_s:
             replica.environment[HISTORY_VARIABLE] = str(campaign.history_s)
+        if campaign.two_porters:
+            replica.environment[PORTERS_VARIABLE] = str(cluster.servers)
     load = Load(rig.clients, campaign.seed, campaign.jobs_per_s, campaign.gangs)
     scene = Scene(rig, load, Saboteur(rig), random.Random(campaign.seed))
     scene.faults.restart(*rig.lab.nodes)

@@ -17,11 +17,13 @@ from hocket.client.replica import Replica
 from hocket.model import api, routes
 from hocket.model.routes import Route, Takes
 from hocket.model.spec import JobSpec, new_key
+from hocket.site import door
 from hocket.site.config import Site
 from hocket.site.tls import client_context
 from tests.faults.records import Challenge, ChallengeKind, RecordFile
 
 INTRUDER = "mallory"
+OUTCAST = "eve"
 PATIENCE_S = 3 * routes.ANSWER_WITHIN_S
 PAUSE_S = 0.5
 
@@ -29,13 +31,18 @@ PAUSE_S = 0.5
 class Challenger:
     def __init__(self, site: Site, records: Path) -> None:
         self._file = RecordFile(records / "challenges.jsonl")
-        self._operator, self._intruder = (
+        self._site = site
+        self._operator, self._intruder, self._outcast = (
             [Replica(one.api_url, client_context(site, who)) for one in site.replicas]
-            for who in (site.person(), site.person(INTRUDER))
+            for who in (site.person(), site.person(INTRUDER), site.person(OUTCAST))
         )
 
     def start(self, a_job: Callable[[], str]) -> None:
         """Challenges every replica until this process ends. `a_job` names one of the operator's."""
+        for connection in self._outcast:  # which stays open
+            connection.ask(routes.WHOAMI.method, routes.WHOAMI.path, None, PATIENCE_S)
+        door.revoke(self._site, [self._site.person(OUTCAST)])
+        time.sleep(door.REREAD_S)
         for replica in range(len(self._operator)):
             threading.Thread(target=self._persist, args=(replica, a_job), daemon=True).start()
 
@@ -52,6 +59,7 @@ class Challenger:
         for trespass in itertools.count():
             self._ask("read", replica, routes.CLUSTER, api.Input())
             self._trespass(replica, trespass, a_job())
+            self._ask("revoked", replica, routes.WHOAMI, api.Input())
             self.change(replica)
             time.sleep(PAUSE_S)
 
@@ -75,7 +83,8 @@ class Challenger:
         given: Takes,
         **parts: object,
     ) -> Challenge:
-        asked = (self._intruder if kind == "trespass" else self._operator)[replica]
+        callers = {"trespass": self._intruder, "revoked": self._outcast}
+        asked = callers.get(kind, self._operator)[replica]
         path, sent_s = route.path.format_map(parts), time.monotonic()
         body = None if route.method == "GET" else msgspec.json.encode(given)
         answer = asked.ask(route.method, path, body, PATIENCE_S)

@@ -101,6 +101,7 @@ class Clients:
             env={"PYTHONPATH": PYTHON_PATH},
             declared=Profile(order.loop_ms, probe.BURST_SHARE, probe.GBPS) if gang else None,
             priority=order.priority,
+            tenant=order.tenant,
             restarts=order.restarts,
             grace_s=1.0,
         )

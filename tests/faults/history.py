@@ -19,6 +19,7 @@ from tests.faults.records import (
     Lingered,
     Looped,
     Record,
+    Setting,
     Setup,
     Started,
     Verdict,
@@ -50,6 +51,7 @@ class History:
         self.setup: Setup = by_type[Setup][0]
         self.calls: list[Call] = sorted(by_type[Call], key=lambda call: call.answered_s)
         self.challenges: list[Challenge] = by_type[Challenge]
+        self.settings: list[Setting] = by_type[Setting]
         self.faults: list[Fault] = by_type[Fault]
         self.episodes: list[Episode] = by_type[Episode]
         self._windows: list[Window] = by_type[Window]
@@ -110,6 +112,7 @@ def read_history(folder: Path) -> History:
     records = _read(folder / "faults.jsonl", Setup | Fault | Window | Episode)
     records += _read(folder / "clients.jsonl", Call)
     records += _read(folder / "challenges.jsonl", Challenge)
+    records += _read(folder / "settings.jsonl", Setting)
     origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
     for name, kinds in ("processes", _Sign), ("audit", Verdict):
         for path in folder.glob(f"{name}-*.jsonl"):

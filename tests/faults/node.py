@@ -2,7 +2,8 @@
 
 It gets a clock that can be stepped and the tripwires, and the planted bugs unless BUG is `none`. A
 replica also takes snapshots ten times as often and has a small store, so that a run of minutes
-meets both limits. It forgets finished jobs early only if its environment says so.
+meets both limits. It forgets finished jobs early, or has a large site's two porters, only if its
+environment says so.
 """
 
 import os
@@ -18,6 +19,7 @@ from tests.faults.tripwires import Tripwires
 
 STORE_QUOTA_BYTES = 64 << 20
 HISTORY_VARIABLE = "FAULTS_HISTORY_S"
+PORTERS_VARIABLE = "FAULTS_SERVERS_FOR_TWO_PORTERS"
 
 
 def _wire_replica(wires: Tripwires, name: str) -> None:
@@ -26,6 +28,7 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     from hocket.scheduler.core import admission
     from hocket.scheduler.core.commands import Decided
     from hocket.scheduler.log import Log, decode_entry
+    from hocket.scheduler.porters import staff
     from hocket.scheduler.store.opening import open_store
 
     append = Log.append
@@ -43,6 +46,7 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     patch.object(service, "open_store", partial(open_store, quota_bytes=STORE_QUOTA_BYTES)).start()
     compaction.LEAST_LOG_BYTES //= 10
     admission.HISTORY_S = float(os.environ.get(HISTORY_VARIABLE, admission.HISTORY_S))
+    staff.SERVERS_FOR_TWO = int(os.environ.get(PORTERS_VARIABLE, staff.SERVERS_FOR_TWO))
 
 
 def _wire_agent(wires: Tripwires, name: str) -> None:

@@ -40,7 +40,8 @@ class Probe:
             self._linger()
         signal.signal(signal.SIGTERM, lambda number, _: self._exit(128 + number))
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-        self._loop()
+        if self._rank or not self._order.get("uneven"):
+            self._loop()
         self._exit(int(self._attempt <= self._order.get("failures", 0)))
 
     def _announce(self) -> None:

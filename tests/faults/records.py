@@ -2,6 +2,7 @@
 
     clients.jsonl       what clients sent and got
     challenges.jsonl    single tries at single replicas, most of which must be refused
+    settings.jsonl      what operators set, and what they were then shown
     faults.jsonl        what was done to the cluster, and what had to hold meanwhile
     processes-N.jsonl   what the jobs' processes on server N wrote about themselves
     audit-N.jsonl       what the agent of server N accepted and rejected
@@ -21,6 +22,7 @@ from hocket.agent.events import AuditedLaunch
 from hocket.model.api import JobState
 from hocket.model.job import Profile
 from hocket.model.plan import Turns
+from hocket.model.spec import DEFAULT_TENANT
 
 
 class Record(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -35,9 +37,11 @@ class Order(Struct, frozen=True, omit_defaults=True):
     processes: int = 1  # on each server
     loop_ms: float = 200.0
     priority: int = 0
+    tenant: str = DEFAULT_TENANT
     restarts: int = 0
     failures: int = 0  # this many attempts end with code 1
     orphan: bool = False  # it leaves behind a child that ignores the warning signal
+    uneven: bool = False  # its first rank ends at once, and well
     changed: bool = False  # it is sent under a key that has already made another job
 
 
@@ -79,6 +83,7 @@ ChallengeKind = Literal[
     "fence",  # of a server whose agent is up, and which no fault has struck
     "expired key",  # a submission under a key whose job is forgotten
     "trespass",  # a user asks for what is another's, or an operator's
+    "revoked",  # a user whose certificate was revoked asks for anything
 ]
 
 
@@ -91,6 +96,20 @@ class Challenge(Record, frozen=True):
     sent_s: float
     answered_s: float
     code: str = "done"  # or that of the problem
+
+
+SettingKind = Literal["drained", "revoked", "quota"]  # the first two are a server's, and 0 or 1
+
+
+class Setting(Record, frozen=True):
+    """An operator's change with all its retries, or a look at the result."""
+
+    kind: SettingKind
+    owner: int | str  # a server or a tenant
+    value: float
+    sent_s: float
+    answered_s: float
+    outcome: Literal["done", "refused", "unknown", "shown"] = "done"
 
 
 class Started(Record, frozen=True):
@@ -176,6 +195,8 @@ WindowKind = Literal[
     "no excuse",  # no fault that is already in force may make a new job fail
     "full store",  # etcd refuses every write, and nothing else is wrong
     "calm",  # no job of several servers arrives, leaves or is switched
+    "storm",  # some gangs that take turns with each other stay throughout
+    "forgettable",  # a restore or a recovery at its end may take back what was acknowledged in it
     "ending",  # all is healed, the jobs have had time to end, and each is asked for once more
 ]
 

@@ -17,10 +17,11 @@ from hocket.model.cluster import Cluster
 from hocket.scheduler.store.member.process import Etcd
 from hocket.site.config import Replica
 from tests.faults import health, network, node, tap
-from tests.faults.challenges import INTRUDER, Challenger
+from tests.faults.challenges import INTRUDER, OUTCAST, Challenger
 from tests.faults.clients import PYTHON_PATH, Clients
 from tests.faults.disks import Disk
 from tests.faults.records import RecordFile, Setup
+from tests.faults.settings import Settings
 from tests.faults.tripwires import Tripwires
 
 PATIENCE_S = 30.0
@@ -58,7 +59,7 @@ class Rig:
             folder / "site",
             loopback=True,
             replicas=addresses,
-            users=[INTRUDER],
+            users=[INTRUDER, OUTCAST],
             keep_folder=True,
         )
         del lab.agents[agents:]
@@ -67,6 +68,7 @@ class Rig:
         self.wires = Tripwires(self.records)
         self.clients = Clients(lab.site, self.records)
         self.challenger = Challenger(lab.site, self.records)
+        self.settings = Settings(lab.site, self.records)
         self.disks = {each: Disk(each.data) for each in lab.nodes}
         for number, replica in enumerate(lab.replicas):
             self._wire(replica, bug, prefix=network.entering(number))

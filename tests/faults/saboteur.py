@@ -95,8 +95,8 @@ class Saboteur:
             processes.kill(self._rig.member(replica))
 
     def drop_every_agent(self) -> None:
-        """By killing every replica, but not its store member."""
-        self.note("kill", range(self._lab.cluster.servers), self._rig.replicas, "scheduler")
+        """By killing every replica, but not its store member. That excuses no job's failure."""
+        self.note("kill", replicas=self._rig.replicas, detail="scheduler")
         for replica in self._lab.replicas:
             self._kill(replica)
 
@@ -114,13 +114,16 @@ class Saboteur:
         self.note("kill", replicas=[replica], detail="planner")
         processes.kill(self._children(self._lab.replicas[replica], PLANNER))
 
+    def porters(self, replica: int) -> list[psutil.Process]:
+        return self._children(self._lab.replicas[replica], PORTER)
+
     def kill_porter(self, replica: int) -> None:
         self.note("kill", replicas=[replica], detail="porter")
-        processes.kill(self._children(self._lab.replicas[replica], PORTER)[:1])
+        processes.kill(self.porters(replica)[:1])
 
     def pause_porter(self, replica: int) -> None:
         self.note("pause", replicas=[replica], detail="porter")
-        self._pause(self._children(self._lab.replicas[replica], PORTER)[:1])
+        self._pause(self.porters(replica)[:1])
 
     def stutter(self, replicas: Collection[int], part: Part, stopped_s: float) -> None:
         """It stands in for a slow disk or a starved machine, by running only now and then."""
@@ -267,7 +270,7 @@ class Saboteur:
         """A scheduler that is halted alone still has porters, which shake hands for it."""
         node = self._lab.replicas[replica]
         scheduler = [] if part == "member" else self._process_of(node)
-        porters = self._children(node, PORTER) if part == "machine" else []
+        porters = self.porters(replica) if part == "machine" else []
         return scheduler + porters + ([] if part == "scheduler" else self._rig.member(replica))
 
     def _children(self, node: Node, module: str) -> list[psutil.Process]:

@@ -55,6 +55,9 @@ class Tap:
         if agent := self._agents.get(message.server):
             self._loop.call_soon_threadsafe(agent.transport.abort)
 
+    def renew_credentials(self) -> None:
+        self._context_of.cache_clear()
+
     def lose_held(self) -> None:
         """Break the connections on which a message waits, so that it never arrives."""
         for writer in list(self._waiting):

@@ -23,6 +23,7 @@ from tests.faults.records import (
     Order,
     Record,
     Seen,
+    Setting,
     Setup,
     Started,
     Verdict,
@@ -77,6 +78,13 @@ CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
 SLOW = Challenge("change", "POST", 0, 1.0, 8.0, "unknown")
 READ = Challenge("read", "GET", 0, 2.0, 2.1)
 FULL = [Window("full store", 1.0, 9.0), replace(READ, kind="change", code="store_full")]
+DRAIN = Setting("drained", 0, 1, 0.5, 0.6)
+UNDRAIN = Setting("drained", 0, 0, 0.7, 0.8)
+SHOWN_DRAINED = Setting("drained", 0, 1, 9.0, 9.1, "shown")
+LATE_DRAIN = replace(DRAIN, sent_s=1.2, answered_s=1.3)
+QUOTA = Setting("quota", "default", 1, 0.5, 0.6)
+REVOCATION = Setting("revoked", 0, 1, 2.0, 2.1)
+STORM = [Window("storm", 2.2, 4.8), loop(4.6, 2)]
 
 # The promise, what its checker must say, the lines that are taken out, and those that are put in.
 BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
@@ -139,6 +147,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P12", "uses no link", [FIRST], [replace(FIRST, servers=(0, 1)), loop(4.6, 2)]),
     ("P12", "nothing had changed", [], CALM),
     ("P12", "failover", [], [Window("failover", -20.0, -19.0)]),
+    ("P12", "in a storm", [], STORM),
     ("permissions", "no right", [], [replace(READ, kind="trespass")]),
     ("keys", "forgotten job", [], [replace(READ, kind="expired key")]),
     ("fences", "agent was up", [], [replace(READ, kind="fence")]),
@@ -148,6 +157,16 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("full store", "reads with []", [], FULL),
     ("full store", "'unavailable'", [], [*FULL, READ, replace(READ, code="unavailable")]),
     ("full store", "never said", [], [FULL[0], READ]),
+    ("restores", "was lost", [], [NOT_FOUND, Window("forgettable", 1.2, 1.5)]),
+    ("restores", "was lost", [], [NOT_FOUND, Window("forgettable", 0.2, 0.5)]),
+    ("revocations", "user who was revoked", [], [replace(READ, kind="revoked")]),
+    ("revocations", "though revoked", [], [REVOCATION, accept(7.0)]),
+    ("settings", "shown as 0", [], [DRAIN, replace(SHOWN_DRAINED, value=0)]),
+    ("settings", "shown as 1", [], [DRAIN, UNDRAIN, SHOWN_DRAINED]),
+    ("settings", "shown as 1", [], [replace(DRAIN, outcome="refused"), SHOWN_DRAINED]),
+    ("drains", "while it was drained", [], [DRAIN]),
+    ("drains", "while it was drained", [], [LATE_DRAIN, shown(1.5, "queued", attempt=0)]),
+    ("quotas", "to 2 accelerators", [], [QUOTA]),
 ]
 
 # What looks wrong, and is allowed.
@@ -163,6 +182,14 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("permissions", [], [replace(READ, kind="trespass", code="forbidden")]),
     ("answers", [], [SLOW, Fault("pause", 2, 7, replicas=(0,), detail="scheduler")]),
     ("full store", [], [*FULL, READ]),
+    ("P12", [], [*STORM, replace(OTHER, at_s=3.0), loop(3.5, process="c")]),
+    ("restores", [], [NOT_FOUND, Window("forgettable", 0.5, 1.5)]),
+    ("revocations", [], [REVOCATION, accept(3.0)]),
+    ("settings", [], [replace(DRAIN, outcome="unknown"), UNDRAIN, SHOWN_DRAINED]),
+    ("settings", [], [replace(DRAIN, answered_s=0.75), UNDRAIN, SHOWN_DRAINED]),
+    ("drains", [], [LATE_DRAIN]),
+    ("drains", [], [DRAIN, UNDRAIN]),
+    ("quotas", [], [replace(QUOTA, value=2)]),
 ]
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Container, Iterator
 
-from tests.faults.checkers import answers, fine_print, jobs, plans, progress
+from tests.faults.checkers import answers, fine_print, jobs, plans, progress, settings
 from tests.faults.history import History
 
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
@@ -23,6 +23,11 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "fences": fine_print.live_servers_are_not_fenced,
     "answers": fine_print.answers_come_in_time,
     "full store": fine_print.a_full_store_is_read,
+    "restores": fine_print.only_the_latest_is_taken_back,
+    "revocations": settings.the_revoked_stay_out,
+    "settings": settings.confirmed_settings_stay,
+    "drains": settings.drained_servers_take_nothing,
+    "quotas": settings.quotas_hold,
 }
 
 

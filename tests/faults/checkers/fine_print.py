@@ -1,4 +1,4 @@
-"""What docs/promises.md promises beside P1 to P12, judged from the challenges."""
+"""What docs/promises.md promises beside P1 to P12, judged mostly from the challenges."""
 
 from collections.abc import Iterator
 
@@ -12,19 +12,19 @@ _UNSERVED = ("unavailable", "unknown", "retry_later", "store_full")
 
 def permissions_hold(history: History) -> Iterator[str]:
     """No fault lets a user do what is another's or an operator's to do."""
-    for challenge in _not_refused(history, "trespass", "forbidden", "not_found"):
-        yield f"{_tell(challenge)} from a user who had no right to it"
+    for challenge in not_refused(history, "trespass", "forbidden", "not_found"):
+        yield f"{tell(challenge)} from a user who had no right to it"
 
 
 def keys_stay_expired(history: History) -> Iterator[str]:
     """The key of a forgotten job is refused, whoever leads and whatever its clock says."""
-    for challenge in _not_refused(history, "expired key", "key_expired"):
-        yield f"{_tell(challenge)} under the key of a forgotten job"
+    for challenge in not_refused(history, "expired key", "key_expired"):
+        yield f"{tell(challenge)} under the key of a forgotten job"
 
 
 def live_servers_are_not_fenced(history: History) -> Iterator[str]:
-    for challenge in _not_refused(history, "fence", "conflict"):
-        yield f"{_tell(challenge)}, though the server's agent was up"
+    for challenge in not_refused(history, "fence", "conflict"):
+        yield f"{tell(challenge)}, though the server's agent was up"
 
 
 def answers_come_in_time(history: History) -> Iterator[str]:
@@ -38,7 +38,7 @@ def answers_come_in_time(history: History) -> Iterator[str]:
             and halt.ended_s > challenge.sent_s
             for halt in halts
         ):
-            yield f"{_tell(challenge)} only after {took_s:.1f} s"
+            yield f"{tell(challenge)} only after {took_s:.1f} s"
 
 
 def a_full_store_is_read(history: History) -> Iterator[str]:
@@ -58,7 +58,19 @@ def a_full_store_is_read(history: History) -> Iterator[str]:
                 yield f"replica {replica} never said that the store was full"
 
 
-def _not_refused(history: History, kind: ChallengeKind, *refusals: str) -> list[Challenge]:
+def only_the_latest_is_taken_back(history: History) -> Iterator[str]:
+    """A restore or a recovery keeps every job that its backup or its disk held, and all later."""
+    if not (windows := history.windows("forgettable")):
+        return
+    for key, made in history.acknowledged.items():
+        later = (call for call in history.calls_of[key] if call.sent_s > made.answered_s)
+        if any(call.code == "not_found" for call in later) and not any(
+            window.began_s < made.answered_s and made.sent_s < window.ended_s for window in windows
+        ):
+            yield f"job {made.job} was lost, though no restore or recovery went back that far"
+
+
+def not_refused(history: History, kind: ChallengeKind, *refusals: str) -> list[Challenge]:
     allowed = (*refusals, *_UNSERVED)
     return [one for one in history.challenges if one.kind == kind and one.code not in allowed]
 
@@ -68,5 +80,5 @@ def _halts_a_scheduler(fault: Fault) -> bool:
     return halts and not fault.detail.startswith("member")
 
 
-def _tell(challenge: Challenge) -> str:
+def tell(challenge: Challenge) -> str:
     return f"replica {challenge.replica} answered `{challenge.code}` to {challenge.request}"

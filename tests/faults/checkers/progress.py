@@ -43,6 +43,8 @@ def others_undisturbed(history: History) -> Iterator[str]:
             yield f"{process} was replanned, though it uses no link"
     for window in history.windows("calm"):
         yield from _replanned_in(history, window)
+    for window in history.windows("storm"):
+        yield from _replanned_by_storm(history, window)
     for window in history.windows("failover"):
         if (took_s := failover_s(history, window)) > FAILOVER_S:
             yield f"the failover at {window.began_s:.0f} took {took_s:.1f} s"
@@ -62,6 +64,18 @@ def _replanned_in(history: History, window: Window) -> Iterator[str]:
         for job, each in seen.items():
             if len({view.version for view in each}) > 1:
                 yield f"job {job} was replanned at {window.began_s:.0f}, when nothing had changed"
+
+
+def _replanned_by_storm(history: History, window: Window) -> Iterator[str]:
+    """Gangs that were there before and after keep their plans, unless another came or went."""
+    gangs = [p for p in history.processes if len(p.started.servers) > 1 and p.loops]
+    stayed = [p for p in gangs if p.started.at_s < window.began_s < window.ended_s < p.last_sign_s]
+    moments_s = (at_s for p in gangs for at_s in (p.started.at_s, p.last_sign_s))
+    if not any(window.began_s <= at_s <= window.ended_s for at_s in moments_s):
+        for process in stayed:
+            inside = (loop for loop in process.loops if window.began_s < loop.at_s < window.ended_s)
+            if len({loop.version for loop in inside}) > 1:
+                yield f"{process} was replanned in a storm, though no gang came or went"
 
 
 def failover_s(history: History, window: Window) -> float:

@@ -7,7 +7,16 @@ step does not bring about the situation that it is after, so that no run passes 
 from collections.abc import Callable
 from functools import partial
 
-from tests.faults.schedules import agents, crowd, fine_print, leaders, mayhem, operators, stores
+from tests.faults.schedules import (
+    agents,
+    crowd,
+    fine_print,
+    leaders,
+    mayhem,
+    operators,
+    settings,
+    stores,
+)
 from tests.faults.schedules.scene import Scene
 
 SCHEDULES: dict[str, Callable[[Scene], None]] = {
@@ -39,6 +48,15 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "rolling-restart": operators.rolling_restart,
     "wrong-fence": operators.wrong_fence,
     "restore": operators.restore,
+    "recover": partial(operators.recover, behind=False),
+    "recover-behind": partial(operators.recover, behind=True),
+    "drains": settings.drains,
+    "quotas": settings.quotas,
+    "lingering-ranks": settings.lingering_ranks,
+    "late-try": partial(settings.late_change, delay="replica"),
+    "late-forward": partial(settings.late_change, delay="link"),
+    "revoked-agent": settings.revoked_agent,
+    "lost-porter": fine_print.lost_porter,
     "live-fence": fine_print.live_fence,
     "expired-keys": fine_print.expired_keys,
     "slow-read": fine_print.slow_read_lost_write,
@@ -48,7 +66,16 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
 }
 
 # An operator's word can undo some promises, as docs/promises.md says. The others must still hold.
-WAIVES = {"wrong-fence": {"P1", "P9"}, "restore": {"P1", "P9", "P10"}}
+WAIVES = {
+    "wrong-fence": {"P1", "P9"},
+    **{name: {"P1", "P9", "P10"} for name in ("restore", "recover", "recover-behind")},
+}
+
+# They share a cluster whose replicas have two porters each, as a large site's do.
+WITH_TWO_PORTERS = [
+    *("lost-porter", "revoked-agent", "drains", "quotas"),
+    *("lingering-ranks", "late-try", "late-forward"),
+]
 
 # It needs a cluster that forgets jobs within seconds, where P1 and P9 would miss them.
 FORGETTING = {"expired-keys": {"P1", "P9"}}

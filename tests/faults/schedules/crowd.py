@@ -36,9 +36,10 @@ from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from tests.faults.clients import PYTHON_PATH
 from tests.faults.history import read_verdicts
+from tests.faults.load import Job
 from tests.faults.records import Exited, Order, RecordFile, Started
 from tests.faults.rig import Missed, Rig, expect
-from tests.faults.schedules.scene import Scene
+from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, Scene
 
 AGENTS_A_PROCESS = 1000
 GATHERING_S = 120.0
@@ -49,7 +50,7 @@ def reconnection_storm(scene: Scene) -> None:
     rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
     servers = lab.cluster.servers
     with _drained(rig, range(len(rig.servers), rig.expected_servers)):  # from an earlier try
-        scene.timed_gang()
+        residents = _neighbours(scene)
     if rig.expected_servers < servers:
         for first in range(len(rig.servers), servers, AGENTS_A_PROCESS):
             last = min(first + AGENTS_A_PROCESS, servers)
@@ -59,7 +60,15 @@ def reconnection_storm(scene: Scene) -> None:
             )
         rig.expected_servers = servers
     expect("the crowd", lambda: rig.view().servers.get("up") == servers, GATHERING_S)
-    epoch = rig.view().epoch
+    if not _take_turns(scene, residents):
+        raise Missed("residents that still take turns")
+    with faults.window("storm"):
+        _storm(scene)
+
+
+def _storm(scene: Scene) -> None:
+    rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
+    servers, epoch = lab.cluster.servers, rig.view().epoch
     faults.lose_telemetry()
     for node in *lab.replicas, *scene.draws.sample(lab.agents, 3):
         faults.step_clock(node, scene.draws.uniform(-30, 30))
@@ -72,7 +81,9 @@ def reconnection_storm(scene: Scene) -> None:
     some = range(0, servers, 10)  # all would take too long to count
     expect("a sixth", lambda: _under_later_epoch(rig, some, epoch) > len(some) / 6, GATHERING_S)
     before_s = time.monotonic()
-    faults.kill_replica(leader, "scheduler")
+    with faults.window("failover"):
+        faults.kill_replica(leader, "scheduler")
+    scene.helpers.submit(scene.submit, BRIEF)  # the load may be waiting for its jobs to end
     least, most = (
         _under_later_epoch(rig, range(servers), epoch, by_s)
         for by_s in (before_s, time.monotonic())
@@ -81,6 +92,20 @@ def reconnection_storm(scene: Scene) -> None:
         raise Missed("a reconnection that is still going on")
     scene.successor(leader)
     expect("the crowd again", lambda: rig.view().servers.get("up") == servers, GATHERING_S)
+
+
+def _neighbours(scene: Scene) -> list[Job]:
+    """So many residents that some share a link with each other, and not just with the load."""
+    with scene.load.without_gangs():
+        expect("the load's gangs to end", lambda: not scene.load.steady_gangs())
+        gangs = len(scene.rig.servers) // RESIDENT_GANG.servers
+        residents = [scene.run(RESIDENT_GANG)[0] for _ in range(gangs)]
+        expect("residents that take turns", partial(_take_turns, scene, residents))
+        return residents
+
+
+def _take_turns(scene: Scene, residents: list[Job]) -> bool:
+    return sum(bool(seen and seen.turns) for seen in map(scene.load.look, residents)) > 1
 
 
 def _under_later_epoch(rig: Rig, servers: range, epoch: int, by_s: float = math.inf) -> int:

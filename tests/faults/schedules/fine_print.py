@@ -4,11 +4,13 @@ from contextlib import suppress
 from functools import partial
 from itertools import permutations, product
 
+import psutil
+
 from hocket.model.spec import new_key
 from hocket.site.config import Replica
 from tests.faults.network import both_ways
 from tests.faults.rig import Missed, expect
-from tests.faults.schedules.scene import BRIEF, TIMEOUTS_S, Scene
+from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
 
 SHORT_HISTORY_S = 8.0  # for the cluster on which keys are to expire
 NOTICING_S = 3.0  # by when replicas know that they are parted
@@ -75,6 +77,24 @@ def slow_read_lost_write(scene: Scene) -> None:
         faults.resume_member(replica)
     if "unknown" not in [change.result().code for change in changes]:
         raise Missed("a change that is read and never written")
+
+
+def lost_porter(scene: Scene) -> None:
+    """One of every replica's porters hangs, until it is replaced. Then the other dies."""
+    rig, faults = scene.rig, scene.faults
+
+    def are_replaced(old: list[psutil.Process]) -> bool:
+        staffs = list(map(faults.porters, rig.replicas))
+        return all(len(staff) > 1 and set(staff).isdisjoint(old) for staff in staffs)
+
+    scene.run(RESIDENT_GANG)
+    for strike in faults.pause_porter, faults.kill_porter:
+        expect("several porters", partial(are_replaced, []))
+        struck = [faults.porters(replica)[0] for replica in rig.replicas]
+        for replica in rig.replicas:
+            strike(replica)
+        scene.carry_on()
+        expect("new porters", partial(are_replaced, struck))
 
 
 def reads_when_full(scene: Scene) -> None:

@@ -1,0 +1,85 @@
+"""An operator who drains servers, sets quotas and revokes credentials, and writes each down.
+
+Changes go through the production client's retries, so one that is done is done as a person sees it.
+"""
+
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Literal
+
+from hocket.client import OutcomeUnknown, Refused
+from hocket.client.caller import Caller
+from hocket.client.replica import Replica
+from hocket.model import api, routes
+from hocket.model.routes import Gives, Route, Takes
+from hocket.site import authority, door
+from hocket.site.config import Site
+from hocket.site.identity import Identity
+from hocket.site.tls import client_context
+from tests.faults.records import RecordFile, Setting, SettingKind
+
+WITHIN_S = 30.0
+
+
+class Settings:
+    """A change that names a replica tries that one first."""
+
+    def __init__(self, site: Site, records: Path) -> None:
+        self._site = site
+        self._file = RecordFile(records / "settings.jsonl")
+        tls = client_context(site, site.person())
+        self._replicas = [Replica(one.api_url, tls) for one in site.replicas]
+
+    def drain(self, server: int, drained: bool, first: int | None = None) -> Setting:
+        if drained:
+            ask = partial(self._call, routes.DRAIN, api.Reason(), first, server=server)
+        else:
+            ask = partial(self._call, routes.UNDRAIN, api.Input(), first, server=server)
+        return self._change("drained", server, int(drained), ask)
+
+    def set_quota(self, tenant: str, accelerators: int, first: int | None = None) -> Setting:
+        ask = partial(self._call, routes.SET_QUOTA, api.Quota(accelerators), first, tenant=tenant)
+        return self._change("quota", tenant, accelerators, ask)
+
+    def revoke(self, server: int, revoked: bool) -> Setting:
+        """Or else issue new credentials."""
+        act = door.revoke if revoked else authority.issue
+        ask = partial(act, self._site, [Identity.server(server)])
+        return self._change("revoked", server, int(revoked), ask)
+
+    def look(self, first: int) -> bool:
+        sent_s = time.monotonic()
+        servers = self._call(routes.SERVERS, api.Input(), first).servers
+        quotas = self._call(routes.USAGE, api.Input(), first).quotas
+        span_s = sent_s, time.monotonic()
+        for one in servers:
+            drained = int(bool(one.reason) and one.state != "fenced")
+            self._file.append(Setting("drained", one.server, drained, *span_s, "shown"))
+        for tenant, accelerators in quotas.items():
+            self._file.append(Setting("quota", tenant, accelerators, *span_s, "shown"))
+        return True
+
+    def _call(
+        self, route: Route[Takes, Gives], given: Takes, first: int | None, **parts: object
+    ) -> Gives:
+        caller = Caller(self._replicas)
+        while first is not None and caller.preferred is not self._replicas[first]:
+            caller = Caller(self._replicas)
+        return caller.call(route, given, WITHIN_S, **parts)
+
+    def _change(
+        self, kind: SettingKind, owner: int | str, value: int, ask: Callable[[], object]
+    ) -> Setting:
+        outcome: Literal["done", "refused", "unknown"] = "done"
+        sent_s = time.monotonic()
+        try:
+            ask()
+        except Refused:
+            outcome = "refused"
+        except OutcomeUnknown:
+            outcome = "unknown"
+        setting = Setting(kind, owner, value, sent_s, time.monotonic(), outcome)
+        self._file.append(setting)
+        return setting
