@@ -10,6 +10,7 @@ from hocket.scheduler.core.state import State
 
 def validate(state: State) -> None:
     ranks_of: Counter[str] = Counter()
+    lingering: Counter[str] = Counter()
     for number, server in enumerate(state.servers):
         slots = [slot for rank in server.ranks for slot in rank.slots]
         assert len(slots) == len(set(slots)), "P3: a slot is given to two jobs"
@@ -18,6 +19,7 @@ def validate(state: State) -> None:
             assert (job.attempt, job.placement.servers[rank.rank]) == (rank.attempt, number)
             assert rank.lingering == job.disbanded
             ranks_of[job.id] += 1
+            lingering[job.spec.tenant] += rank.lingering * len(rank.slots)
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
     present = [server for server in state.servers if not server.removed]
     width, census = state.ledger.cluster.accelerators_per_server, state.census
@@ -26,6 +28,10 @@ def validate(state: State) -> None:
     assert census.free_slots == sum(width - s.busy_slots for s in present if s.usable)
     assert ranks_of == {job.id: len(job.peers) - job.gone_ranks for job in state.placed()}
     assert all(ranks_of[job.id] for job in state.placed())
+    held = lingering.copy()
+    for job in state.placed():
+        held[job.spec.tenant] += 0 if job.disbanded else job.spec.accelerators
+    assert (state.holdings.held, state.holdings.lingering) == (held, lingering)
 
     jobs = list(state.jobs.values())
     assert all(state.by_state[job.state][job.id] is job for job in jobs)
@@ -45,7 +51,7 @@ def contents(state: State) -> object:
     settings = ledger.cluster, ledger.link_gbps, ledger.timing
     tenants = ledger.quotas, ledger.priority_limits, ledger.members
     return (
-        deepcopy((settings, tenants, ledger.accounts)),
+        deepcopy((settings, tenants, ledger.accounts, ledger.answers)),
         dict(state.jobs),
         [*state.servers, *state.finished],
     )

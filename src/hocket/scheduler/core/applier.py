@@ -1,4 +1,6 @@
-"""The one place where a planner's decision takes effect, after a check against the slots."""
+"""The one place where a planner's decision takes effect, after a check of slots and quota."""
+
+import math
 
 from msgspec.structs import replace
 
@@ -42,9 +44,15 @@ def objection(state: State, accelerators: int, placement: Placement) -> str | No
     return None
 
 
+def _over_quota(state: State, job: Job) -> str | None:
+    tenant = job.spec.tenant
+    room = state.ledger.quotas.get(tenant, math.inf) - state.holdings.held[tenant]
+    return f"the tenant {tenant} would be over its quota" if job.spec.accelerators > room else None
+
+
 def _start(state: State, job: Job, start: Start) -> None:
     ledger, placement = state.ledger, start.placement
-    if reason := objection(state, job.spec.accelerators, placement):
+    if reason := objection(state, job.spec.accelerators, placement) or _over_quota(state, job):
         state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
         state.changes.facts += [JobGone(job.id, ledger.at_s), JobQueued(job.request)]
         return

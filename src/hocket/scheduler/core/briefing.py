@@ -12,7 +12,7 @@ def briefing(state: State) -> Iterator[planning.Fact]:
     ledger = state.ledger
     site: list[planning.Fact] = [
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
-        *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
+        *map(state.quota_for_planner, ledger.quotas),
         *(
             planning.ServerChanged(number, usable=False)
             for number, server in enumerate(state.servers)

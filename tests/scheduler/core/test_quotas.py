@@ -1,0 +1,39 @@
+from hocket.model.planning import JobQueued, QuotaSet
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.briefing import briefing
+from tests.scheduler.core.driver import OK, Driver
+from tests.scheduler.invariants import loaded
+
+
+def job_of(accelerators: int) -> JobSpec:
+    return JobSpec(("train",), accelerators, tenant="vision")
+
+
+def test_a_start_that_a_lower_quota_has_overtaken_goes_back_to_the_planner(site: Driver) -> None:
+    site.run(job_of(8), 0)
+    job = site.submit(job_of(8))
+    site.do(commands.SetQuota("vision", 15))
+    site.place(job, 1)
+    assert site.state_of(job) == "queued"
+    assert isinstance(site.state.changes.facts[-1], JobQueued)
+    site.do(commands.SetQuota("vision", 16))
+    site.place(job, 1)
+    assert site.state_of(job) == "starting"
+
+
+def test_ranks_that_linger_still_count_against_the_quota(site: Driver) -> None:
+    site.do(commands.SetQuota("vision", 28))
+    gang = site.run(job_of(24), 0, 1, 2)
+    site.report(0, gang, OK)
+    site.do(commands.Disband(gang, 1))
+    assert QuotaSet("vision", 12) in site.state.changes.facts
+    assert QuotaSet("vision", 12) in briefing(loaded(snapshot.encode(site.state)))
+
+    pair = site.submit(job_of(16))
+    site.place(pair, 0, 3)
+    assert site.state_of(pair) == "queued"
+
+    for server, left in (1, 20), (2, 28):
+        site.report(server, gang, OK)
+        assert QuotaSet("vision", left) in site.state.changes.facts
