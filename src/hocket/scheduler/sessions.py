@@ -118,6 +118,7 @@ class Sessions:
         for server in sorted(changes.servers if changes else self._sessions):
             if session := self._sessions.get(server):
                 self._tell(session)
+                self._vouch_for(session)
 
     def announce(self, epoch: int) -> None:
         for session in list(self._sessions.values()):
@@ -161,6 +162,13 @@ class Sessions:
         if old is None or replace(old, epoch=new.epoch, position=new.position) != new:
             session.sent = new
             session.connection.send(new)
+
+    def _vouch_for(self, session: Session) -> None:
+        """A new leader may doubt every server. One that has just spoken need not ping first."""
+        is_doubted = self._mirror.state.servers[session.server].replica is None
+        just_spoke = now_s() - session.heard_s < messages.PING_EVERY_S
+        if is_doubted and just_spoke and self._is_open(session):
+            self._report(session)
 
     def _remind(self, session: Session) -> None:
         """An agent that is wrong about whom it replaces could never register."""
