@@ -1,6 +1,8 @@
-"""Keeping the log short: once it outweighs the last snapshot, the leader writes the next.
+"""Keeping the log short: a replica that starts must read the last snapshot and all that follows.
 
-A leader writes only positions of its own epoch, so no two replicas ever write the same snapshot.
+A byte of the log takes about twice as long to apply as a byte of a snapshot. So the leader writes
+the next snapshot when the log is half the size of the last. It writes only positions of its own
+epoch, so no two replicas ever write the same snapshot.
 """
 
 import asyncio
@@ -29,7 +31,7 @@ class Compaction:
         mirror = self._mirror
         while True:
             await asyncio.sleep(CHECK_S)
-            if mirror.log_bytes < max(LEAST_LOG_BYTES, mirror.snapshot.size_bytes):
+            if mirror.log_bytes < max(LEAST_LOG_BYTES, mirror.snapshot.size_bytes // 2):
                 continue
             with suppress(OutcomeUnknown):
                 latest = await self._log.manifest()

@@ -8,6 +8,7 @@ Entries and snapshots never change, so they may be read from any member however 
 head must be fresh, and it is read by a transaction, which goes through the store's own log.
 """
 
+import zlib
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -29,7 +30,7 @@ from hocket.scheduler.store.client import (
 )
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
-CHUNKS_A_READ = 32
+CHUNKS_A_READ = 16
 
 _HEAD = b"hocket/head"
 _MANIFEST = b"hocket/snapshot"
@@ -43,7 +44,7 @@ class Manifest(Struct, frozen=True):
 
     position: int = 0
     chunks: int = 0
-    size_bytes: int = 0
+    size_bytes: int = 0  # before compression, which leaves about a seventh
 
 
 class Keys(Protocol):
@@ -121,11 +122,12 @@ class Log:
             if not all(outcome.ranges):
                 return None
             for (chunk,) in outcome.ranges:
-                loader.feed(chunk.value)
+                loader.feed(zlib.decompress(chunk.value))
         return loader.finish()
 
     async def put_chunk(self, position: int, number: int, chunk: bytes) -> None:
-        await self._store.transact([], [Put(_chunk_key(position, number), chunk)])
+        packed = zlib.compress(chunk, zlib.Z_BEST_SPEED)
+        await self._store.transact([], [Put(_chunk_key(position, number), packed)])
 
     async def publish_snapshot(self, old: Manifest, new: Manifest) -> None:
         """If `old` is still the latest, replace it, and drop all that the new one makes useless."""
