@@ -39,7 +39,7 @@ from tests.faults.history import read_verdicts
 from tests.faults.load import Job
 from tests.faults.records import Exited, Order, RecordFile, Started
 from tests.faults.rig import Missed, Rig, expect
-from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, Scene
+from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
 
 AGENTS_A_PROCESS = 1000
 GATHERING_S = 120.0
@@ -64,6 +64,7 @@ def reconnection_storm(scene: Scene) -> None:
         raise Missed("residents that still take turns")
     with faults.window("storm"):
         _storm(scene)
+        scene.wait(TIMEOUTS_S)  # for the last planner to have its say
 
 
 def _storm(scene: Scene) -> None:

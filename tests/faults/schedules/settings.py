@@ -51,7 +51,7 @@ def lingering_ranks(scene: Scene) -> None:
         if not uneven:
             scene.faults.hold(lambda _: True, [starts[0].server])
             scene.cancel(job)
-        scene.submit(replace(RESIDENT_GANG, tenant=tenant))
+        scene.submit(replace(RESIDENT_GANG, tenant=tenant, life_s=2.0))  # P1: it runs in the end
         scene.wait(TIMEOUTS_S)
 
 
