@@ -60,7 +60,7 @@ EXIT = Exited("a", 5.0, 0)
 RUNNING = shown(3.0, "running", version=1, turns=TURNS)
 END = shown(100.5, "succeeded")
 GOOD: list[Line] = [
-    Setup(rack_of=(0, 0, 1, 1)),
+    Setup(rack_of=(0, 0, 1, 1, 2, 2, 3, 3)),
     Episode("harmless", 0.1, 0.5, 0.6),
     *(SUBMIT, accept(1.9), accept(1.9, server=2), FIRST, SECOND),
     *(loop(2.5), loop(2.5, process="b"), RUNNING, loop(4.5), EXIT, Exited("b", 5.0, 0)),
@@ -85,6 +85,7 @@ LATE_DRAIN = replace(DRAIN, sent_s=1.2, answered_s=1.3)
 QUOTA = Setting("quota", "default", 1, 0.5, 0.6)
 REVOCATION = Setting("revoked", 0, 1, 2.0, 2.1)
 STORM = [Window("storm", 2.2, 4.8), loop(4.6, 2)]
+NEWCOMER = replace(OTHER, at_s=3.0)
 
 # The promise, what its checker must say, the lines that are taken out, and those that are put in.
 BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
@@ -148,6 +149,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P12", "nothing had changed", [], CALM),
     ("P12", "failover", [], [Window("failover", -20.0, -19.0)]),
     ("P12", "in a storm", [], STORM),
+    ("P12", "in a storm", [], [*STORM, replace(NEWCOMER, servers=(4, 6)), loop(3.5, process="c")]),
     ("permissions", "no right", [], [replace(READ, kind="trespass")]),
     ("keys", "forgotten job", [], [replace(READ, kind="expired key")]),
     ("fences", "agent was up", [], [replace(READ, kind="fence")]),
@@ -182,7 +184,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("permissions", [], [replace(READ, kind="trespass", code="forbidden")]),
     ("answers", [], [SLOW, Fault("pause", 2, 7, replicas=(0,), detail="scheduler")]),
     ("full store", [], [*FULL, READ]),
-    ("P12", [], [*STORM, replace(OTHER, at_s=3.0), loop(3.5, process="c")]),
+    ("P12", [], [*STORM, NEWCOMER, loop(3.5, process="c")]),
     ("restores", [], [NOT_FOUND, Window("forgettable", 0.5, 1.5)]),
     ("revocations", [], [REVOCATION, accept(3.0)]),
     ("settings", [], [replace(DRAIN, outcome="unknown"), UNDRAIN, SHOWN_DRAINED]),

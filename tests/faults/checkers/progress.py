@@ -67,15 +67,26 @@ def _replanned_in(history: History, window: Window) -> Iterator[str]:
 
 
 def _replanned_by_storm(history: History, window: Window) -> Iterator[str]:
-    """Gangs that were there before and after keep their plans, unless another came or went."""
-    gangs = [p for p in history.processes if len(p.started.servers) > 1 and p.loops]
-    stayed = [p for p in gangs if p.started.at_s < window.began_s < window.ended_s < p.last_sign_s]
-    moments_s = (at_s for p in gangs for at_s in (p.started.at_s, p.last_sign_s))
-    if not any(window.began_s <= at_s <= window.ended_s for at_s in moments_s):
-        for process in stayed:
-            inside = (loop for loop in process.loops if window.began_s < loop.at_s < window.ended_s)
-            if len({loop.version for loop in inside}) > 1:
-                yield f"{process} was replanned in a storm, though no gang came or went"
+    """A gang that comes or goes may move those that share a rack with it, and so on."""
+
+    def is_inside(at_s: float) -> bool:
+        return window.began_s < at_s < window.ended_s
+
+    gangs = [
+        (process, {history.setup.rack_of[server] for server in process.started.servers})
+        for process in history.processes
+        if process.loops and len(process.started.servers) > 1
+        if process.started.at_s < window.ended_s and process.last_sign_s > window.began_s
+    ]
+    stirred: set[int] = set()
+    for _ in gangs:
+        for process, racks in gangs:
+            if is_inside(process.started.at_s) or is_inside(process.last_sign_s) or racks & stirred:
+                stirred |= racks
+    for process, racks in gangs:
+        versions = {loop.version for loop in process.loops if is_inside(loop.at_s)}
+        if len(versions) > 1 and not racks & stirred:
+            yield f"{process} was replanned in a storm, though no gang came or went near it"
 
 
 def failover_s(history: History, window: Window) -> float:
