@@ -20,7 +20,7 @@ from hocket.site.tls import server_context
 SERVERS_FOR_TWO = 3000  # a third porter comes at four times as many, a fourth at nine times
 ASK_EVERY_S = 1.0
 MOST_UNANSWERED = 20  # counted, not timed, since it may be the replica that was paused
-RESTART_S = 0.5
+RESTART_S = 0.1
 FAREWELL_S = 1.0
 
 logger = logging.getLogger(__name__)
