@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 LEAST_LOG_BYTES = 4_000_000
 CHECK_S = 1.0
+REST_S = 0.04  # after each chunk, so that a snapshot takes under a tenth of a busy leader's time
 
 
 class Compaction:
@@ -41,12 +42,19 @@ class Compaction:
                     await self._write(latest)
 
     async def _write(self, old: Manifest) -> None:
-        position, chunks, size_bytes = self._mirror.position, 0, 0
-        for chunk in snapshot.encode(self._mirror.state):
-            await self._insist(position, chunks, chunk)
-            chunks, size_bytes = chunks + 1, size_bytes + len(chunk)
-        await self._log.publish_snapshot(old, Manifest(position, chunks, size_bytes))
-        logger.info("Wrote a snapshot of %d bytes at %d, to shorten the log.", size_bytes, position)
+        mirror = self._mirror
+        new, covered_bytes = Manifest(mirror.position), mirror.log_bytes
+        for chunk in snapshot.encode(mirror.state):
+            await self._insist(new.position, new.chunks, chunk)
+            new = Manifest(new.position, new.chunks + 1, new.size_bytes + len(chunk))
+            await asyncio.sleep(REST_S)
+        if await self._log.publish_snapshot(old, new):
+            mirror.snapshot, mirror.log_bytes = new, mirror.log_bytes - covered_bytes
+            logger.info(
+                "Wrote a snapshot of %d bytes at %d, to shorten the log.",
+                new.size_bytes,
+                new.position,
+            )
 
     async def _insist(self, position: int, number: int, chunk: bytes) -> None:
         """Beginning again would leave the chunks so far behind, in a store that may be filling."""

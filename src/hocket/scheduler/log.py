@@ -30,7 +30,7 @@ from hocket.scheduler.store.client import (
 )
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
-CHUNKS_A_READ = 16
+CHUNKS_A_READ = 32
 
 _HEAD = b"hocket/head"
 _MANIFEST = b"hocket/snapshot"
@@ -129,7 +129,7 @@ class Log:
         packed = zlib.compress(chunk, zlib.Z_BEST_SPEED)
         await self._store.transact([], [Put(_chunk_key(position, number), packed)])
 
-    async def publish_snapshot(self, old: Manifest, new: Manifest) -> None:
+    async def publish_snapshot(self, old: Manifest, new: Manifest) -> bool:
         """If `old` is still the latest, replace it, and drop all that the new one makes useless."""
         guard = Equals(_MANIFEST, msgpack.encode(old)) if old.position else Absent(_MANIFEST)
         writes: list[Operation] = [
@@ -137,7 +137,7 @@ class Log:
             Delete(_chunk_key(0, 0), _chunk_key(new.position, 0)),
             Delete(_entry_key(0), _entry_key(max(1, new.position - ENTRIES_SPARED))),
         ]
-        await self._store.transact([guard], writes)
+        return (await self._store.transact([guard], writes)).succeeded
 
     async def _peek(self, keys: Range) -> list[Item]:
         return (await self._store.peek(keys)).ranges[0]

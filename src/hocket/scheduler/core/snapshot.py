@@ -8,7 +8,7 @@ from hocket.model.frames import FrameReader, frame
 from hocket.scheduler.core.records import Job, Ledger, Server
 from hocket.scheduler.core.state import State
 
-CHUNK_BYTES = 256 * 1024  # everything else waits while one is made, for about 2 ms
+CHUNK_BYTES = 128 * 1024  # everything else waits while one is made, for about 2 ms
 _JOBS_A_FRAME = 100
 
 
