@@ -74,8 +74,10 @@ def test_a_job_is_seen_through_either_replica(served: Served) -> None:
         agents[1].send(LogChunk(agents[1].expect(ReadLog).request, 0, b"hello", 5))
         assert page.result() == api.LogPage(1, b"hello", 0, 5, complete=False)
 
-    for agent in agents:
-        agent.report(RankStatus(job, 1, Exit("exited", 0)))
+    agents[0].report(RankStatus(job, 1, Exit("exited", 0)))
+    eventually(lambda: clients[0].status(job).ranks[0].state == "gone")
+    assert clients[0].cluster().goodput.holds == 0
+    agents[1].report(RankStatus(job, 1, Exit("exited", 0)))
     assert clients[1].wait(job).state == "succeeded"
     (row,) = clients[0].usage().rows
     assert row.lost_accelerator_hours == pytest.approx(row.accelerator_hours * 3 / 8)

@@ -51,7 +51,7 @@ class Replica:
         self.leadership = Leadership(cluster, log, mirror, others, clock)
         self.proposals = Proposals(nonce, self._forward)
         self.planning = Planning(play, mirror, self.leadership, self.proposals, clock)
-        self.telemetry = Telemetry(mirror, self.planning.measured)
+        self.telemetry = Telemetry(mirror, others, self.planning.measured)
         self.sessions = Sessions(others.me, mirror, self.proposals, self.telemetry, clock)
         self._log = log
         self._compaction = Compaction(log, mirror, self.leadership)
@@ -175,8 +175,7 @@ class Replica:
 
     def _greet(self) -> None:
         self.peers.greet(self.mirror.position, self.sessions.clock_errors_ms)
-        if measurements := self.telemetry.take_unshared():
-            self.peers.broadcast(peers.Measured(measurements))
+        self.telemetry.share()
         leader = self.state.ledger.leader
         if leader is not None and self.peers.reaches(leader):
             self._in_touch_s = max(self._in_touch_s, self.mirror.current_s)

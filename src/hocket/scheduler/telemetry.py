@@ -11,9 +11,11 @@ from hocket.model.messages import Measurement
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.peers import Measured, Peers
 
 SAMPLES_KEPT = 90
 SAMPLES_KEPT_IN_ONE_SERVER = 18  # as many minutes of them, since such jobs report less often
+SHARED_AT_ONCE = 32  # another replica does nothing else while it records them
 _SAMPLE_WIDTH = len(LoopSample.__struct_fields__)
 _PLAUSIBLE = 1e15
 
@@ -46,10 +48,14 @@ class Track:
 
 
 class Telemetry:
-    def __init__(self, mirror: Mirror, measured: Callable[[Job, Measurement], None]) -> None:
+    def __init__(
+        self, mirror: Mirror, peers: Peers, measured: Callable[[Job, Measurement], None]
+    ) -> None:
         self.tracks: dict[str, Track] = {}
-        self.networked: dict[str, Track] = {}  # those of jobs that span servers
+        self.colliding: dict[str, float] = {}  # accelerators' worth of time, by job
+        self.holding: dict[str, float] = {}
         self._mirror = mirror
+        self._peers = peers
         self._measured = measured
         self._unshared: dict[str, Measurement] = {}
 
@@ -59,15 +65,18 @@ class Telemetry:
             if job and job.placement.servers[0] == server and _plausible(measurement):
                 self._record(job, measurement)
                 self._unshared[job.id] = measurement
+        if len(self._unshared) >= SHARED_AT_ONCE:
+            self.share()
 
     def from_peer(self, measurements: Iterable[Measurement]) -> None:
         for measurement in measurements:
             if job := self._job_of(measurement):
                 self._record(job, measurement)
 
-    def take_unshared(self) -> list[Measurement]:
-        unshared, self._unshared = self._unshared, {}
-        return list(unshared.values())
+    def share(self) -> None:
+        if self._unshared:
+            self._peers.broadcast(Measured(list(self._unshared.values())))
+            self._unshared.clear()
 
     def loss(self, job: str) -> float | None:
         """The share of a job's measured time that went to collisions and holds."""
@@ -75,9 +84,12 @@ class Telemetry:
         return track.lost_ms / track.seen_ms if track else None
 
     def changed(self, changes: Changes | None) -> None:
-        for job in changes.ended if changes else list(self.tracks):
+        ended = changes.ended if changes else list(self.tracks)
+        for job in ended:
             self.tracks.pop(job, None)
-            self.networked.pop(job, None)
+        for job in (*ended, *self._mirror.state.partly_gone):
+            self.colliding.pop(job, None)
+            self.holding.pop(job, None)
 
     def _job_of(self, measurement: Measurement) -> Job | None:
         job = self._mirror.state.jobs.get(measurement.job)
@@ -88,7 +100,10 @@ class Telemetry:
             track = self.tracks[job.id] = Track(measurement)
         track.add(job, measurement)
         if len(job.peers) > 1:
-            self.networked[job.id] = track
+            held = (len(job.peers) - job.gone_ranks) * len(job.placement.slots)
+            report = measurement.report
+            self.colliding[job.id] = held * track.collision_ms / report.loop_ms
+            self.holding[job.id] = held * report.hold_ms / report.loop_ms
             self._measured(job, measurement)
 
 

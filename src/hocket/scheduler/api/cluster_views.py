@@ -103,12 +103,8 @@ def _racks(state: State) -> list[api.RackView]:
 def _goodput(replica: Replica) -> api.Goodput:
     state = replica.state
     busy, idle = state.census.busy_slots_of_rack.total(), state.census.free_slots
-    collisions = holds = 0.0
-    for name, track in replica.telemetry.networked.items():
-        job, report = state.jobs[name], track.latest.report
-        held = (len(job.peers) - job.gone_ranks) * len(job.placement.slots)
-        collisions += held * track.collision_ms / report.loop_ms
-        holds += held * report.hold_ms / report.loop_ms
+    collisions = sum(replica.telemetry.colliding.values())
+    holds = sum(replica.telemetry.holding.values())
     parts = busy - collisions - holds, collisions, holds, idle, state.accelerators - busy - idle
     return api.Goodput(*(part / max(1, state.accelerators) for part in parts))
 
