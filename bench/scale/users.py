@@ -101,7 +101,8 @@ class Users:
         replicas, in_doubt = len(self._site.replicas), False
         for tries, replica in enumerate(itertools.count(self._preferred[call.user]), 1):
             patience_s = FIRST_PATIENCE_S * 2 ** min(2, (tries - 1) // replicas)
-            answer = await self.try_once(call, replica % replicas, patience_s)
+            left_s = call.sent_s + WITHIN_S + routes.ANSWER_WITHIN_S - time.time()
+            answer = await self.try_once(call, replica % replicas, min(patience_s, left_s))
             if not isinstance(answer, api.Problem):
                 self._preferred[call.user] = replica % replicas
                 return answer
