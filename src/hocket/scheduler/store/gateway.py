@@ -39,7 +39,9 @@ class _Failure(Struct):
 class Gateway:
     def __init__(self, context: ssl.SSLContext) -> None:
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context), timeout=aiohttp.ClientTimeout()
+            connector=aiohttp.TCPConnector(ssl=context),
+            timeout=aiohttp.ClientTimeout(),
+            skip_auto_headers=["Accept"],  # etcd logs a warning for each request that has it
         )
 
     async def call(
