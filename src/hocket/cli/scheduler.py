@@ -1,6 +1,5 @@
 """`hocket scheduler`."""
 
-import gc
 import resource
 from pathlib import Path
 from typing import Annotated
@@ -13,9 +12,6 @@ from hocket.model.planning import Policy
 from hocket.site.config import find_site
 from hocket.site.identity import Identity
 from hocket.site.node_logs import start_logging
-
-# At Python's 700, requests in flight outlive the young collections and bring on full ones.
-ALLOCATIONS_A_COLLECTION = 5_000
 
 
 def scheduler(
@@ -38,6 +34,7 @@ def scheduler(
     """Run a replica of the scheduler, and beside it a member of the store."""
     import uvloop
 
+    from hocket.scheduler.memory import tune_memory
     from hocket.scheduler.service import Settings, serve_until_signalled
     from hocket.web import mount
 
@@ -47,7 +44,6 @@ def scheduler(
         raise HocketError(f"{found.site_file} lists replicas 0 to {len(found.replicas) - 1}")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    gc.freeze()
-    gc.set_threshold(ALLOCATIONS_A_COLLECTION)
+    tune_memory()
     start_logging(Identity.replica(replica))
     uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_store, mount)))
