@@ -1,9 +1,9 @@
 """A request once it is authenticated and decoded, and the table of who handles which route."""
 
-import hashlib
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
+from hashlib import blake2b
 from typing import Any, Generic
 
 from msgspec import json
@@ -74,8 +74,8 @@ class Call(Generic[Takes]):
 
     async def change(self, command: Command) -> Done:
         if self.name:
-            call = self.caller.name, self.name, self.input
-            command = Once(hashlib.blake2b(json.encode(call), digest_size=16).digest(), command)
+            call = json.encode((self.caller.name, self.name, self.input))
+            command = Once(self.caller.role, blake2b(call, digest_size=16).digest(), command)
         result = await self.replica.write(command)
         assert isinstance(result, Done)
         return result

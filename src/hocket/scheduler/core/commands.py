@@ -128,6 +128,7 @@ class HandOver(_Command, frozen=True):
 class Once(_Command, frozen=True):
     """One try of a person's change. A late one must not undo what was done since an earlier one."""
 
+    role: str  # each has its own memory, so that no user can crowd out an operator's calls
     call: bytes  # the same for all its tries
     command: "Command"
 

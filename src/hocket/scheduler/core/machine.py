@@ -21,11 +21,12 @@ ANSWERS_KEPT = 10_000
 
 
 def _once(state: State, once: commands.Once) -> Result:
-    answers = state.ledger.answers
+    answers = state.ledger.answers.get(once.role, {})
     if once.call in answers:
         return Done(f"An earlier try did this: {answers[once.call]}")
     result = _HANDLERS[type(once.command)](state, once.command)
     if isinstance(result, Done):
+        state.ledger.answers[once.role] = answers
         answers[once.call] = result.message
         if len(answers) > ANSWERS_KEPT:
             del answers[next(iter(answers))]

@@ -162,4 +162,4 @@ class Ledger(Struct):
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}
-    answers: dict[bytes, str] = {}  # to the latest calls that changed something, oldest first
+    answers: dict[str, dict[bytes, str]] = {}  # by role, to its latest changes, oldest first
