@@ -245,3 +245,59 @@ Three weaknesses remain, and the old test had them all.
 - Its failover is not held to the 10 s. A new job was acknowledged within 1.8 s of every such kill.
 
 The list above of what no fault run checks still stands.
+
+## An independent check of what operators set
+
+The list of what no fault run checks began with revocations, quotas, drains, `hocket store recover`
+and one porter of several. Each now has a schedule, and five checkers are new. The operator writes
+down every change and every look. A change may take effect at any moment of its call, or ever after
+if it ended as unknown. So a setting has a few possible values at any time, and only what none of
+them allows is a violation.
+
+**It found two bugs, and a third by reading.** All three were seen in the code first, and the
+schedules were aimed at them. Plain failovers and blackouts showed none of them.
+
+| what happened | schedule | fix |
+| --- | --- | --- |
+| Once one rank of a gang had ended, the whole gang stopped counting against the quota. It needs no fault: under a quota of 12, a tenant ran on 20 accelerators. With a server cut off instead, 16. | `lingering-ranks` | cb5b534 |
+| An undrain waited on the link to the leader. Its retry was confirmed, and then a drain. Then it arrived, and two jobs were placed on the drained server. A quota went back from 5 to 15 in the same way. The author had found this one too. | `late-forward` | b8401a0 |
+| A placement that was on its way could land after a lower quota was confirmed. It has one round of the planner to do so, and no schedule aims at it. | | cb5b534 |
+
+My guess that a paused follower would do the same as the slow link was wrong: `late-try` passed before
+the fix. The client has hung up by the time that the follower reads the request.
+
+**Can they fail?** Each checker has hand-made bad histories. Bugs were also planted once in real
+clusters, and each of these was caught: a door that admits the revoked, a new planner that is not told
+of quotas, a drain that ends when the agent restarts, a recovery that drops a job, a recovery that
+takes old keys, and a new leader that switches timing off.
+
+**Schedule 16** has lost its three weaknesses.
+
+- Seven residents fill the real servers, so that they are each other's neighbours. Six took turns in
+  each of the five storms that I looked at, and they must keep their plans. The first version of that
+  check missed a planted bug, a new planner that is not told of the plans. I did not find out why, and
+  made the check last 7 s longer.
+- Killing the replicas no longer excuses any job's failure.
+- The failover is held to its 10 s. It took 2.3 s at most in the runs of this schedule alone.
+
+**The answers that took over 5 s** were slow to connect, and not slow to come. With no quorum and the
+only porter just killed, the handshake waited 0.30 to 0.67 s for the next porter. The answer then came
+4.51 s after the request, in eight tries of eight. A caller does wait for the sum, so the promise now
+names both parts. The checker still times the sum.
+
+**The scale benchmark on a starved machine.** On three cores with four busy loops, the failovers at
+3,000 servers ended with 390 violations. Every one was P8's "a call that was given 35 s took longer",
+from 38.1 to 43.6 s. None was of another kind. That check times the benchmark's own client, which
+could begin a try of 10 s after 30 s.
+OLD
+
+| commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| edb0dad, seed 611318 | 874 | 20,190 | 1,966 | 4,795 | 2.6 s | 10.6 s | 11.4 s | 0 |
+
+That was one run of everything, on 13 cores of a shared machine. Every schedule reached its situation
+at the first try. A revoked user was refused 12,968 times, and never served.
+
+**What no fault run checks** now: tokens and expired credentials, jobs' accounts, the bounds on
+callers, time limits, a server's orderly shutdown, logs' contents, tenants' members, and an upgrade
+between versions. Real power loss has not been tried since db7e1d0.
