@@ -62,7 +62,8 @@ the same seed on later code, and had none. That does not explain the 12.
 An independent check tried that seed twice on that code (b8759a0) and twice on later code, on three
 cores and without the browser. While 20,000 or 30,000 jobs were submitted, and after, it paused one
 replica, all three, or some of the agents, for 4 to 42 s at a time. All four runs had no violation.
-The 12 remain unexplained.
+A later check [found a likely cause](fault-testing.md#an-independent-check-of-what-operators-set): on a
+starved machine the benchmark's own client outlasts its time, which counts against P8.
 
 ## What looking at it changed
 

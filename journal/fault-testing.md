@@ -244,7 +244,7 @@ Three weaknesses remain, and the old test had them all.
   failed then. Judged without that excuse, none failed or was restarted except by design.
 - Its failover is not held to the 10 s. A new job was acknowledged within 1.8 s of every such kill.
 
-The list above of what no fault run checks still stands.
+The list above of what no fault run checks still stood.
 
 ## An independent check of what operators set
 
@@ -283,20 +283,27 @@ takes old keys, and a new leader that switches timing off.
 **The answers that took over 5 s** were slow to connect, and not slow to come. With no quorum and the
 only porter just killed, the handshake waited 0.30 to 0.67 s for the next porter. The answer then came
 4.51 s after the request, in eight tries of eight. A caller does wait for the sum, so the promise now
-names both parts. The checker still times the sum.
+names both parts. The checker still times the sum. A new porter is now also started 0.4 s sooner
+(8199ddd).
 
 **The scale benchmark on a starved machine.** On three cores with four busy loops, the failovers at
 3,000 servers ended with 390 violations. Every one was P8's "a call that was given 35 s took longer",
 from 38.1 to 43.6 s. None was of another kind. That check times the benchmark's own client, which
-could begin a try of 10 s after 30 s.
-OLD
+could begin a try of 10 s after 30 s. It no longer can (0f4e10d), and the check's limit is as it was.
+
+That is the likeliest cause of [the 12 violations](dashboard.md) whose text was lost. On that run's
+code and seed, with no fault, 18 busy loops on its three cores gave no violation, and 45 gave 209.
+Only the first 20 were printed, and all were that same one. P1 to P6 are printed before it, so they
+had none. This shows that starving the machine is enough, and not that it was the cause.
 
 | commit | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | edb0dad, seed 611318 | 874 | 20,190 | 1,966 | 4,795 | 2.6 s | 10.6 s | 11.4 s | 0 |
+| 0f4e10d, seed 364072 | 877 | 21,193 | 1,948 | 4,877 | 2.8 s | 6.3 s | 13.4 s | 0 |
 
-That was one run of everything, on 13 cores of a shared machine. Every schedule reached its situation
-at the first try. A revoked user was refused 12,968 times, and never served.
+Each was one run of everything, on 13 and 16 cores of a shared machine. The second was made because
+the code had moved on. Every schedule reached its situation. A revoked user was refused 26,331 times,
+and never served.
 
 **What no fault run checks** now: tokens and expired credentials, jobs' accounts, the bounds on
 callers, time limits, a server's orderly shutdown, logs' contents, tenants' members, and an upgrade
