@@ -33,6 +33,29 @@ A connection kept from an earlier call may have been closed since. Sending on it
 
 A handover is the one call that is not repeated after a doubt, since a second would move the lead again.
 
+## A try that lands after the call has succeeded
+
+A submission has a key, so its late try finds its own job. Other changes had none. We thought them safe
+to repeat, since setting a thing twice leaves it set. But an operator undrains a server, the first try
+hangs in a paused replica, and the second succeeds. She then drains it, and is told so. The first try
+lands, and jobs are placed on a server that she is about to switch off.
+
+We had noticed this and left it. An independent check then made it happen on a real cluster, by parting
+two replicas for 3 s. Two jobs started on the drained server, and a quota of 5 went back to 15.
+
+- **No retry after a doubt,** as for a handover. Then every paused replica makes an operator's command
+  fail, and she repeats it by hand, with the same race.
+- **A deadline in the request.** It rests on the client's clock, and no promise may.
+- **Read first, and change only if the setting is still as read.** Every setting would need a version,
+  and every change another round trip. And drained, undrained and drained again must not look unchanged.
+- **One key for all the tries of a call,** remembered in the log with its answer (chosen, b8401a0). It is
+  one wrapper around any command. A retry of adding a server now also succeeds, where it used to end as
+  unknown.
+
+The memory must be bounded, so the rule is not absolute: a try that outwaits 10,000 other changes can
+still land. The same check saw that a user could send that many switches of timing in seconds, so
+operators' keys are kept apart (2d696a7).
+
 ## How long to wait for one replica
 
 A replica answers within 5 s, so the plain choice is to wait 6 s. But a paused replica keeps its

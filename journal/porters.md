@@ -128,7 +128,12 @@ alternately, two at a time on 16 cores each:
 | the whole patience (bb06708) | 4.6, 4.3, 3.6, 3.7, 4.6, 4.5 |
 | half for the handshake (ddbb7f1) | 4.0, 5.8, 4.5, 3.5, 4.8, 5.9 |
 
-We have not traced the two slow runs. The change stays for now, because real sites have separate machines.
+The change was not to blame. In every slow storm, all servers were up about 1.8 s after the first
+acknowledgement, and a ping comes every 2 s. A leader that is elected after an outage doubts every
+server, and the living report again. But an agent that had already come back, to the same replica as
+before, had nothing new to say until its next ping. So the storm lasted longest when the agents were
+*quickest*. A replica now reports such an agent at once, if it has heard from it within a ping's time
+(5b7a1c7). Three storms on one machine took 4.2, 4.4 and 5.8 s before, and 3.4, 2.8 and 3.1 after.
 
 Pings that wait in a porter had a cost that we missed. They made an agent's clock look 8 ms slow to
 `hocket doctor`. An agent now reports only the error that a round trip proves.
@@ -136,15 +141,3 @@ Pings that wait in a porter had a cost that we missed. They made an agent's cloc
 The burst still took 3.1 to 4.0 s on machines of 8 cores, since each 8 starts waited for their commit.
 A flood now starts 32 at a time. On three machines, before and after: 2.5 and 2.1, 1.7 and 1.4, 2.3 and
 1.7. The slowest machine went from 4.0 to 2.1, 2.2 and 2.3.
-
-## Memory that creeps
-
-In both soaks a replica went on growing after its history was full: by 32 MiB in 15 minutes at 12,000
-servers, and by 16 at 3,000. This is not yet mended.
-
-We suspected the planner's twin, and then the shared strings. Both stay bounded when run alone. So we ran
-the soak at 3,000 servers with a history a fifteenth as long, and watched each process. Porters and
-planners were flat, followers nearly so, and the leader grew by about 1 MiB a minute, all of it in the C heap.
-We walked that heap twice, 30 s apart. What was in use grew by 5 KB, and what was free by 477 KB, to
-11.6 MB. One call of `malloc_trim` gave 8 MB back. So it is fragmentation, perhaps from the large buffers
-of snapshots, which only the leader makes. Trimming after each snapshot is the next thing to try.

@@ -27,5 +27,34 @@ Loading that snapshot took 3.6, 2.5 and 3.7 s. Applying a submission took 28 to 
 encoding included. The state was estimated at 194 MB by the rule that bounds the queue, and the
 process had grown to 219 MiB.
 
-A snapshot is written when the log since the last one outweighs it. So writing snapshots at most
-doubles what the store is sent, and a restart replays at most as much log as it loads snapshot.
+At first a snapshot was written when the log since the last one outweighed it. That at most doubled
+what the store was sent, and a restart replayed at most as much log as it loaded snapshot.
+
+## Compressed, and twice as often
+
+In a slow storm at 3,000 servers, replicas took 1.5 to 2.1 s to load the snapshot, and then 0.9 s to
+apply the log. Timed alone, a snapshot of 7.4 MB took 0.29 s, two fifths of it in fetching it through
+etcd's JSON. As much log took 0.53 s. And zlib at its fastest left a seventh of the snapshot, for 4 ms
+a megabyte, and 2.5 ms to undo.
+
+So chunks are now compressed, and a snapshot is due when the log is half its size (ef51e63). We hoped
+for a shorter storm, and could not see one: 3.4, 3.4 and 3.3 s, against 3.4, 2.8 and 3.1. The gain was
+in the store. At minute 20 of a soak at 12,000 servers, on several machines:
+
+| a member of the store, MiB | before | after |
+| --- | --- | --- |
+| its database | 244 to 250 | 55 to 60 |
+| its memory, between snapshots | about 360 | about 145 |
+
+## Slowly
+
+We listed the seconds in which acknowledgements took over 40 ms, at 12,000 servers and 500 submissions
+a second, on a busy machine. Of five spells of 20 s, three had a snapshot in them. Their 99th
+percentiles were 56, 55 and 80 ms, and the other two had 38. Most of the slow answers fell in the 3 or
+4 s of writing. No single stall was to blame. The leader is 70% busy anyway, and the snapshot took
+the rest.
+
+It now rests for 40 ms after each chunk of 128 KiB (c0c2f1e), so 60 MB take about 25 s. The log that
+comes meanwhile counts towards the next snapshot. The slow seconds no longer bunched at the end of a
+snapshot, but that machine was too noisy to show a gain: 53, 48, 81, 41 and 53 ms.
+[The comparison on a quiet one](scale-against-others.md) has this change together with others.

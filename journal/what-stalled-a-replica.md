@@ -47,6 +47,14 @@ It has a price. An agent leaves a paused replica after 3.5 s at worst and not 2.
 new epoch up to 2 s late and not 1. At 3,000 servers, where there was time to spare, agents were
 under the new epoch 2.6 s after a kill, and now 3.6 s.
 
+## Two more pauses
+
+Much later we sampled the leader 500 times a second at 12,000 servers, and looked for long runs of one
+callback, not for large totals. Other replicas' telemetry came in batches of about 300, eight a second,
+and each took up to 14 ms. A request passes through four turns of event loops, so many met one. Batches
+now hold about 32. And the view of the cluster went over 3,600 jobs for its goodput, in about 17 ms.
+Each job's terms are now worked out as it reports (both 8b308e0). The work is no less, only finer.
+
 ## One user against the rest
 
 The overload run has one user who floods over 3,600 connections and never pauses, another with 300
@@ -68,9 +76,10 @@ share, so those that nobody reads cannot pile up.
 
 The flooder was served better too: 81,421 jobs in 30 s at 12,000 servers, against 209.
 
-So a flood shuts nobody out, but it is felt. We believe that the tail is the flooder's 3,900
-handshakes in its first seconds, which cannot be charged to a user until they are over. We did not
-confirm that. We did not try a fixed rate for each user, since it would hold back a sweep on a
+So a flood shuts nobody out, but it is felt, most of all at its start. In a later run on a busy machine,
+the others' median was 120 to 235 ms in the flood's first seven seconds, and 35 to 95 after that. That
+is when the flooder's 3,600 handshakes come, which cannot be charged to a user until they are over.
+We did not try a fixed rate for each user, since it would hold back a sweep on a
 replica that has nothing else to do.
 
 ## Memory
