@@ -52,6 +52,19 @@ takes 52 to 54 ms at the median and 75 to 77 ms at p99 (`bench/run agent`, three
 is the keeper's imports. A spare keeper, started in advance, would hide it. It was not built: the
 whole budget is 250 ms, and a keeper with no orders is one more state to adopt.
 
+## A job could make its keeper kill itself
+
+Each process of a job first had a group of its own, but in the keeper's session. Any process may
+join any group of its session, whoever owns it. An independent check ran a job as `nobody`, under a
+root agent, that joined the keeper's group. At the time limit the keeper killed that group, and so
+itself. A child that had changed its mark ran on, and its slots were given to another user.
+
+Now each process starts a session of its own, from which there is no way back. For a moment after
+the fork it is still in the keeper's group. It is then signalled alone: to skip it would spare for
+ever one that was paused there. The kill also goes to each child by its id, since a child can change
+its group between the look and the signal. The price is that a job's first process, as the leader of
+a session, is refused `setpgid`. It already leads its group.
+
 ## Two mistakes
 
 The lock against a second agent was first released when the agent's main task ended. But a thread

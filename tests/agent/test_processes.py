@@ -12,6 +12,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.keeper import signal_targets
 from hocket.agent.marks import channel_glob
 from hocket.model.messages import Exit, Peer
 from hocket.site.config import Site
@@ -224,3 +225,24 @@ def test_jobs_wait_for_a_disk_that_takes_no_record(
     (agent.data / "held").unlink()
     assert scheduler.exit_of("1") == Exit("exited", 0)
     assert (tmp_path / "ran").read_text() == "1\n"
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_job_cannot_turn_its_keepers_signals_on_the_keeper(scheduler: Scheduler) -> None:
+    joiner = """import contextlib, os, signal, time
+signal.signal(signal.SIGTERM, lambda *_: print("warned", flush=True))
+with contextlib.suppress(PermissionError): os.setpgid(0, os.getppid())
+print("ready", flush=True)
+time.sleep(600)"""
+    job = launch("1", command=(sys.executable, "-Sc", joiner), grace_s=2)
+    scheduler.desire(job)
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True))
+    end = scheduler.exit_of("1")
+    assert (end.cause, end.code) == ("exited", 128 + signal.SIGKILL)
+    assert scheduler.log("1") == "ready\nwarned\n"
+
+
+def test_a_child_still_in_the_keepers_group_is_signalled_alone() -> None:
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as child:
+        assert child.pid in signal_targets() and -os.getpgrp() not in signal_targets()

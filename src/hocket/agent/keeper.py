@@ -90,8 +90,8 @@ class Keeper:
         self._wait()
         self._warn()
         while self._reap():
-            for child in _children():
-                _signal_group(os.getpgid(child), signal.SIGKILL)
+            for target in signal_targets() | _children():  # a child may keep changing its group
+                _signal(target, signal.SIGKILL)
             signal.sigtimedwait(SIGNALS, _LOOK_AGAIN_S)
         copier.join(_FLUSH_S)
         return self._failure or Outcome(cause="exited", code=0, detail="")
@@ -100,8 +100,6 @@ class Keeper:
         for variables in self._orders["processes"]:
             if (pid := os.fork()) == 0:
                 _become_job(self._orders, variables, output, self._complain)
-            with suppress(PermissionError):  # the child got there first
-                os.setpgid(pid, pid)
             self._running[pid] = variables["RANK"]
 
     def _wait(self) -> None:
@@ -122,11 +120,10 @@ class Keeper:
         deadline_s = time.monotonic() + self._orders["grace_s"]
         warned: set[int] = set()
         while self._reap() and time.monotonic() < deadline_s:
-            groups = {os.getpgid(child) for child in _children()}
-            for group in groups - warned:
-                _signal_group(group, self._orders["warning_signal"])
-                _signal_group(group, signal.SIGCONT)
-            warned |= groups
+            for target in signal_targets() - warned:
+                _signal(target, self._orders["warning_signal"])
+                _signal(target, signal.SIGCONT)
+                warned.add(target)
             signal.sigtimedwait(SIGNALS, _LOOK_AGAIN_S)
 
     def _reap(self) -> bool:
@@ -156,7 +153,7 @@ def _become_job(orders: Orders, variables: dict[str, str], output: int, complain
     command = orders["command"]
     attempting = "become the job's account"
     try:
-        os.setpgid(0, 0)
+        os.setsid()  # in the keeper's session, the job could join the keeper's group
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         os.dup2(output, 1)
         os.dup2(output, 2)
@@ -185,14 +182,20 @@ def _ring() -> None:
         os.write(BELL, b"!")
 
 
-def _children() -> list[int]:
+def _children() -> set[int]:
     """The main thread forks the job, and the kernel hands it the orphans."""
-    return [int(pid) for pid in Path("/proc/thread-self/children").read_text().split()]
+    return {int(pid) for pid in Path("/proc/thread-self/children").read_text().split()}
 
 
-def _signal_group(group: int, number: int) -> None:
+def signal_targets() -> set[int]:
+    """Each child's group, negated as for kill(2), or the child alone while it is still in ours."""
+    groups = {child: os.getpgid(child) for child in _children()}
+    return {child if group == os.getpgrp() else -group for child, group in groups.items()}
+
+
+def _signal(target: int, number: int) -> None:
     with suppress(ProcessLookupError, PermissionError):
-        os.killpg(group, number)
+        os.kill(target, number)
 
 
 def main() -> None:
