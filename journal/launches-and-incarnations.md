@@ -45,8 +45,15 @@ for 5 s, or none since it started, first marks every server silent. The living r
 The planner frees a job's servers all at once. But one silent server must not keep the rest of a
 large job's servers idle. Telling the planner of each rank as it ends would show it a dribble of
 small holes at the end of every job. So a job is left whole for a second after its first rank is
-gone. After that it is *disbanded*: the planner forgets it, and the servers where it lingers count as
-unusable until their ranks are gone.
+gone. After that it is *disbanded*: the planner forgets it, and what is left of it runs free.
+
+At first the servers where it lingered counted as unusable. An independent check found that they then
+escaped the tenant's quota, so we lowered the quota that the planner was told by as much (cb5b534). A
+second check found both to be wrong. A job as large as the quota or the cluster now looked impossible
+for a few seconds, and lost the servers that had been gathered for it. Behind gangs whose first rank
+outlives the others by 5 s, as when it saves a checkpoint, such a job was still waiting after two hours.
+The planner is now simply told which ranks linger, and that job starts in 79 s, against 74 with no
+lingering.
 
 A gang whose other server stays silent for 15 s is stopped. At first that count ran on through an
 outage of the store, when the replicas had sent every agent away themselves. An independent check

@@ -1,13 +1,18 @@
 """Who goes next, and why the others wait."""
 
 import pytest
+from msgspec.structs import replace
 
-from hocket.model.job import Request
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile, Request
 from hocket.model.planning import (
     JobGone,
     JobQueued,
     LinkChanged,
+    Policy,
     QuotaSet,
+    RankLeft,
+    RankLingers,
     ServerChanged,
     TimingSwitched,
     Waiting,
@@ -107,8 +112,25 @@ def test_a_tenant_at_its_quota_holds_up_nobody_else() -> None:
     assert [decision.job for decision in driver.end("first")] == ["second"]
 
 
-def test_a_job_too_large_for_the_servers_that_are_up_holds_up_nobody() -> None:
+def test_a_lingering_rank_keeps_its_server_and_a_large_job_its_claim() -> None:
     driver = Driver(one_spine(1, 4))
+    driver.tell(QuotaSet("default", 32), RankLingers(0, "default"))
+    driver.tell(JobQueued(Request("whole", 32, priority=1)), JobQueued(Request("small", 8)))
+    assert not driver.placements
+    assert [decision.job for decision in driver.tell(RankLeft(0))] == ["whole"]
+
+
+def test_an_idle_cluster_does_not_wait_for_better_holes() -> None:
+    driver = Driver(Cluster.regular(2, 2, spines=2))
+    driver.tell(ServerChanged(0, usable=False), ServerChanged(2, usable=False))
+    wide = Request("", 16, declared=Profile(200, 0.3, 400), time_limit_s=24 * HOUR_S)
+    driver.tell(*(JobQueued(replace(wide, name=str(number))) for number in range(30)))
+    assert driver.placements
+
+
+@pytest.mark.parametrize("policy", ["hocket", "best-fit"])
+def test_a_job_too_large_for_the_servers_that_are_up_holds_up_nobody(policy: Policy) -> None:
+    driver = Driver(one_spine(1, 4), policy)
     driver.tell(ServerChanged(0, usable=False), JobQueued(Request("whole", 32)))
     driver.tell(JobQueued(Request("small", 8, 9 * HOUR_S)), after_s=9 * HOUR_S)
     assert set(driver.placements) == {"small"}

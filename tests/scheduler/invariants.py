@@ -10,16 +10,15 @@ from hocket.scheduler.core.state import State
 
 def validate(state: State) -> None:
     ranks_of: Counter[str] = Counter()
-    lingering: Counter[str] = Counter()
+    held: Counter[str] = Counter()
     for number, server in enumerate(state.servers):
         slots = [slot for rank in server.ranks for slot in rank.slots]
         assert len(slots) == len(set(slots)), "P3: a slot is given to two jobs"
         for rank in server.ranks:
             job = state.jobs[rank.job]
             assert (job.attempt, job.placement.servers[rank.rank]) == (rank.attempt, number)
-            assert rank.lingering == job.disbanded
             ranks_of[job.id] += 1
-            lingering[job.spec.tenant] += rank.lingering * len(rank.slots)
+            held[job.spec.tenant] += job.disbanded * len(rank.slots)
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
     present = [server for server in state.servers if not server.removed]
     width, census = state.ledger.cluster.accelerators_per_server, state.census
@@ -28,10 +27,9 @@ def validate(state: State) -> None:
     assert census.free_slots == sum(width - s.busy_slots for s in present if s.usable)
     assert ranks_of == {job.id: len(job.peers) - job.gone_ranks for job in state.placed()}
     assert all(ranks_of[job.id] for job in state.placed())
-    held = lingering.copy()
     for job in state.placed():
         held[job.spec.tenant] += 0 if job.disbanded else job.spec.accelerators
-    assert (state.holdings.held, state.holdings.lingering) == (held, lingering)
+    assert state.held_by == held
 
     jobs = list(state.jobs.values())
     assert all(state.by_state[job.state][job.id] is job for job in jobs)

@@ -31,6 +31,19 @@ class JobGone(Struct, frozen=True, tag=True):
     at_s: float
 
 
+class RankLingers(Struct, frozen=True, tag=True):
+    """A rank of a job that is otherwise gone keeps its server, and its part of a quota."""
+
+    server: int
+    tenant: str
+
+
+class RankLeft(Struct, frozen=True, tag=True):
+    """The one that lingered there."""
+
+    server: int
+
+
 class JobMeasured(Struct, frozen=True, tag=True):
     job: str
     report: Report
@@ -62,6 +75,8 @@ Fact = (
     JobQueued
     | JobAdopted
     | JobGone
+    | RankLingers
+    | RankLeft
     | JobMeasured
     | ServerChanged
     | LinkChanged

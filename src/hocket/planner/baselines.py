@@ -36,7 +36,7 @@ class InOrder(Planner):
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
         self.busy = False
-        while not self.busy and (first := next(filter(self.within_quota, self.queue), None)):
+        while not self.busy and (first := next(filter(self._may_start, self.queue), None)):
             if not self.slots.fits(first.accelerators):
                 return decisions + self._backfill(first, now_s)
             decisions += self.start(first, now_s)
@@ -55,7 +55,7 @@ class InOrder(Planner):
     def _backfill(self, first: Request, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
         reserved_s, spare = self._reservation(first, now_s)
-        for request in list(islice(filter(self.within_quota, self.queue), 1, BACKFILL_DEPTH + 1)):
+        for request in list(islice(filter(self._may_start, self.queue), 1, BACKFILL_DEPTH + 1)):
             if not (self.slots.fits(request.accelerators) and self.within_quota(request)):
                 continue
             if now_s + _limit_s(request) > reserved_s:

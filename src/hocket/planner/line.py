@@ -99,6 +99,8 @@ class Line:
         outranks = window[-1].request.priority < priority
         self._gather_for(first if outranks or first.due_s <= now_s else None)
         chosen = self._best(self._allowed(window, now_s), now_s)
+        if chosen is None and not self._slots.held.any():
+            return first  # nothing is running, so no better hole can come
         self._passed += chosen.job.servers if chosen else 0
         return chosen
 

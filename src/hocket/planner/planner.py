@@ -18,6 +18,8 @@ from hocket.model.planning import (
     JobGone,
     JobQueued,
     QuotaSet,
+    RankLeft,
+    RankLingers,
     Running,
     ServerChanged,
     TimingSwitched,
@@ -56,6 +58,7 @@ class Planner(ABC):
         self.busy = False  # the last `decide` used up its budget and left work to do
         self._quotas: dict[str, int] = {}
         self._held: Counter[str] = Counter()
+        self._lingering: dict[int, str] = {}  # the tenant, by server
 
     @abstractmethod
     def decide(self, now_s: float) -> list[Decision]:
@@ -72,6 +75,13 @@ class Planner(ABC):
                 if job := self.running.pop(name, None):
                     self.slots.release(job.placement)
                     self._held[job.request.tenant] -= job.request.accelerators
+            case RankLingers(server, tenant):
+                self._lingering[server] = tenant
+                self.slots.take(self.slots.whole(server))
+                self._held[tenant] += self.slots.width
+            case RankLeft(server):
+                self.slots.release(self.slots.whole(server))
+                self._held[self._lingering.pop(server)] -= self.slots.width
             case ServerChanged(server, usable):
                 self.slots.set_usable(server, usable)
             case QuotaSet(tenant, None):
@@ -81,10 +91,7 @@ class Planner(ABC):
             case TimingSwitched(None, on):
                 self.timing_on = on
             case TimingSwitched(str(name), on):
-                if job := self.running.get(name):
-                    job.request = replace(job.request, timing=on)
-                elif waiting := self.queue.get(name):
-                    self.queue.add(replace(waiting, timing=on))
+                self._switch_timing(name, on)
 
     def explain(self, name: str) -> Explanation | None:
         if (request := self.queue.get(name)) is None:
@@ -100,6 +107,17 @@ class Planner(ABC):
         quota = self._quotas.get(request.tenant)
         return quota is None or self._held[request.tenant] + claimed + request.accelerators <= quota
 
+    def _may_start(self, request: Request) -> bool:
+        """Once there is room. One that could not must hold up nobody."""
+        fits = request.accelerators <= self.slots.usable_servers * self.slots.width
+        return fits and self.within_quota(request)
+
+    def _switch_timing(self, name: str, on: bool) -> None:
+        if job := self.running.get(name):
+            job.request = replace(job.request, timing=on)
+        elif waiting := self.queue.get(name):
+            self.queue.add(replace(waiting, timing=on))
+
     def _claim_quotas(self, requests: Iterable[Request]) -> Iterator[Request]:
         """Those within quota if each claims its share in order, or large jobs would starve."""
         claimed: Counter[str] = Counter()
@@ -114,7 +132,7 @@ class Planner(ABC):
 
     def _why_waiting(self, request: Request) -> Waiting:
         """It has room, and is within its quota."""
-        first = next(filter(self.within_quota, self.queue))
+        first = next(filter(self._may_start, self.queue))
         return Waiting("new") if first is request else Waiting("behind", behind=first.name)
 
     def _why_running(self, job: Job) -> Running:

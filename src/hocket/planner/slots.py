@@ -77,6 +77,9 @@ class Slots:
         """The lowest free slots of these servers."""
         return Placement(tuple(servers), tuple(sorted(self._free[servers[0]])[:accelerators]))
 
+    def whole(self, server: int) -> Placement:
+        return Placement((server,), tuple(range(self.width)))
+
     def _list(self, server: int) -> None:
         self.changes += 1
         self.held[server] = len(self._free[server]) < self.width and server not in self._unusable

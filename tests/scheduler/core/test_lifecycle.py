@@ -144,6 +144,15 @@ def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(sit
     assert site.state.changes.facts == [ServerChanged(1, usable=True)]
 
 
+def test_what_is_left_of_a_disbanded_gang_runs_free(site: Driver) -> None:
+    job = site.run(PAIR, 0, 1)
+    site.decide(Replan(job, Plan(Turns(400, 0, 50)), None))
+    site.report(0, job, OK)
+    site.do(commands.Disband(job, 1))
+    (launch,) = desired(site.state, 1).launches
+    assert (launch.plan.turns, launch.version) == (None, 3)
+
+
 def test_half_a_gang_is_aborted_if_the_other_server_stays_silent(site: Driver) -> None:
     job = site.submit(PAIR)
     site.place(job, 0, 1)

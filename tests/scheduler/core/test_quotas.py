@@ -1,4 +1,4 @@
-from hocket.model.planning import JobQueued, QuotaSet
+from hocket.model.planning import JobQueued, RankLeft, RankLingers
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.briefing import briefing
@@ -27,13 +27,14 @@ def test_ranks_that_linger_still_count_against_the_quota(site: Driver) -> None:
     gang = site.run(job_of(24), 0, 1, 2)
     site.report(0, gang, OK)
     site.do(commands.Disband(gang, 1))
-    assert QuotaSet("vision", 12) in site.state.changes.facts
-    assert QuotaSet("vision", 12) in briefing(loaded(snapshot.encode(site.state)))
+    left = [RankLingers(1, "vision"), RankLingers(2, "vision")]
+    assert site.state.changes.facts[1:] == left
+    assert list(briefing(loaded(snapshot.encode(site.state))))[1:] == left
 
     pair = site.submit(job_of(16))
     site.place(pair, 0, 3)
     assert site.state_of(pair) == "queued"
-
-    for server, left in (1, 20), (2, 28):
-        site.report(server, gang, OK)
-        assert QuotaSet("vision", left) in site.state.changes.facts
+    site.report(1, gang, OK)
+    assert site.state.changes.facts == [RankLeft(1)]
+    site.place(pair, 0, 3)
+    assert site.state_of(pair) == "starting"

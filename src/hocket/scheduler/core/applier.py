@@ -46,7 +46,7 @@ def objection(state: State, accelerators: int, placement: Placement) -> str | No
 
 def _over_quota(state: State, job: Job) -> str | None:
     tenant = job.spec.tenant
-    room = state.ledger.quotas.get(tenant, math.inf) - state.holdings.held[tenant]
+    room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
     return f"the tenant {tenant} would be over its quota" if job.spec.accelerators > room else None
 
 
@@ -89,8 +89,12 @@ def _replan(state: State, job: Job, replan: Replan) -> None:
     job = replace(job, profile=replan.profile)
     if replan.plan == job.plan:
         state.put_job(job)
-        return
-    job = replace(job, plan=replan.plan, version=job.version + 1)
+    else:
+        put_plan(state, job, replan.plan)
+
+
+def put_plan(state: State, job: Job, plan: Plan) -> None:
+    job = replace(job, plan=plan, version=job.version + 1)
     state.put_job(job, f"got plan {job.version}, {_timing(job.plan)}")
     state.changes.servers.update(job.placement.servers)
 

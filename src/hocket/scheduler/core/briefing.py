@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from hocket.model import planning
+from hocket.scheduler.core.lifecycle import lingering
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
@@ -12,7 +13,8 @@ def briefing(state: State) -> Iterator[planning.Fact]:
     ledger = state.ledger
     site: list[planning.Fact] = [
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
-        *map(state.quota_for_planner, ledger.quotas),
+        *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
+        *(fact for job in state.placed() if job.disbanded for fact in lingering(state, job)),
         *(
             planning.ServerChanged(number, usable=False)
             for number, server in enumerate(state.servers)

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from hocket.model.api import Done, JobState
 from hocket.model.messages import Exit
 from hocket.model.plan import Plan
-from hocket.model.planning import JobGone, JobQueued
+from hocket.model.planning import JobGone, JobQueued, RankLeft, RankLingers
+from hocket.scheduler.core.applier import put_plan
 from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release
 from hocket.scheduler.core.records import Job, Rank, Spent
 from hocket.scheduler.core.state import State
@@ -56,6 +57,8 @@ def rank_started(state: State, number: int, rank: Rank) -> None:
 def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.0) -> None:
     _put_rank(state, number, rank, None)
     job = state.jobs[rank.job]
+    if job.disbanded:
+        state.changes.facts.append(RankLeft(number))
     job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
     failed_first = job.state != "stopping" and (end.cause, end.code) != ("exited", 0)
     if failed_first or (end.cause == "time_limit" and _may_have_died_of_its_limit(job)):
@@ -96,10 +99,14 @@ def disband(state: State, command: Disband) -> None:
     if command.job not in state.partly_gone or state.jobs[command.job].attempt != command.attempt:
         return
     job = state.put_job(replace(state.jobs[command.job], disbanded=True))
-    for number in job.placement.servers:
-        if rank := state.servers[number].rank_of(job.id):
-            _put_rank(state, number, rank, replace(rank, lingering=True))
-    state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
+    if job.plan.turns:  # which no planner would keep up, or take away
+        put_plan(state, job, Plan(pins=job.plan.pins))
+    state.changes.facts += [JobGone(job.id, state.ledger.at_s), *lingering(state, job)]
+
+
+def lingering(state: State, job: Job) -> list[RankLingers]:
+    held = (number for number in job.placement.servers if state.servers[number].rank_of(job.id))
+    return [RankLingers(number, job.spec.tenant) for number in held]
 
 
 def _put_rank(state: State, number: int, old: Rank, new: Rank | None) -> None:

@@ -63,6 +63,13 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def is_finished(self) -> bool:
         return self.state in FINISHED
 
+    @property
+    def held_accelerators(self) -> int:
+        """As a quota counts them: all until it is disbanded, and then those that linger."""
+        if not self.is_placed:
+            return 0
+        return self.spec.accelerators - self.disbanded * self.gone_ranks * len(self.placement.slots)
+
     def accelerator_s(self, uptime_s: float) -> float:
         """What its latest attempt has taken by then."""
         return self.spec.accelerators * (uptime_s - self.placed_uptime_s)
@@ -91,7 +98,6 @@ class Rank(Struct, frozen=True, array_like=True, gc=False):
     rank: int
     slots: tuple[int, ...]
     started: bool = False
-    lingering: bool = False  # its job is disbanded, so the planner no longer knows of it
 
 
 class Server(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -118,8 +124,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def usable(self) -> bool:
-        lingering = any(rank.lingering for rank in self.ranks)
-        return self.state == "up" and not self.strays and not lingering
+        return self.state == "up" and not self.strays
 
     @property
     def busy_slots(self) -> int:

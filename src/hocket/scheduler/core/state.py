@@ -8,10 +8,9 @@ from typing import get_args
 from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
-from hocket.model.planning import Fact, QuotaSet, ServerChanged
+from hocket.model.planning import Fact, ServerChanged
 from hocket.scheduler.core.census import Census
 from hocket.scheduler.core.commands import Refused, Result
-from hocket.scheduler.core.holdings import Holdings
 from hocket.scheduler.core.records import PLACED, Job, Ledger, Server
 from hocket.scheduler.core.thrift import thrifty
 
@@ -40,7 +39,7 @@ class State:
         self.partly_gone: set[str] = set()  # jobs that could be disbanded
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.census = Census()
-        self.holdings = Holdings()
+        self.held_by: Counter[str] = Counter()  # accelerators, by tenant
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
         self.finished_bytes = 0
@@ -58,11 +57,6 @@ class State:
     def placed(self) -> Iterator[Job]:
         for name in PLACED:
             yield from self.by_state[name].values()
-
-    def quota_for_planner(self, tenant: str) -> QuotaSet:
-        if (quota := self.ledger.quotas.get(tenant)) is None:
-            return QuotaSet(tenant, None)
-        return QuotaSet(tenant, max(0, quota - self.holdings.lingering[tenant]))
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
@@ -86,7 +80,8 @@ class State:
             self.partly_gone.add(job.id)
         else:
             self.partly_gone.discard(job.id)
-        self._count_holdings(old, job)
+        if more := job.held_accelerators - (old.held_accelerators if old else 0):
+            self.held_by[job.spec.tenant] += more
         return job
 
     def forget(self, job: Job) -> None:
@@ -114,13 +109,6 @@ class State:
 
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)
-
-    def _count_holdings(self, old: Job | None, job: Job) -> None:
-        if old:
-            self.holdings.count(old, -1)
-        self.holdings.count(job, +1)
-        if job.disbanded and job.spec.tenant in self.ledger.quotas:
-            self.changes.facts.append(self.quota_for_planner(job.spec.tenant))
 
     def _count_active(self, job: Job, sign: int) -> None:
         self.active_bytes += sign * job.size_bytes
