@@ -29,7 +29,7 @@ class Door:
         if time.monotonic() > self._read_s + REREAD_S:
             self._read_s = time.monotonic()
             try:
-                self._revoked_ms = read_revoked(self._site)
+                self._learn(read_revoked(self._site))
             except BadFile as error:
                 log.error("Keeping the revocations as they were, because of %s", error)
         revoked_ms = self._revoked_ms.get(str(credential.identity), -1)
@@ -45,6 +45,11 @@ class Door:
             return None
         identity, issued_ms, expires_s = claim.split("~")
         return Credential(Identity.parse(identity), int(issued_ms), int(expires_s))
+
+    def _learn(self, revoked_ms: dict[str, int]) -> None:
+        """Nothing is forgotten, since a file that is being copied may be read half empty."""
+        for name, at_ms in revoked_ms.items():
+            self._revoked_ms[name] = max(at_ms, self._revoked_ms.get(name, at_ms))
 
     def _signature(self, claim: str) -> str:
         return hmac.new(self._key, claim.encode(), "sha256").hexdigest()
