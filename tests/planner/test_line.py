@@ -120,6 +120,15 @@ def test_a_lingering_rank_keeps_its_server_and_a_large_job_its_claim() -> None:
     assert [decision.job for decision in driver.tell(RankLeft(0))] == ["whole"]
 
 
+def test_the_idle_servers_of_a_rack_that_is_cut_off_are_no_room_for_a_wider_job() -> None:
+    driver = Driver(one_spine(3, 4))
+    driver.adopt("old", range(4, 10), None)
+    driver.tell(LinkChanged(0, 0.0), LinkChanged(1, 0.0), JobQueued(Request("wide", 48)))
+    assert driver.planner.explain("wide") == Waiting("slots")
+    assert [decision.job for decision in driver.end("old")] == ["wide"]
+    assert min(driver.placements["wide"].servers) >= 4
+
+
 def test_an_idle_cluster_does_not_wait_for_better_holes() -> None:
     driver = Driver(Cluster.regular(2, 2, spines=2))
     driver.tell(ServerChanged(0, usable=False), ServerChanged(2, usable=False))

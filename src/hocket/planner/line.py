@@ -82,11 +82,12 @@ class Line:
         return entry
 
     def _choose(self, window: list[Entry], now_s: float) -> Entry | None:
-        room_for_all = sum(entry.job.servers for entry in window) <= self._slots.idle_servers
+        room = self._slots.room
+        room_for_all = sum(entry.job.servers for entry in window) <= room
         if room_for_all and len(window) >= FLOOD:
             for entry in window:
                 entry.hurried = True
-        if window[0].hurried and window[0].job.servers <= self._slots.idle_servers:
+        if window[0].hurried and window[0].job.servers <= room:
             self.hurrying = True
             return window[0]
         set_patience(window, self._slots, self._twin, self._prices)
@@ -110,7 +111,7 @@ class Line:
 
     def _allowed(self, window: list[Entry], now_s: float) -> list[Entry]:
         """The jobs that have room, and would hardly delay the one that servers are gathered for."""
-        first, idle = self._gathering, self._slots.idle_servers
+        first, idle = self._gathering, self._slots.room
         fitting = [entry for entry in window if entry.job.servers <= idle]
         if first is None:
             return fitting

@@ -48,7 +48,7 @@ class Phased(Planner):
         self._placer.may_time = may_time
         self._twin = Twin(cluster, self._placer)
         self._line = Line(self._placer, self._twin, prices)
-        self._cut_off = self._network.cut_off()
+        self.slots.cut_off = self._network.cut_off()
         self._upkeep = Upkeep(self._network)
         self._learners = defaultdict[str, Learner](lambda: Learner(usual_profile(cluster).gbps))
         self._relearned: list[str] = []
@@ -67,7 +67,7 @@ class Phased(Planner):
                 for sender in self._network.set_link(link, gbps):
                     self._redraw(sender.node.name)
                     self._upkeep.reroute([sender.node])
-                self._cut_off = self._network.cut_off()
+                self.slots.cut_off = self._network.cut_off()
             case TimingSwitched(str(name)):
                 self._redraw(name)
             case TimingSwitched():
@@ -104,13 +104,8 @@ class Phased(Planner):
         return [] if self._line.hurrying else self._upkeep.settle()
 
     def _eligible(self) -> Iterator[Request]:
-        most = self._largest()
+        most = self.slots.largest * self.slots.width
         return self._claim_quotas(request for request in self.queue if request.accelerators <= most)
-
-    def _largest(self) -> int:
-        """The most accelerators that are up and can all reach each other."""
-        usable = self.slots.usable_by_rack
-        return self.slots.width * int(max(usable.max(), usable[~self._cut_off].sum()))
 
     def _plan(self, job: Job) -> Plan:
         sender = self._network.senders.get(job.request.name)
@@ -171,7 +166,7 @@ class Phased(Planner):
             self._upkeep.changed(sender, self._placer.applicant(job.request, job.profile))
 
     def _why_waiting(self, request: Request) -> Waiting:
-        if request.accelerators > self._largest():
+        if request.accelerators > self.slots.width * max(1, self.slots.room):
             return Waiting("slots")
         if request.tenant in self._quotas and request not in self._eligible():
             return Waiting("quota")

@@ -4,6 +4,7 @@ from bisect import insort
 from collections import Counter
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Placement
@@ -20,6 +21,7 @@ class Slots:
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
         self.idle_counts = np.array([len(servers) for servers in self.idle])
         self.usable_by_rack = self.idle_counts.copy()
+        self.cut_off = np.zeros(cluster.racks, np.bool_)  # by rack: it has no working link
         self.idle_servers = cluster.servers
         self.held = np.zeros(cluster.servers, np.bool_)  # by server: usable, and has a job
         self.changes = 0
@@ -33,6 +35,16 @@ class Slots:
     def unshared_servers(self) -> int:
         """The usable servers, less those that hold jobs smaller than a server."""
         return self.usable_servers - len(self._small_jobs)
+
+    @property
+    def room(self) -> int:
+        """The most idle servers that can all reach each other."""
+        return self._most_connected(self.idle_counts)
+
+    @property
+    def largest(self) -> int:
+        """The same of usable servers, idle or not."""
+        return self._most_connected(self.usable_by_rack)
 
     def take(self, placement: Placement) -> None:
         if len(placement.slots) < self.width:
@@ -79,6 +91,9 @@ class Slots:
 
     def whole(self, server: int) -> Placement:
         return Placement((server,), tuple(range(self.width)))
+
+    def _most_connected(self, by_rack: NDArray[np.int64]) -> int:
+        return int(max(by_rack.max(), by_rack[~self.cut_off].sum()))
 
     def _list(self, server: int) -> None:
         self.changes += 1
