@@ -46,13 +46,17 @@ class LinkLoads:
     def __init__(self) -> None:
         self._lock = asyncio.Lock()
         self._shares: dict[tuple[str, int], dict[int, float]] = {}  # by job and version
-        self._latest: Survey | None = None
+        self._latest: asyncio.Task[Survey] | None = None
 
     async def survey(self, state: State) -> Survey:
+        """A survey that outlasts its request goes on, or each retry would start another thread."""
         async with self._lock:
-            if not (self._latest and self._latest.serves_for(state)):
-                self._latest = await self._take_survey(state)
-            return self._latest
+            if self._latest:
+                await asyncio.wait([self._latest])
+                if not self._latest.exception() and self._latest.result().serves_for(state):
+                    return self._latest.result()
+            self._latest = asyncio.create_task(self._take_survey(state))
+            return await asyncio.shield(self._latest)
 
     async def _take_survey(self, state: State) -> Survey:
         cluster, marked_gbps = state.ledger.cluster, dict(state.ledger.link_gbps)
