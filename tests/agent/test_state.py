@@ -109,7 +109,7 @@ def test_a_stray_keeps_out_its_slot_and_its_own_job(state: AgentState, next_one:
 
 def test_strays_can_be_spared(state: AgentState) -> None:
     state.adopt([Survivor(ONE, (0,))])
-    assert feed(state, replace(desired(1), spare_strays=True)) == [status(RankStatus("1", 1))]
+    assert feed(state, replace(desired(1), spared=("1",))) == [status(RankStatus("1", 1))]
 
 
 def test_a_survivor_takes_its_own_version_again_and_never_an_older(state: AgentState) -> None:

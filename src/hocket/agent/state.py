@@ -166,7 +166,7 @@ class AgentState:
                 del self._ranks[name]
                 yield ForgetRank(name)
             elif not rank.exit and not rank.starting:
-                yield from self._steer(name, rank, launches.get(name), desired.spare_strays)
+                yield from self._steer(name, rank, launches.get(name), name.job in desired.spared)
         for name, launch in launches.items():
             if name in self._ranks:
                 continue
@@ -177,13 +177,13 @@ class AgentState:
                 yield StartRank(launch)
 
     def _steer(
-        self, name: RankId, rank: _Rank, launch: Launch | None, spare_strays: bool
+        self, name: RankId, rank: _Rank, launch: Launch | None, spared: bool
     ) -> Iterator[Instruction]:
         least_version = rank.version + 1 if rank.planned else rank.version
         if launch and launch.version >= least_version:
             rank.version, rank.planned = launch.version, True
             yield ApplyPlan(launch)
-        unwanted = launch.stop if launch else not spare_strays
+        unwanted = launch.stop if launch else not spared
         if unwanted and not rank.stopping:
             rank.stopping = True
             yield StopRank(name, "the scheduler says so" if launch else "it is a stray")

@@ -74,7 +74,7 @@ class Desired(Struct, frozen=True, tag=True, gc=False):
     server: int
     incarnation: str  # empty until an agent has registered
     launches: tuple[Launch, ...] = ()
-    spare_strays: bool = False  # after a restore, jobs that the backup does not know may finish
+    spared: tuple[str, ...] = ()  # after a restore, jobs that the backup had not placed may finish
 
 
 class Pong(Struct, frozen=True, tag=True):

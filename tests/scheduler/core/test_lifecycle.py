@@ -146,7 +146,7 @@ def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(sit
 
 def test_what_is_left_of_a_disbanded_gang_runs_free(site: Driver) -> None:
     job = site.run(PAIR, 0, 1)
-    site.decide(Replan(job, Plan(Turns(400, 0, 50)), None))
+    site.decide(Replan(job, TIMED, None))
     site.report(0, job, OK)
     site.do(commands.Disband(job, 1))
     (launch,) = desired(site.state, 1).launches
@@ -181,8 +181,42 @@ def test_after_a_restore_nothing_runs_again_unasked(site: Driver) -> None:
         site.report(server, found, boot="again", replaces=desired(site.state, server).incarnation)
     assert list(map(site.state_of, (alive, vanished, queued))) == ["running", "held", "held"]
     assert desired(site.state, 0).launches[0].version > 10**9
-    assert desired(site.state, 2).spare_strays and not site.state.servers[2].usable
+    assert desired(site.state, 2).spared == ("999",) and not site.state.servers[2].usable
     assert site.refusal(commands.Submit("alice", dated_key(START_S + 30), PAIR)) == "key_expired"
     assert int(site.submit(PAIR)) > 10**9
     site.do(commands.Release(queued, "admin"))
     assert (site.state_of(queued), site.state.jobs[queued].attempt) == ("queued", 1)
+
+
+def come_back(site: Driver, server: int, job: str | None = None, attempt: int = 1) -> None:
+    void = desired(site.state, server).incarnation
+    site.report(server, job, boot="again", replaces=void, attempt=attempt)
+
+
+def test_a_held_job_is_not_released_while_it_may_be_running(site: Driver) -> None:
+    job = site.submit(PAIR)
+    site.do(commands.Restored(int(START_S) + 60))
+    for server, found in enumerate([None, None, job, None]):
+        assert site.refusal(commands.Release(job, "admin")) == "conflict"
+        come_back(site, server, found)
+    assert site.refusal(commands.Release(job, "admin")) == "conflict"
+    site.report(2, job, OK, boot="again")
+    assert site.refusal(commands.Release(job, "admin")) is None
+
+
+def test_a_held_job_that_is_cancelled_is_stopped_and_only_then_ends(site: Driver) -> None:
+    running, idle, restarted = site.submit(PAIR), site.submit(PAIR), site.run(RESTARTING, 0, 1)
+    jobs = running, idle, restarted
+    site.do(commands.Restored(int(START_S) + 60), commands.Cancel(restarted, "alice"))
+    come_back(site, 0, running)
+    come_back(site, 1)
+    come_back(site, 2, restarted, attempt=2)
+    assert [desired(site.state, server).spared for server in (0, 2)] == [(running,), ()]
+    site.do(commands.Cancel(running, "alice"), commands.Cancel(idle, "alice"))
+    assert site.state.changes.servers == {0} and not desired(site.state, 0).spared
+    assert list(map(site.state_of, jobs)) == ["held"] * 3
+    site.do(commands.Fence(3, desired(site.state, 3).incarnation, "off"))
+    assert list(map(site.state_of, jobs)) == ["held", "cancelled", "held"]
+    site.report(0, running, OK, boot="again")
+    site.report(2, restarted, OK, boot="again", attempt=2)
+    assert list(map(site.state_of, jobs)) == ["cancelled"] * 3

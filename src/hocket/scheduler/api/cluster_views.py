@@ -21,7 +21,7 @@ async def servers(state: State) -> api.ServerList:
             reason=server.fenced or server.drained or "",
             busy_slots=server.busy_slots,
             jobs=[rank.job for rank in server.ranks],
-            strays=server.strays,
+            strays=len(server.strays),
             replica=None if server.replica is None else names(server.replica),
         )
         async for some in in_slices(enumerate(state.servers))

@@ -24,6 +24,8 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.state == "queued":
         yield _waiting(job, why.explanation, cluster)
+    elif job.state == "held" and job.cancelled:
+        yield f"Job {job.job} is cancelled, and ends once no server can be running it any more."
     elif job.state == "held":
         yield f"Job {job.job} is held: {job.reason}."
         yield f"An operator decides, with `hocket release {job.job}` or `hocket cancel {job.job}`."

@@ -7,6 +7,8 @@ An attempt is over only when every rank is proven gone, by its agent or by a fen
 frees a slot, or lets the next attempt begin, for any other reason.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from hocket.model.api import Done, JobState
@@ -27,8 +29,11 @@ def cancel(state: State, command: Cancel) -> None:
         return
     reason = f"{command.by} cancelled it"
     job = replace(job, cancelled=True, reason=reason)
+    state.changes.servers |= state.astray_on(job.id)
     if job.is_placed:
         _stop(state, job, reason)
+    elif job.state == "held" and (doubt := _doubt(state, job)):
+        _hold_cancelled(state, job, doubt)
     else:
         state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
         _finish(state, job, "cancelled")
@@ -38,10 +43,30 @@ def release(state: State, command: Release) -> Done:
     job = state.job(command.job)
     if job.state != "held":
         raise Refused("conflict", f"job {job.id} is {job.state}, not held")
+    if doubt := _doubt(state, job):
+        raise Refused("conflict", f"job {job.id} cannot be released yet, because {doubt}")
     beyond_any_that_ran = max(job.attempt, job.spec.restarts + 1)
     job = replace(job, restored=False, attempt=beyond_any_that_ran)
     _queue(state, job, f"was released by {command.by}")
     return Done(f"Job {job.id} is queued.")
+
+
+def finish_held(state: State, job_ids: Iterable[str]) -> None:
+    for job in filter(None, map(state.by_state["held"].get, job_ids)):
+        if job.cancelled and not _doubt(state, job):
+            _finish(state, job, "cancelled")
+
+
+def _doubt(state: State, job: Job) -> str | None:
+    """Why an attempt that a restore has forgotten may still be running."""
+    if servers := state.astray_on(job.id):
+        return f"it still runs on {state.server_name(min(servers))}"
+    if state.unheard:
+        name = state.server_name(min(state.unheard))
+        return (
+            f"it may be running on {name}, which has not reported or been fenced since the restore"
+        )
+    return None
 
 
 def rank_started(state: State, number: int, rank: Rank) -> None:
@@ -141,7 +166,10 @@ def _end_attempt(state: State, job: Job) -> None:
     job = replace(job, peers=())
     state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
     state.changes.ended.append(job.id)
-    if job.cancelled:
+    may_have_restarted = job.restored and job.attempt <= job.spec.restarts
+    if job.cancelled and may_have_restarted and (doubt := _doubt(state, job)):
+        _hold_cancelled(state, job, doubt)
+    elif job.cancelled:
         _finish(state, job, "cancelled")
     elif job.state != "stopping":
         _finish(state, replace(job, exit_code=0), "succeeded")
@@ -156,6 +184,11 @@ def _end_attempt(state: State, job: Job) -> None:
 def hold(state: State, job: Job) -> None:
     held = replace(job, state="held", reason=HELD_REASON, plan=Plan())
     state.put_job(held, f"is held, because {HELD_REASON}")
+
+
+def _hold_cancelled(state: State, job: Job, doubt: str) -> None:
+    held = replace(job, state="held", plan=Plan())
+    state.put_job(held, f"is cancelled, but held for now, because {doubt}")
 
 
 def _queue(state: State, job: Job, event: str) -> None:

@@ -9,7 +9,7 @@ from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.core.presence import disowned
+from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import Server
 from hocket.scheduler.core.state import State
 
@@ -65,7 +65,7 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
     if server.ranks or server.strays:
         raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
-    state.put_server(command.server, replace(disowned(state, server), removed=True))
+    account_for(state, command.server, replace(disowned(state, server), removed=True))
     return Done(f"{name} is removed, and its agent is no longer let in.")
 
 

@@ -16,9 +16,12 @@ _FENCED = Exit("lost", detail="its server was fenced")
 def desired(state: State, number: int) -> Desired:
     server, ledger = state.servers[number], state.ledger
     launches = tuple(_launch(state, rank) for rank in server.ranks)
-    return Desired(
-        ledger.epoch, ledger.position, number, server.incarnation, launches, server.spare_strays
-    )
+    spared = tuple(job for job in server.strays if server.restored and not _cancelled(state, job))
+    return Desired(ledger.epoch, ledger.position, number, server.incarnation, launches, spared)
+
+
+def _cancelled(state: State, job_id: str) -> bool:
+    return job_id in state.jobs and state.jobs[job_id].cancelled
 
 
 def _launch(state: State, rank: Rank) -> Launch:
@@ -43,7 +46,7 @@ def has_news(server: Server, replica: int, status: Status) -> bool:
     if status.incarnation != server.incarnation:
         return status.replaces == server.incarnation and not server.removed
     progress = any(seen and (seen.exit or not rank.started) for rank, seen in _pair(server, status))
-    strays_gone = bool(server.strays) and not _strays(server, status)
+    strays_gone = bool(server.strays) and not _strays(server, status).issuperset(server.strays)
     return server.replica != replica or progress or strays_gone
 
 
@@ -55,9 +58,11 @@ def report(state: State, command: Reported) -> None:
     booted = status.incarnation != server.incarnation
     if booted:
         server = _register(state, number, status)
-    if not _strays(server, status):
-        server = replace(server, strays=0, spare_strays=False)
-    state.put_server(number, replace(server, replica=command.replica))
+    strays = tuple(filter(_strays(server, status).__contains__, server.strays))
+    restored = server.restored and bool(strays)
+    account_for(
+        state, number, replace(server, replica=command.replica, strays=strays, restored=restored)
+    )
     for rank, seen in _pair(server, status):
         if seen is None:
             if booted:
@@ -69,19 +74,27 @@ def report(state: State, command: Reported) -> None:
             lifecycle.rank_gone(state, number, rank, seen.exit, command.losses.get(rank.job, 0.0))
 
 
+def account_for(state: State, number: int, server: Server) -> None:
+    """Store a server of which more is known, and end the cancellations that waited for that."""
+    old = state.servers[number]
+    state.put_server(number, server)
+    if not state.unheard:
+        lifecycle.finish_held(state, list(state.by_state["held"]) if old.unheard else old.strays)
+
+
 def _register(state: State, number: int, status: Status) -> Server:
     server = state.servers[number]
     strays = _strays(server, status)
     state.changes.notes.append(
         f"The agent of {state.server_name(number)} registered as {status.incarnation}, "
-        f"with {len(status.ranks)} ranks of which {strays} are strays."
+        f"with {len(status.ranks)} ranks of which {len(strays)} are strays."
     )
     return replace(
         server,
         incarnation=status.incarnation,
         address=status.address,
         first_port=status.first_port,
-        strays=strays,
+        strays=tuple(sorted(strays)),
         fenced=None,
     )
 
@@ -91,9 +104,9 @@ def _pair(server: Server, status: Status) -> list[tuple[Rank, RankStatus | None]
     return [(rank, seen.get((rank.job, rank.attempt))) for rank in server.ranks]
 
 
-def _strays(server: Server, status: Status) -> int:
+def _strays(server: Server, status: Status) -> set[str]:
     alive = {(rank.job, rank.attempt) for rank in status.ranks if rank.exit is None}
-    return len(alive - {(rank.job, rank.attempt) for rank in server.ranks})
+    return {job for job, _ in alive - {(rank.job, rank.attempt) for rank in server.ranks}}
 
 
 def detach(state: State, command: Detached) -> None:
@@ -113,7 +126,7 @@ def fence(state: State, command: Fence) -> Done:
     server = state.servers[number]
     if server.incarnation != command.incarnation:
         raise Refused("conflict", f"{name} has just registered or been fenced; look again")
-    state.put_server(number, replace(disowned(state, server), fenced=command.reason))
+    account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for rank in server.ranks:
         lifecycle.rank_gone(state, number, rank, _FENCED)
     return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")
@@ -122,4 +135,4 @@ def fence(state: State, command: Fence) -> Done:
 def disowned(state: State, server: Server) -> Server:
     """The server under an incarnation that no agent has, so that all earlier reports are void."""
     void = f"void {state.ledger.epoch} {state.ledger.position}"
-    return replace(server, incarnation=void, replica=None, strays=0, spare_strays=False)
+    return replace(server, incarnation=void, replica=None, strays=(), restored=False)

@@ -106,8 +106,8 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     first_port: int = 0
     replica: int | None = None  # the one its agent is connected to
     ranks: tuple[Rank, ...] = ()
-    strays: int = 0
-    spare_strays: bool = False
+    strays: tuple[str, ...] = ()  # jobs that run here, though the log has no such rank
+    restored: bool = False  # from a restore until it is known to have no strays
     drained: str | None = None  # the reason
     fenced: str | None = None  # the reason
     removed: bool = False
@@ -125,6 +125,11 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def usable(self) -> bool:
         return self.state == "up" and not self.strays
+
+    @property
+    def unheard(self) -> bool:
+        """Since a restore, so that anything may be running on it."""
+        return self.restored and not self.strays and not self.removed
 
     @property
     def busy_slots(self) -> int:

@@ -20,7 +20,7 @@ def begin_again(state: State, command: Restored) -> None:
     ledger.restored_s = command.at_s
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
-        state.put_server(number, replace(disowned(state, server), spare_strays=True))
+        state.put_server(number, replace(disowned(state, server), restored=True))
     for job in list(state.by_state["queued"].values()):
         hold(state, job)
     for job in list(state.placed()):

@@ -38,6 +38,8 @@ class State:
         self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
         self.partly_gone: set[str] = set()  # jobs that could be disbanded
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
+        self.unheard: set[int] = set()  # servers
+        self.strays: dict[int, tuple[str, ...]] = {}  # by server, where there are any
         self.census = Census()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
         self.active_bytes = 0
@@ -57,6 +59,9 @@ class State:
     def placed(self) -> Iterator[Job]:
         for name in PLACED:
             yield from self.by_state[name].values()
+
+    def astray_on(self, job_id: str) -> set[int]:
+        return {number for number, jobs in self.strays.items() if job_id in jobs}
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
@@ -97,6 +102,10 @@ class State:
             self.attached[old.replica].discard(number)
         if server.replica is not None:
             self.attached[server.replica].add(number)
+        (self.unheard.add if server.unheard else self.unheard.discard)(number)
+        self.strays.pop(number, None)
+        if server.strays:
+            self.strays[number] = server.strays
         rack, width = (
             self.ledger.cluster.rack_of[number],
             self.ledger.cluster.accelerators_per_server,
