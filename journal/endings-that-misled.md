@@ -21,6 +21,22 @@ that was away. If the job had ended or restarted meanwhile, it stopped with an e
 rest of that attempt's output, though the log could be read. It now tries once more. A log that is
 really lost takes one more timeout to give up.
 
+## Logs that misled
+
+An independent check then found four wrong answers from `hocket logs`, none with a word of warning.
+
+- `--tail` read one page, and pages end where segments do. Asked for 5,000 lines it gave 1,311, and
+  asked for 10 it gave 696. It now reads twice as far back until it has enough, and prints the very
+  pages that it counted, since a second reading would find a longer log.
+- A log of 80 MB began in the middle of line 167,773, because the oldest segment had been dropped.
+  Every jump in the offsets is now noted, with its size.
+- Without `--follow` it read until a page was empty, which for a job that prints every millisecond
+  had not happened after 20 s. It now stops at the size that the first page reported.
+- A log that was wiped or pruned read as an empty one. The agent now says when it has no such folder.
+  But neither has a rank that never started, and the scheduler keeps only a count of the ranks that
+  did, for the latest attempt. So it is an error if all had started and this one has ended, and an
+  empty log if none had. Otherwise the page is marked as missing, and the command notes that.
+
 ## Seen and left
 
 - An operator's change has no key. If a paused replica holds the first try of a `drain`, and the

@@ -94,5 +94,5 @@ def test_a_log_is_followed_past_a_server_that_is_lost(hocket: Shell, lab: Lab) -
         lab.power_off(rank.server)
         eventually(lambda: f"Nothing is heard from {rank.server_name}" in hocket.why(job))
         hocket.run(f"fence {rank.server_name}")
-        assert [page.data for page in pages] == [b"try 2\n"]
+        assert [(page.data, page.missing) for page in pages] == [(b"", True), (b"try 2\n", False)]
     lab.start()

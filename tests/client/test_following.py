@@ -1,4 +1,4 @@
-"""Following a log, against scripted answers."""
+"""Reading and following a log, against scripted answers."""
 
 import ssl
 from types import SimpleNamespace
@@ -23,7 +23,7 @@ def follow(*answers: object) -> list[bytes]:
 
 
 def last_page(attempt: int, data: bytes) -> LogPage:
-    return LogPage(attempt, data, 0, len(data), complete=True)
+    return LogPage(attempt, data, 0, len(data), len(data), complete=True)
 
 
 def test_a_job_that_ends_while_the_scheduler_is_away_is_followed_to_its_end() -> None:
@@ -38,3 +38,18 @@ def test_a_restart_while_the_scheduler_is_away_costs_no_output() -> None:
 def test_a_log_that_stays_out_of_reach_is_given_up() -> None:
     with pytest.raises(Unavailable):
         follow(RUNNING, OUTAGE, SUCCEEDED, OUTAGE, SUCCEEDED)
+
+
+def test_an_attempt_that_is_given_up_leaves_a_page_that_says_so() -> None:
+    answers = RUNNING, OUTAGE, RESTARTED, OUTAGE, RESTARTED, RESTARTED, last_page(2, b"second")
+    with patch.object(Caller, "call", side_effect=answers):
+        pages = Client(["https://replica:1"], ssl.create_default_context()).follow_log("1")
+        assert [(page.attempt, page.missing) for page in pages] == [(1, True), (2, False)]
+
+
+def test_reading_ends_where_the_log_did_when_it_was_asked_for() -> None:
+    answers = LogPage(1, b"ab", 0, 2, 3, complete=False), LogPage(1, b"c", 2, 3, 9, complete=False)
+    with patch.object(Caller, "call", side_effect=answers) as call:
+        pages = Client(["https://replica:1"], ssl.create_default_context()).read_log("1")
+        assert tuple(pages) == answers
+    assert call.call_args.args[1].limit_bytes == 1

@@ -126,7 +126,7 @@ class ProcessRunner:
         folder = self._host.disk.log_folder(RankId(request.job, request.attempt))
         limit_bytes = max(0, min(request.limit_bytes, MAX_LOG_CHUNK_BYTES))
         chunk = await asyncio.to_thread(read_log, folder, request.offset, limit_bytes)
-        return LogChunk(request.request, *chunk)
+        return LogChunk(request.request, *chunk, not await asyncio.to_thread(folder.exists))
 
     def _unused_mark(self) -> int:
         used = {rank.mark for rank in self._ranks.values()}

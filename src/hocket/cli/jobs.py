@@ -1,25 +1,22 @@
 """The commands that follow a job through its life."""
 
-import codecs
 import math
 import shlex
-import sys
 import textwrap
 import time
-from collections.abc import Iterable
+from itertools import chain
 from typing import Annotated, Literal
 
-import msgspec
 import typer
 from typer import Option
 
+from hocket.cli.log_pages import print_log, read_tail
 from hocket.cli.options import JobId, JobIds, SiteFolder, duration_s
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
 from hocket.client import Client
 from hocket.model import words
-from hocket.model.api import FINISHED, JobDetail, JobQuery, JobState, JobSummary, LogPage
+from hocket.model.api import FINISHED, JobDetail, JobQuery, JobState, JobSummary
 from hocket.model.errors import HocketError
-from hocket.model.messages import MAX_LOG_CHUNK_BYTES
 
 JOBS_A_PAGE = 1000
 
@@ -104,9 +101,13 @@ def logs(
         if not detail.attempt and not follow:
             note(f"Job {job} is {detail.state}, and has no log.")
             return
-        offset = _tail_offset(client, job, rank, attempt, tail) if tail and detail.attempt else 0
         read = client.follow_log if follow else client.read_log
-        print_log(read(job, rank, attempt, offset), as_json)
+        if tail and detail.attempt:
+            offset, pages = read_tail(client, job, rank, attempt, tail)
+            rest = read(job, rank, pages[-1].attempt, pages[-1].next_offset) if follow else ()
+            print_log(chain(pages, rest), as_json, offset)
+        else:
+            print_log(read(job, rank, attempt), as_json)
 
 
 def wait(
@@ -148,26 +149,6 @@ def cancel(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> No
 def exit_as(job: JobSummary) -> None:
     if job.state != "succeeded":
         raise JobFailed(job)
-
-
-def print_log(pages: Iterable[LogPage], as_json: bool) -> None:
-    """As JSON, each part of the log is one line."""
-    decoder = codecs.getincrementaldecoder("utf-8")("replace")
-    attempt = None
-    for page in pages:
-        if attempt not in (None, page.attempt):
-            note(f"The job was restarted. This is attempt {page.attempt}.")
-        attempt, data = page.attempt, page.data
-        if as_json and data:
-            part = {"attempt": attempt, "offset": page.offset, "text": decoder.decode(data)}
-            data = msgspec.json.encode(part) + b"\n"
-        sys.stdout.buffer.write(data)
-        sys.stdout.buffer.flush()
-
-
-def _tail_offset(client: Client, job: str, rank: int, attempt: int | None, lines: int) -> int:
-    page = next(client.read_log(job, rank, attempt, -MAX_LOG_CHUNK_BYTES))
-    return page.next_offset - sum(map(len, page.data.splitlines(keepends=True)[-lines:]))
 
 
 def _printable(text: str) -> str:

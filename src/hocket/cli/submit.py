@@ -8,7 +8,8 @@ import msgspec
 import typer
 from typer import Option
 
-from hocket.cli.jobs import exit_as, print_log
+from hocket.cli.jobs import exit_as
+from hocket.cli.log_pages import print_log
 from hocket.cli.options import SiteFolder, duration_s
 from hocket.cli.output import AsJson, note, print_json
 from hocket.client import Client, JobSpec, OutcomeUnknown, new_key

@@ -10,6 +10,7 @@ from hocket.client.caller import Caller
 from hocket.client.errors import OutcomeUnknown, Refused, StillRunning, Unavailable
 from hocket.client.replica import Replica
 from hocket.model import api, routes
+from hocket.model.messages import MAX_LOG_CHUNK_BYTES
 from hocket.model.routes import Gives, Route, Takes
 from hocket.model.spec import JobSpec, new_key
 from hocket.site.config import find_site
@@ -100,12 +101,13 @@ class Client:
         self, job: str, rank: int = 0, attempt: int | None = None, offset: int = 0
     ) -> Iterator[api.LogPage]:
         """What one of the job's servers has logged so far. A negative offset is from the end."""
-        while True:
-            page = self.call(routes.LOG, api.LogQuery(rank, attempt, offset), job=job)
-            yield page
-            if page.complete or not page.data:
-                return
-            attempt, offset = page.attempt, page.next_offset
+        page = self.call(routes.LOG, api.LogQuery(rank, attempt, offset), job=job)
+        end = page.size_bytes
+        yield page
+        while page.data and page.next_offset < end:
+            limit_bytes = min(end - page.next_offset, MAX_LOG_CHUNK_BYTES)
+            query = api.LogQuery(rank, page.attempt, page.next_offset, limit_bytes)
+            yield (page := self.call(routes.LOG, query, job=job))
 
     def follow_log(
         self, job: str, rank: int = 0, attempt: int | None = None, offset: int = 0
@@ -159,7 +161,7 @@ class Client:
             try:
                 for page in self.read_log(job, rank, attempt, offset):
                     offset = page.next_offset
-                    if page.data:
+                    if page.data or (page.missing and page.complete):
                         yield page
                         pauses_s = _pauses_s()
                     if page.complete:
@@ -168,9 +170,10 @@ class Client:
                 status = self._status_through_outage(job)
                 goes_on = status.attempt > attempt or status.state in ("queued", "held")
                 if moved_on or not isinstance(refusal, Unavailable):
-                    if goes_on:
-                        return
-                    raise
+                    if not goes_on:
+                        raise
+                    yield api.LogPage(attempt, b"", offset, offset, offset, True, missing=True)
+                    return
                 moved_on = goes_on or status.state in api.FINISHED
             time.sleep(next(pauses_s))
 

@@ -210,9 +210,11 @@ class Why(Struct, frozen=True):
 class LogPage(Struct, frozen=True):
     attempt: int
     data: bytes
-    offset: int
+    offset: int  # past the one asked for if output has been dropped
     next_offset: int
+    size_bytes: int  # the offset of the log's end
     complete: bool  # this attempt's rank is gone and this is the end of its log
+    missing: bool = False  # the rank may have printed more, which cannot be had
 
 
 class LoopSample(Struct, frozen=True):

@@ -145,12 +145,13 @@ class Telemetry(Struct, frozen=True, tag=True):
 
 
 class LogChunk(Struct, frozen=True, tag=True):
-    """Part of what a rank's processes wrote. A log that is not there has size 0."""
+    """Part of what a rank's processes wrote."""
 
     request: Natural
     offset: Natural  # of `data`; past the one asked for if older output has been dropped
     data: Annotated[bytes, Meta(max_length=MAX_LOG_CHUNK_BYTES)]
     size_bytes: Natural  # the offset of the log's end
+    missing: bool = False  # the server has no such log, not even an empty one
 
 
 ToAgent = Desired | Pong | NewEpoch | ReadLog

@@ -137,7 +137,7 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     if (placement := dict(job.placements).get(attempt)) is None:
         if query.attempt:
             raise Refused("not_found", f"no log is known of attempt {attempt} of job {job.id}")
-        return api.LogPage(attempt, b"", 0, 0, complete=job.is_finished)
+        return api.LogPage(attempt, b"", 0, 0, 0, complete=job.is_finished)
 
     number = placement.servers[query.rank]
     rank = state.servers[number].rank_of(job.id)
@@ -145,8 +145,13 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes)
     if (chunk := await call.replica.read_log(number, read)) is None:
         raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
-    end = chunk.offset + len(chunk.data)
-    return api.LogPage(attempt, chunk.data, chunk.offset, end, gone and end >= chunk.size_bytes)
+    is_latest = attempt == job.attempt
+    if chunk.missing and gone and is_latest and job.started_ranks == len(placement.servers):
+        raise Refused("not_found", f"{state.server_name(number)} no longer has the log")
+    may_have_run = rank.started if rank and not gone else not is_latest or job.started_ranks > 0
+    end, missing = chunk.offset + len(chunk.data), chunk.missing and may_have_run
+    complete = gone and end >= chunk.size_bytes
+    return api.LogPage(attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing)
 
 
 def summary(job: Job) -> api.JobSummary:

@@ -76,8 +76,10 @@ async function logCard(job, rank) {
     job.ranks.map((each, index) =>
       h("option", { value: index, selected: index === Number(rank) }, each.server_name)));
   try {
-    const text = logText(await get(`jobs/${job.job}/log`, { rank, offset: -LOG_BYTES }));
-    return card("Log", servers, text ? h("div.log", h("pre", text)) : empty("Nothing is logged."));
+    const page = await get(`jobs/${job.job}/log`, { rank, offset: -LOG_BYTES });
+    const text = logText(page);
+    return card("Log", servers, text ? h("div.log", h("pre", text))
+      : empty(page.missing ? "The server has no log of it." : "Nothing is logged."));
   } catch (problem) {
     return card("Log", servers, empty(`The log cannot be read: ${problem.message}.`));
   }

@@ -1,0 +1,57 @@
+"""A job's log, from the pages in which it comes to the terminal."""
+
+import codecs
+import sys
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from hocket.cli.output import note
+from hocket.client import Client
+from hocket.model.api import LogPage
+from hocket.model.messages import MAX_LOG_CHUNK_BYTES
+
+
+def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
+    """Notes all that is lacking from the offset on. As JSON, each part of the log is one line."""
+    decoder = codecs.getincrementaldecoder("utf-8")("replace")
+    attempt = None
+    for page in pages:
+        if attempt not in (None, page.attempt):
+            note(f"The job was restarted. This is attempt {page.attempt}.")
+            offset = 0
+        if page.offset > offset:
+            note(f"The server has dropped {page.offset - offset:,} bytes of output here.")
+        if page.missing:
+            note(f"Whatever else attempt {page.attempt} printed is missing, or out of reach.")
+        attempt, offset, data = page.attempt, page.next_offset, page.data
+        if as_json and data:
+            part = {"attempt": attempt, "offset": page.offset, "text": decoder.decode(data)}
+            data = msgspec.json.encode(part) + b"\n"
+        sys.stdout.buffer.write(data)
+        sys.stdout.buffer.flush()
+
+
+def read_tail(
+    client: Client, job: str, rank: int, attempt: int | None, lines: int
+) -> tuple[int, list[LogPage]]:
+    """Where the last lines begin, and their pages. If too few are kept, 0 and all that are."""
+    back_bytes = MAX_LOG_CHUNK_BYTES
+    while True:
+        pages = list(client.read_log(job, rank, attempt, -back_bytes))
+        text = b"".join(page.data for page in pages).removesuffix(b"\n")
+        if text.count(b"\n") >= lines:
+            pages = _without_first(len(text.rsplit(b"\n", lines)[0]) + 1, pages)
+            return pages[0].offset, pages
+        if pages[0].size_bytes - pages[0].offset < back_bytes:
+            return 0, pages
+        back_bytes *= 2
+
+
+def _without_first(size_bytes: int, pages: list[LogPage]) -> list[LogPage]:
+    first, *rest = pages
+    while size_bytes >= len(first.data):
+        size_bytes -= len(first.data)
+        first, *rest = rest
+    return [replace(first, data=first.data[size_bytes:], offset=first.offset + size_bytes), *rest]
