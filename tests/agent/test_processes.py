@@ -99,6 +99,20 @@ def test_a_job_that_saves_its_work_in_a_shutdown_has_not_succeeded(scheduler: Sc
     keeper.terminate()
     assert scheduler.exit_of("1").cause == "lost"
     assert scheduler.log("1").endswith("saved\n")
+    eventually(lambda: not is_alive(keeper))
+
+
+def test_a_lingering_keeper_ends_in_a_shutdown_and_leaves_the_exit_on_disk(
+    agent: AgentProcess, scheduler: Scheduler
+) -> None:
+    scheduler.desire(launch("1", "echo $PPID; exit 6"))
+    [keeper] = processes_of(scheduler, "1")
+    scheduler.exit_of("1")
+    agent.kill()
+    keeper.terminate()
+    eventually(lambda: not is_alive(keeper))
+    agent.start(scheduler)
+    assert scheduler.exit_of("1").code == 6
 
 
 @pytest.mark.usefixtures("agent")

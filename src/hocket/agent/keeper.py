@@ -12,8 +12,8 @@ It holds all that an agent needs in open files, which a later agent opens again 
     CHANNEL  the memory shared with the job's gates
 
 Its one command is STOP: warn the job, wait, then kill what is left. SIGTERM, which a shutdown
-sends, does the same, but the job then counts as lost however well it exits. It imports the
-standard library only, to start quickly and stay small.
+sends, does the same, but the job then counts as lost however well it exits, and the keeper
+does not linger. It imports the standard library only, to start quickly and stay small.
 """
 
 import json
@@ -92,7 +92,7 @@ class Keeper:
         while self._reap():
             for target in signal_targets() | _children():  # a child may keep changing its group
                 _signal(target, signal.SIGKILL)
-            signal.sigtimedwait(SIGNALS, _LOOK_AGAIN_S)
+            signal.sigtimedwait([signal.SIGCHLD], _LOOK_AGAIN_S)
         copier.join(_FLUSH_S)
         return self._failure or Outcome(cause="exited", code=0, detail="")
 
@@ -124,7 +124,7 @@ class Keeper:
                 _signal(target, self._orders["warning_signal"])
                 _signal(target, signal.SIGCONT)
                 warned.add(target)
-            signal.sigtimedwait(SIGNALS, _LOOK_AGAIN_S)
+            signal.sigtimedwait([signal.SIGCHLD], _LOOK_AGAIN_S)
 
     def _reap(self) -> bool:
         """Collects the dead. False once no descendant is left."""
@@ -204,13 +204,15 @@ def main() -> None:
     adopt_orphans()
     os.closerange(CHANNEL + 1, os.sysconf("SC_OPEN_MAX"))
     orders = json.loads(os.pread(RECORD, os.fstat(RECORD).st_size, 0))
-    outcome = json.dumps(Keeper(orders).run()).encode() + b"\n"
+    outcome = Keeper(orders).run()
+    line = json.dumps(outcome).encode() + b"\n"
     remove_channel(mark)
-    os.write(RECORD, outcome)
+    os.write(RECORD, line)
     _ring()
     with suppress(OSError):
-        os.write(os.open(orders["record_file"], os.O_WRONLY | os.O_APPEND | os.O_SYNC), outcome)
-    time.sleep(_LINGER_S)
+        os.write(os.open(orders["record_file"], os.O_WRONLY | os.O_APPEND | os.O_SYNC), line)
+    if outcome["cause"] != "lost":  # else it has had its SIGTERM
+        signal.sigtimedwait([signal.SIGTERM], _LINGER_S)
 
 
 if __name__ == "__main__":
