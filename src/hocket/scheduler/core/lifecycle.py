@@ -52,7 +52,8 @@ def release(state: State, command: Release) -> Done:
 
 
 def finish_held(state: State, job_ids: Iterable[str]) -> None:
-    for job in filter(None, map(state.by_state["held"].get, job_ids)):
+    """In an order that does not depend on whether the state came from a snapshot."""
+    for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
         if job.cancelled and not _doubt(state, job):
             _finish(state, job, "cancelled")
 

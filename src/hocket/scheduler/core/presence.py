@@ -79,7 +79,7 @@ def account_for(state: State, number: int, server: Server) -> None:
     old = state.servers[number]
     state.put_server(number, server)
     if not state.unheard:
-        lifecycle.finish_held(state, list(state.by_state["held"]) if old.unheard else old.strays)
+        lifecycle.finish_held(state, state.by_state["held"] if old.unheard else old.strays)
 
 
 def _register(state: State, number: int, status: Status) -> Server:
