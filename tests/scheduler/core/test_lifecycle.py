@@ -149,6 +149,7 @@ def test_what_is_left_of_a_disbanded_gang_runs_free(site: Driver) -> None:
     site.decide(Replan(job, TIMED, None))
     site.report(0, job, OK)
     site.do(commands.Disband(job, 1))
+    site.decide(Replan(job, TIMED, None))  # which was on its way
     (launch,) = desired(site.state, 1).launches
     assert (launch.plan.turns, launch.version) == (None, 3)
 

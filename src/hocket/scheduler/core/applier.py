@@ -21,7 +21,7 @@ def carry_out(state: State, command: Decided) -> None:
     match command.decision, state.jobs.get(command.decision.job):
         case Start() as start, Job(state="queued") as job:
             _start(state, job, start)
-        case Replan() as replan, Job(is_placed=True) as job:
+        case Replan() as replan, Job(is_placed=True, disbanded=False) as job:
             _replan(state, job, replan)
 
 

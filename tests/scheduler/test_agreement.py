@@ -1,0 +1,132 @@
+"""The real state machine and the real planner, while users, agents and operators act at random.
+
+The planner knows only the facts that it is sent. It must still agree with a new planner that is
+briefed from a snapshot, and it must never leave an idle cluster waiting.
+"""
+
+import itertools
+from random import Random
+
+import pytest
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile
+from hocket.model.messages import Exit, RankStatus, Status
+from hocket.model.planning import Fact, Policy
+from hocket.model.spec import JobSpec
+from hocket.planner.planner import Planner
+from hocket.planner.policies import make_planner
+from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.commands import Command, Entry, Proposal
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import State
+from tests.scheduler.core.driver import OK, START_S
+from tests.scheduler.invariants import loaded, validate
+
+SEEDS = 20
+TENANTS = "vision", "speech"
+ENDS = (*[None] * 6, OK, OK, OK, Exit("exited", 1))
+
+
+class Site:
+    def __init__(self, random: Random, policy: Policy) -> None:
+        self.state, self.now_s = State(), START_S
+        self._random, self._policy = random, policy
+        self._names = map(str, itertools.count())
+        self._facts: list[Fact] = []
+        self.cluster = Cluster.regular(random.randint(1, 4), random.randint(1, 4), spines=2)
+        self.do(commands.Found(self.cluster))
+        self.planner, self._facts = self.briefed(self.state), []
+
+    def briefed(self, state: State) -> Planner:
+        planner = make_planner(self._policy, self.cluster)
+        for fact in briefing(state):
+            planner.tell(fact)
+        return planner
+
+    def do(self, *some: Command) -> None:
+        position, proposals = self.state.ledger.position + 1, tuple(Proposal(0, c) for c in some)
+        self._facts += apply(self.state, Entry(1, position, 0, self.now_s, proposals)).facts
+        validate(self.state)
+
+    def think(self) -> list[Command]:
+        facts, self._facts = self._facts, []
+        for fact in facts:
+            self.planner.tell(fact)
+        generation = self.state.ledger.generation
+        return [commands.Decided(generation, one) for one in self.planner.decide(self.now_s)]
+
+    def settle(self) -> None:
+        for _ in range(100):
+            self.do(*self.think())
+            if not (self._facts or self.planner.busy):
+                return
+        pytest.fail("the planner never rests")
+
+    def report(self, number: int, ends: tuple[Exit | None, ...]) -> Command:
+        server, choose = self.state.servers[number], self._random.choice
+        ranks = tuple(RankStatus(rank.job, rank.attempt, choose(ends)) for rank in server.ranks)
+        boot = server.incarnation if server.state in ("up", "drained") else next(self._names)
+        return commands.Reported(number, 0, Status(boot, server.incarnation, "host", 9000, ranks))
+
+    def anything(self) -> Command:
+        random, choose = self._random, self._random.choice
+        server, tenant = random.randrange(self.cluster.servers), choose(TENANTS)
+        spec = JobSpec(
+            ("train",),
+            choose([1, 4, 16, 8 * random.randint(1, self.cluster.servers)]),
+            declared=Profile(200, 0.4, 400),
+            priority=choose([0, 0, 3]),
+            tenant=tenant,
+            restarts=choose([0, 2]),
+            time_limit_s=choose([None, 86_400]),
+        )
+        link = random.randrange(len(self.cluster.link_gbps))
+        options: list[Command] = [
+            *[commands.Submit("alice", next(self._names), spec)] * 3,
+            *[self.report(server, ENDS)] * 8,
+            *(commands.Disband(job, self.state.jobs[job].attempt) for job in self._partly_gone()),
+            commands.Cancel(choose([*self.state.jobs, "0"]), "alice"),
+            commands.Detached(0, (server,)),
+            commands.Fence(server, self.state.servers[server].incarnation, "off"),
+            commands.Drain(server, choose([None, None, "fan"])),
+            commands.SetLink(link, choose([None, 0.0])),
+            commands.SetQuota(tenant, choose([None, 8, 32])),
+            commands.SwitchTiming(None, choose([True, False])),
+        ]
+        return choose(options)
+
+    def _partly_gone(self) -> list[str]:
+        return sorted(self.state.partly_gone) * 4
+
+
+def beliefs(planner: Planner) -> object:
+    placements = {name: job.placement for name, job in planner.running.items()}
+    waiting = {request.name: planner.within_quota(request) for request in planner.queue}
+    return placements, waiting, planner.slots.idle, planner.slots.free_accelerators
+
+
+@pytest.mark.parametrize("policy", ["hocket", "best-fit"])
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_the_planner_agrees_with_the_state_and_never_stalls(policy: Policy, seed: int) -> None:
+    site = Site(random := Random(seed), policy)
+    for step in range(200):
+        site.now_s += random.choice([0, 1, 300])
+        decided = site.think()
+        site.do(site.anything(), *decided, site.anything())
+        if step % 10 == 0:
+            site.settle()
+            fresh = site.briefed(loaded(snapshot.encode(site.state)))
+            assert beliefs(site.planner) == beliefs(fresh)
+            assert site.state.ledger.timing or not any(j.plan.turns for j in site.state.placed())
+
+    site.do(*(commands.SetLink(link, None) for link in site.state.ledger.link_gbps))
+    site.settle()
+    while any(site.state.placed()):
+        site.do(*(site.report(server, (OK,)) for server in range(site.cluster.servers)))
+        site.settle()
+    room = site.state.census.free_slots
+    assert not any(
+        r.accelerators <= room and site.planner.within_quota(r) for r in site.planner.queue
+    )
