@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.flows import link_shares
 from hocket.model.job import Pattern, Profile, Request
-from hocket.model.planning import JobQueued, LinkChanged, Running, ServerChanged
+from hocket.model.planning import JobAdopted, JobQueued, LinkChanged, Running, ServerChanged
 from hocket.planner.fabric import fabric_of, hashed_spine
 from hocket.planner.network import Network
 from hocket.planner.placement import Placer
@@ -71,6 +71,30 @@ def test_pinned_flows_leave_a_link_that_goes_down() -> None:
     link = min(loads(driver, "ring"))
     driver.tell(LinkChanged(link, 0.0))
     assert link not in loads(driver, "ring")
+
+
+def test_a_new_planner_moves_the_flows_that_the_last_left_on_a_dead_link() -> None:
+    old = Driver(Cluster.regular(2, 4, spines=2, oversubscription=2, routing="pinned"))
+    old.tell(JobQueued(request := Request("ring", 64, declared=loop(500))))
+    link, new = min(loads(old, "ring")), Driver(old.cluster)
+    adopted = JobAdopted(request, old.placements["ring"], 0, old.plans["ring"], request.declared)
+    new.tell(LinkChanged(link, 0.0), adopted)
+    assert link not in loads(new, "ring")
+
+
+def test_a_job_is_split_finely_rather_than_across_a_rack_that_is_cut_off() -> None:
+    driver, one_a_rack = Driver(Cluster.regular(9, 8, spines=4)), range(8, 72, 8)
+    driver.tell(*(ServerChanged(server, server in one_a_rack) for server in range(7, 72)))
+    driver.tell(*(LinkChanged(driver.cluster.uplink(0, spine), 0.0) for spine in range(4)))
+    driver.tell(JobQueued(Request("wide", 64)))
+    assert set(driver.placements["wide"].servers) == set(one_a_rack)
+
+
+def test_the_servers_of_a_rack_that_is_cut_off_do_not_count_as_unshared() -> None:
+    slots = Slots(one_spine(3, 2))
+    slots.cut_off[0] = True
+    slots.take(slots.placement([2], 1))
+    assert slots.unshared_servers == 3
 
 
 def test_a_rack_behind_a_dead_link_gets_only_jobs_that_stay_inside_it() -> None:

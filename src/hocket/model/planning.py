@@ -15,7 +15,7 @@ class JobQueued(Struct, frozen=True, tag=True):
 
 
 class JobAdopted(Struct, frozen=True, tag=True):
-    """A job that an earlier planner started. Adopting it gives nobody a new plan."""
+    """A job that an earlier planner started. It keeps its plan, unless that uses a dead link."""
 
     request: Request
     placement: Placement

@@ -18,7 +18,7 @@ from hocket.planner.compiled import Floats, Ints, compiled
 
 UP, DOWN = 0, 1
 SINGLE, HASHED, PINNED, UNKNOWN = range(4)  # how a flow comes by its lane
-_DEAD_GBPS = 1e-3
+DEAD_GBPS = 1e-3
 
 
 class Fabric(NamedTuple):
@@ -65,7 +65,7 @@ def lane_capacities(steering: int, spines: int, link_gbps: Sequence[float]) -> F
         gbps = gbps.reshape(-1, spines, 2).sum(axis=1).ravel() / (
             spines if steering == UNKNOWN else 1
         )
-    return np.maximum(gbps, _DEAD_GBPS)
+    return np.maximum(gbps, DEAD_GBPS)
 
 
 @compiled

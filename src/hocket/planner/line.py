@@ -21,6 +21,8 @@ WINDOW = 200  # jobs at the front of the queue that are considered
 FLOOD = 50  # waiting jobs that all have room, and are started in order with little search
 ESTIMATES = 4000  # pairs of a job and a rack priced for one start
 PLACEMENTS = 6  # jobs placed in full for one start
+REVIEW_S = 60.0  # patience is worked out this often, even while there is nothing to choose
+OVERDUE_S = 3600.0  # after this, a job no longer counts on servers that are held whole
 
 
 class Line:
@@ -29,6 +31,7 @@ class Line:
         self.hurrying = False  # whether the job that it gave last was part of a flood
         self._entries: dict[str, Entry] = {}
         self._gathering: Entry | None = None
+        self._reviewed_s = -math.inf
         self._passed = 0  # servers taken by others while these are being gathered
 
     def forget(self, name: str) -> None:
@@ -43,6 +46,9 @@ class Line:
         self.hurrying = False
         if self._slots.free_accelerators == 0:
             return None
+        if self._slots.idle_servers == 0 and abs(now_s - self._reviewed_s) >= REVIEW_S:
+            waiting = list(islice(waiting, WINDOW))
+            self._review([self._entry(request, now_s) for request in waiting], now_s)
         window: list[Entry] = []
         for request in islice(waiting, WINDOW):
             shared = self._placer.shared(request)
@@ -68,10 +74,16 @@ class Line:
         return Waiting("fit", loss=lost and lost / entry.job.servers, until_s=entry.due_s)
 
     def _needs_shared(self, entry: Entry, joiner: Request, now_s: float) -> bool:
-        """Whether a job that goes before the joiner cannot start until shared servers empty."""
-        return entry.job.servers > self._slots.unshared_servers and (
-            entry.due_s <= now_s or entry.request.priority > joiner.priority
-        )
+        """Whether a job that goes before the joiner must have shared servers empty for it."""
+        if now_s > entry.due_s + OVERDUE_S:
+            return entry.job.servers > self._slots.room
+        goes_first = entry.due_s <= now_s or entry.request.priority > joiner.priority
+        return goes_first and entry.job.servers > self._slots.unshared_servers
+
+    def _review(self, window: list[Entry], now_s: float) -> None:
+        self._reviewed_s = now_s
+        if window:
+            set_patience(window, self._slots, self._twin, self._prices)
 
     def _entry(self, request: Request, now_s: float) -> Entry:
         entry = self._entries.get(request.name)
@@ -90,7 +102,7 @@ class Line:
         if window[0].hurried and window[0].job.servers <= room:
             self.hurrying = True
             return window[0]
-        set_patience(window, self._slots, self._twin, self._prices)
+        self._review(window, now_s)
         priority = window[0].request.priority
         first = min((e for e in window if e.request.priority == priority), key=lambda e: e.due_s)
         if room_for_all:

@@ -13,7 +13,7 @@ from hocket.planner.applicant import Applicant
 from hocket.planner.circle import in_step
 from hocket.planner.collisions import Cost, cost_of
 from hocket.planner.compiled import Flags, Floats, Ints
-from hocket.planner.fabric import UNKNOWN, fabric_of, lane_capacities
+from hocket.planner.fabric import DEAD_GBPS, UNKNOWN, fabric_of, lane_capacities
 from hocket.planner.ranks import Flows, Route, pins, route
 from hocket.planner.traffic import MOMENTS
 
@@ -125,6 +125,9 @@ class Network:
         down = np.array(self._link_gbps).reshape(-1, self.fabric.spines, 2) == 0
         cut_off: Flags = down.all(axis=1).any(axis=1)
         return cut_off
+
+    def is_broken(self, way: Route) -> bool:
+        return bool((self.fabric.lane_gbps[way.lanes] <= DEAD_GBPS).any())
 
     def in_racks_of(self, lanes: Ints) -> list[Sender]:
         """The jobs that use these lanes or others of the same racks."""

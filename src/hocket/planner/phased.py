@@ -139,7 +139,9 @@ class Phased(Planner):
             route = network.route(
                 applicant, flows, servers, network.spines(applicant, flows, servers, job.plan)
             )
-            network.add(request.name, applicant, flows, servers, route, job.plan.turns)
+            sender = network.add(request.name, applicant, flows, servers, route, job.plan.turns)
+            if network.is_broken(route):  # the last planner ended before it could move the job
+                self._upkeep.reroute([sender.node])
 
     def _forget(self, name: str, at_s: float) -> None:
         self._line.forget(name)

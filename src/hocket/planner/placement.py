@@ -130,6 +130,7 @@ class Placer:
 
     def best(self, request: Request, job: Applicant, hurried: bool) -> Candidate:
         costs = racks.piece_costs(self._fabric, self._traffic, self._prices, self.holes, job)
+        costs[self.slots.cut_off[self.holes.rack], 1 : job.servers] = np.inf
         drafts: dict[bytes, _Draft] = {}
         most = int(self.holes.idle.max())
         for attempt in range(HURRIED_CANDIDATES if hurried else CANDIDATES):

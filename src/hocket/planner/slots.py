@@ -1,7 +1,6 @@
 """Which accelerators are free, indexed by rack and by how full each server is."""
 
 from bisect import insort
-from collections import Counter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,11 +16,12 @@ class Slots:
         self._free = [set(range(self.width)) for _ in range(cluster.servers)]
         self._unusable: set[int] = set()
         self._shared: list[list[int]] = [[] for _ in range(self.width)]  # by free slots
-        self._small_jobs: Counter[int] = Counter()  # by server, where there are any
+        self._small_jobs = [0] * cluster.servers
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
         self.idle_counts = np.array([len(servers) for servers in self.idle])
         self.usable_by_rack = self.idle_counts.copy()
         self.cut_off = np.zeros(cluster.racks, np.bool_)  # by rack: it has no working link
+        self._shared_by_rack = np.zeros_like(self.idle_counts)  # of the usable servers
         self.idle_servers = cluster.servers
         self.held = np.zeros(cluster.servers, np.bool_)  # by server: usable, and has a job
         self.changes = 0
@@ -33,8 +33,8 @@ class Slots:
 
     @property
     def unshared_servers(self) -> int:
-        """The usable servers, less those that hold jobs smaller than a server."""
-        return self.usable_servers - len(self._small_jobs)
+        """The `largest`, if servers that hold jobs smaller than a server do not count."""
+        return self._most_connected(self.usable_by_rack - self._shared_by_rack)
 
     @property
     def room(self) -> int:
@@ -47,21 +47,16 @@ class Slots:
         return self._most_connected(self.usable_by_rack)
 
     def take(self, placement: Placement) -> None:
-        if len(placement.slots) < self.width:
-            self._small_jobs[placement.servers[0]] += 1
         for server in placement.servers:
             self._unlist(server)
+            self._small_jobs[server] += len(placement.slots) < self.width
             self._free[server].difference_update(placement.slots)
             self._list(server)
 
     def release(self, placement: Placement) -> None:
-        if len(placement.slots) < self.width:
-            server = placement.servers[0]
-            self._small_jobs[server] -= 1
-            if not self._small_jobs[server]:
-                del self._small_jobs[server]
         for server in placement.servers:
             self._unlist(server)
+            self._small_jobs[server] -= len(placement.slots) < self.width
             self._free[server].update(placement.slots)
             self._list(server)
 
@@ -98,11 +93,13 @@ class Slots:
     def _list(self, server: int) -> None:
         self.changes += 1
         self.held[server] = len(self._free[server]) < self.width and server not in self._unusable
+        self._count_shared(server, +1)
         if (index := self._index(server)) is not None:
             insort(index, server)
             self._count(server, +1)
 
     def _unlist(self, server: int) -> None:
+        self._count_shared(server, -1)
         if (index := self._index(server)) is not None:
             index.remove(server)
             self._count(server, -1)
@@ -112,6 +109,10 @@ class Slots:
         if free == 0 or server in self._unusable:
             return None
         return self.idle[self._rack_of[server]] if free == self.width else self._shared[free]
+
+    def _count_shared(self, server: int, sign: int) -> None:
+        if self._small_jobs[server] and server not in self._unusable:
+            self._shared_by_rack[self._rack_of[server]] += sign
 
     def _count(self, server: int, sign: int) -> None:
         free = len(self._free[server])

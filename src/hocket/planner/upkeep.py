@@ -103,6 +103,7 @@ class Upkeep:
         route = network.route(job, old.flows, old.servers)
         before, after = network.cost(job, old.route), network.cost(job, route)
         better = after.free < 0.8 * before.timed - WORTH_REROUTING * job.servers
+        better |= network.is_broken(old.route) and not network.is_broken(route)
         route = route if better else old.route
         new = network.add(name, old.job, old.flows, old.servers, route, old.node.turns)
         if better:
