@@ -1,5 +1,6 @@
 import pytest
 
+from hocket.model.api import NewServer
 from hocket.model.messages import Exit, Peer
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import JobAdopted, JobGone, JobQueued, Replan, ServerChanged, Start
@@ -203,6 +204,19 @@ def test_a_held_job_is_not_released_while_it_may_be_running(site: Driver) -> Non
     assert site.refusal(commands.Release(job, "admin")) == "conflict"
     site.report(2, job, OK, boot="again")
     assert site.refusal(commands.Release(job, "admin")) is None
+
+
+def test_a_server_is_not_removed_while_anything_may_be_running_on_it(site: Driver) -> None:
+    site.do(commands.Restored(int(START_S) + 60))
+    assert site.refusal(commands.RemoveServer(3)) == "conflict"
+    site.do(commands.Fence(3, desired(site.state, 3).incarnation, "off"))
+    assert site.refusal(commands.RemoveServer(3)) is None
+
+
+def test_a_forgotten_job_may_finish_on_a_server_that_was_forgotten_too(site: Driver) -> None:
+    site.do(commands.Restored(int(START_S) + 60), commands.AddServer(NewServer("late", 0)))
+    come_back(site, 4, "999")
+    assert desired(site.state, 4).spared == ("999",)
 
 
 def test_a_held_job_that_is_cancelled_is_stopped_and_only_then_ends(site: Driver) -> None:

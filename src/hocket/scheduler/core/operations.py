@@ -56,7 +56,8 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         link_gbps=link_gbps,
         server_names=(*names, new.name),
     )
-    state.put_server(cluster.servers, Server())
+    # A restore may have forgotten this server, along with the jobs that run on it.
+    state.put_server(cluster.servers, Server(restored=bool(state.ledger.restored_s)))
     state.ledger.generation += 1
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}.")
 
@@ -65,6 +66,8 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
     if server.ranks or server.strays:
         raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
+    if server.unheard:
+        raise Refused("conflict", f"{name} has not reported since the restore; if off, fence it")
     account_for(state, command.server, replace(disowned(state, server), removed=True))
     return Done(f"{name} is removed, and its agent is no longer let in.")
 
