@@ -13,10 +13,15 @@ from hocket.scheduler.api.reasons import Circumstances, explain
 NOW = Circumstances(now_s=100.0, free_accelerators=20, policy="hocket", timing=True, quotas={})
 TIMED = Plan(Turns(440, 0, 50))
 SHARED = [SharedLink(2, "rack1>spine0", ("9", "10"))]
+RANKS = tuple(RankView(number, f"server{number}", "running", False) for number in (0, 1))
 
 
 def told(
-    state: JobState, explanation: Explanation | None, plan: Plan = TIMED, now: Circumstances = NOW
+    state: JobState,
+    explanation: Explanation | None,
+    plan: Plan = TIMED,
+    now: Circumstances = NOW,
+    ranks: tuple[RankView, ...] = RANKS,
 ) -> str:
     job = JobDetail(
         job="7",
@@ -36,7 +41,7 @@ def told(
         started_s=20.0,
         finished_s=None,
         spec=JobSpec(("true",), 16),
-        ranks=[RankView(number, f"server{number}", "running", False) for number in (0, 1)],
+        ranks=list(ranks),
         slots=tuple(range(8)),
         timing=True,
         version=1,
@@ -86,3 +91,8 @@ def test_a_job_is_said_to_be_alone_only_by_a_planner_that_would_know() -> None:
     assert alone in told("running", Running({}), Plan())
     assert alone not in told("running", None)
     assert alone not in told("running", Running({}), Plan(), NOW._replace(policy="best-fit"))
+
+
+def test_a_gang_that_has_broken_up_is_not_told_to_ask_again() -> None:
+    words = told("running", None, Plan(), ranks=(RANKS[0], replace(RANKS[1], state="gone")))
+    assert "ranks have ended" in words and "ask again" not in words

@@ -38,3 +38,19 @@ def test_ranks_that_linger_still_count_against_the_quota(site: Driver) -> None:
     assert site.state.changes.facts == [RankLeft(1)]
     site.place(pair, 0, 3)
     assert site.state_of(pair) == "starting"
+
+
+def test_a_disbanded_gang_is_billed_for_each_server_until_it_is_free(site: Driver) -> None:
+    def an_hour_passes() -> None:
+        for _ in range(60):
+            site.now_s += 60
+            site.do()
+
+    gang = site.run(job_of(24), 0, 1, 2)
+    site.report(0, gang, OK)
+    an_hour_passes()
+    site.do(commands.Disband(gang, 1))
+    for server in (1, 2):
+        an_hour_passes()
+        site.report(server, gang, OK)
+    assert site.state.ledger.accounts["alice"].spent["vision"].accelerator_s == (24 + 16 + 8) * 3600

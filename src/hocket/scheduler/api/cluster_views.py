@@ -69,7 +69,7 @@ async def usage(replica: Replica, only_user: str | None) -> api.Usage:
                 accelerator_s = job.accelerator_s(uptime_s)
                 total[0] += accelerator_s
                 total[1] += accelerator_s * (replica.telemetry.loss(job.id) or 0.0)
-                total[2] += job.spec.accelerators
+                total[2] += job.held_accelerators
     rows = [
         api.UsageRow(tenant, user, spent_s / 3600, lost_s / 3600, int(held))
         for (tenant, user), (spent_s, lost_s, held) in sorted(totals.items())

@@ -60,7 +60,7 @@ class LinkLoads:
 
     async def _take_survey(self, state: State) -> Survey:
         cluster, marked_gbps = state.ledger.cluster, dict(state.ledger.link_gbps)
-        jobs = [job for job in state.placed() if len(job.peers) > 1]
+        jobs = [job for job in state.placed() if len(job.peers) > 1 and not job.disbanded]
         loads = await asyncio.to_thread(self._by_link, cluster, jobs)
         links = [
             _link(cluster, n, marked_gbps.get(n, cluster.link_gbps[n]), loads.get(n, []))

@@ -101,6 +101,8 @@ def _place(why: Why) -> str:
 def _network(why: Why, cluster: Circumstances) -> Iterator[str]:
     if cluster.policy in ("best-fit", "first-fit"):
         yield f"It runs free, because the policy, {cluster.policy}, knows nothing of bursts."
+    elif not why.explanation and any(rank.state == "gone" for rank in why.job.ranks):
+        yield "Some of its ranks have ended, so Hocket no longer plans for its bursts."
     elif not isinstance(why.explanation, Running):
         yield "The planner did not answer in time, so ask again for whom it shares links with."
     else:

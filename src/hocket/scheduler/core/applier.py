@@ -78,6 +78,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         restartable=False,
         loss=0.0,
         disbanded=False,
+        freed_accelerator_s=0.0,
         version=max(job.version + 1, ledger.first_version),
         plan=start.plan,
         profile=start.profile,

@@ -85,6 +85,7 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
     job = state.jobs[rank.job]
     if job.disbanded:
         state.changes.facts.append(RankLeft(number))
+        job = _stop_billing(state, job, ranks=1)
     job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
     failed_first = job.state != "stopping" and (end.cause, end.code) != ("exited", 0)
     if failed_first or (end.cause == "time_limit" and _may_have_died_of_its_limit(job)):
@@ -124,7 +125,8 @@ def missing_server(state: State, job: Job) -> str | None:
 def disband(state: State, command: Disband) -> None:
     if command.job not in state.partly_gone or state.jobs[command.job].attempt != command.attempt:
         return
-    job = state.put_job(replace(state.jobs[command.job], disbanded=True))
+    job = replace(state.jobs[command.job], disbanded=True)
+    job = state.put_job(_stop_billing(state, job, job.gone_ranks))
     if job.plan.turns:  # which no planner would keep up, or take away
         put_plan(state, job, Plan(pins=job.plan.pins))
     state.changes.facts += [JobGone(job.id, state.ledger.at_s), *lingering(state, job)]
@@ -201,6 +203,11 @@ def _finish(state: State, job: Job, outcome: JobState) -> None:
     job = replace(job, state=outcome, plan=Plan(job.plan.turns))
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
     state.put_job(job, "was cancelled" if outcome == "cancelled" else outcome)
+
+
+def _stop_billing(state: State, job: Job, ranks: int) -> Job:
+    taken = ranks * len(job.placement.slots) * (state.ledger.uptime_s - job.placed_uptime_s)
+    return replace(job, freed_accelerator_s=job.freed_accelerator_s + taken)
 
 
 def _charge(state: State, job: Job) -> None:

@@ -46,6 +46,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     failed_uptime_s: float = 0.0  # when a rank of it first failed
     loss: float = 0.0
     disbanded: bool = False
+    freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
 
     version: int = 0
     plan: Plan = Plan()
@@ -72,7 +73,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     def accelerator_s(self, uptime_s: float) -> float:
         """What its latest attempt has taken by then."""
-        return self.spec.accelerators * (uptime_s - self.placed_uptime_s)
+        return self.freed_accelerator_s + self.held_accelerators * (uptime_s - self.placed_uptime_s)
 
     @property
     def request(self) -> Request:
