@@ -9,10 +9,12 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.errors import HocketError
 from hocket.scheduler.store.client import Range, StoreReplaced
 from hocket.scheduler.store.gateway import OutcomeUnknown
+from hocket.scheduler.store.member.membership import Membership, new_peer_url
 from hocket.scheduler.store.operator import operate
 from tests.scheduler.store.members import Members, running_members
 
@@ -78,6 +80,17 @@ def test_a_rejoined_member_has_everything(tmp_path: Path) -> None:
             await members.start(A, B, C)
             await members.until_voting(A, B, C)
             assert await members.written() == list(range(10))
+
+    asyncio.run(story())
+
+
+def test_a_machine_that_its_replica_has_left_may_not_join(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            left = replace(members.site.replicas[C], host="127.0.0.99")
+            outdated = replace(members.site, replicas=(*members.site.replicas[:C], left))
+            with pytest.raises(HocketError, match="does not list the store's member"):
+                await Membership(members.gateway, outdated, A).replace(C, new_peer_url(left))
 
     asyncio.run(story())
 

@@ -68,13 +68,19 @@ class Membership:
                 await self._gateway.call(self._endpoint, path, request, Nothing, DEADLINE_S)
 
     def _check_turn(self, me: Replica, members: list[_Member]) -> None:
+        for member in members:
+            if not any(map(member.is_at, self._replicas)):
+                raise HocketError(
+                    f"this site.toml does not list the store's member at {member.peer_urls[0]}, "
+                    "so one of them is out of date; see Moving replicas in the runbook"
+                )
         for number, replica in enumerate(self._replicas):
             if replica != me and not any(m.is_at(replica) and not m.learner for m in members):
                 raise HocketError(f"replica {number} has begun to join, and must finish first")
 
     def _name(self, member: _Member) -> str:
         numbers = (n for n, replica in enumerate(self._replicas) if member.is_at(replica))
-        return f"replica-{next(numbers, member.id)}"
+        return f"replica-{next(numbers)}"
 
     async def _call(self, verb: str, request: object) -> _Members:
         path = f"cluster/member/{verb}"
