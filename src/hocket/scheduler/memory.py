@@ -1,5 +1,6 @@
 """Setting the collector and the allocator for a process that holds much, and lives for months."""
 
+import asyncio
 import ctypes
 import gc
 
@@ -7,14 +8,24 @@ import gc
 ALLOCATIONS_A_COLLECTION = 5_000
 
 # Left alone, glibc raises this to the largest block yet freed. Hash tables and the buffers of
-# snapshots then come and go in the heap, and leave holes that are never given back.
-LARGEST_IN_HEAP_BYTES = 512 * 1024
+# snapshots then come and go in the heap, and leave it full of holes.
+LARGEST_IN_HEAP_BYTES = 128 * 1024
+TRIM_EVERY_S = 60.0
+
 _M_MMAP_THRESHOLD = -3
+_libc = ctypes.CDLL(None)
+_IS_GLIBC = hasattr(_libc, "malloc_trim")
 
 
 def tune_memory() -> None:
     """Once everything has been imported."""
     gc.freeze()
     gc.set_threshold(ALLOCATIONS_A_COLLECTION)
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(_M_MMAP_THRESHOLD, LARGEST_IN_HEAP_BYTES)
+    if _IS_GLIBC:
+        _libc.mallopt(_M_MMAP_THRESHOLD, LARGEST_IN_HEAP_BYTES)
+
+
+async def give_back_holes() -> None:
+    while _IS_GLIBC:
+        await asyncio.sleep(TRIM_EVERY_S)
+        _libc.malloc_trim(0)

@@ -22,6 +22,7 @@ from hocket.scheduler.api.server import make_runner
 from hocket.scheduler.connections import AgentConnection, Mesh
 from hocket.scheduler.core.commands import HandOver, Refused
 from hocket.scheduler.log import Keys, Log
+from hocket.scheduler.memory import give_back_holes
 from hocket.scheduler.peers import Peers
 from hocket.scheduler.planner_process import PlannerProcess
 from hocket.scheduler.porters.listening import bind, listen
@@ -83,6 +84,7 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
         stack.push_async_callback(planner.close)
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         stack.callback(tasks.create_task(replica.run()).cancel)
+        stack.callback(tasks.create_task(give_back_holes()).cancel)
         for peer in site.replicas[:me]:
             stack.callback(tasks.create_task(mesh.dial(peer.host, peer.peer_port, context)).cancel)
         listener = stack.enter_context(bind(site.replicas[me].host, site.replicas[me].peer_port))
