@@ -39,10 +39,14 @@ Two things grew, in followers too.
   snapshots came to live in the heap. Its free space went from 9 to 14 MiB in a follower, and up to 26 in
   a leader, and was still rising.
 
-Trimming did not stop that, and held the replica up for as long as 22 ms. Fixing the threshold did, with
-one call at the start (d1587aa). We chose 512 KiB and not the 128 that we had tried, so that a buffer for
-one read from a socket does not cost two system calls. [The soaks since](../docs/scale.md#the-soak) are
-with that.
+Trimming alone did not stop that, and held the replica up for as long as 22 ms. Fixing the threshold did.
+
+Then we made one more wrong guess. We set the threshold to 512 KiB and not the 128 that we had tried, so
+that a buffer for one read from a socket would not cost two system calls (d1587aa). Three soaks at 12,000
+servers grew by 16, 26 and 23 MiB in 30 minutes, no better than with nothing, and two at 3,000 by 7 and
+18. In two of the three the leader's heap was 13 to 19 MiB larger than its followers'. So it is now 128 KiB,
+with a trim each minute, which is the last row above (99ec06e). [The soaks
+since](../docs/scale.md#the-soak) are with that.
 
 Another allocator, such as jemalloc, would be one more thing for every site to install. We did not try one.
 

@@ -55,6 +55,31 @@ Two things got worse. In a storm the first acknowledgement comes later, probably
 arrive first. And a client waits longer for a paused replica. The third new run waited 99 s for its
 host's processors, and the others under 3. No run had a violation.
 
+## fa875c3 against its successors
+
+Before and after [compressed and slower snapshots](snapshots-in-pieces.md), [finer
+telemetry](what-stalled-a-replica.md) and [the storm's last second](porters.md). Old and new ran
+alternately on an idle machine of 32 cores, two clusters at a time. The benchmark was the same, but for
+a user's last try being cut short at its deadline. The new commit is 0f4e10d for the acknowledgements,
+and 136a840 for the failovers.
+
+| | old | new |
+| --- | --- | --- |
+| 12,000: `ack_p99_ms` | 40, 51, 26, 20, 28, 26, 22, 26 | 24, 21, 24, 24, 24, 26, 21, 23 |
+| `acks_per_s` | 2,880 to 2,994 | 2,906 to 2,996 |
+| `replica_mib` | 898 to 918 | 905 to 933 |
+| a store member's peak, MiB | 404 to 512 | 218 to 248 |
+| `failover_s` | 1.8, 1.7, 1.7 | 1.7, 1.8, 1.8 |
+| `converged_s` | 3.9, 3.8, 3.8 | 3.9, 3.9, 3.8 |
+| `storm_s` | 9.4, 8.8, 11.1 | 5.3, 8.2, 7.4 |
+| 3,000: `converged_s` | 3.3, 3.7, 3.6 | 3.7, 3.7, 3.7 |
+| `storm_s` | 3.6, 4.4, 5.2 | 3.3, 3.9, 3.5 |
+
+No run disturbed a job or broke a promise. The old 40 and 51 ran together, and waited 176 s for their
+host's processors, where no other run waited 6. Without them the medians are 26 and 24 ms, which is
+within the spread. So on an idle machine we gained nothing there. The gains are in the storm and in the
+store's memory.
+
 ## Slurm
 
 Debian's Slurm 22.05.8, with a primary and a backup controller, munge, one real `slurmd` for each

@@ -57,4 +57,4 @@ the rest.
 It now rests for 40 ms after each chunk of 128 KiB (c0c2f1e), so 60 MB take about 25 s. The log that
 comes meanwhile counts towards the next snapshot. The slow seconds no longer bunched at the end of a
 snapshot, but that machine was too noisy to show a gain: 53, 48, 81, 41 and 53 ms.
-[The comparison on a quiet one](scale-against-others.md) has this change together with others.
+[On an idle one](scale-against-others.md) there was none to be had.
