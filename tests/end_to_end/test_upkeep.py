@@ -57,6 +57,10 @@ def test_a_rolling_restart_disturbs_no_job(lab: Lab, hocket: Terminal, tmp_path:
     eventually(lambda: hocket.attempt("doctor").returncode == 0)
 
 
+def test_store_stop_says_so_if_it_finds_no_member(hocket: Terminal, tmp_path: Path) -> None:
+    assert "nothing was stopped" in hocket.attempt("store", "stop", "--data", str(tmp_path)).stderr
+
+
 def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
     lab: Lab, hocket: Terminal, tmp_path: Path
 ) -> None:

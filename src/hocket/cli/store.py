@@ -87,7 +87,8 @@ def stop(
     from hocket.scheduler.store.member.process import GRACE_S
     from hocket.scheduler.store.opening import stop_member
 
-    asyncio.run(stop_member(data, GRACE_S))
+    if not asyncio.run(stop_member(data, GRACE_S)):
+        raise HocketError(f"nothing was stopped, since no member of this account runs in {data}")
 
 
 def _confirm(warning: str, absent: frozenset[int], yes: bool) -> None:

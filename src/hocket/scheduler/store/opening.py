@@ -48,7 +48,9 @@ async def open_store(
                     await stop_member(data_folder, GRACE_S)
 
 
-async def stop_member(data_folder: Path, grace_s: float = 0.0) -> None:
-    """End the member that a replica left running, if there is one."""
-    for etcd in Etcd.find(data_folder / "store"):
+async def stop_member(data_folder: Path, grace_s: float = 0.0) -> bool:
+    """End the member that a replica left running, and say whether there was one."""
+    found = Etcd.find(data_folder / "store")
+    for etcd in found:
         await etcd.stop(grace_s)
+    return bool(found)
