@@ -58,3 +58,23 @@ It now rests for 40 ms after each chunk of 128 KiB (c0c2f1e), so 60 MB take abou
 comes meanwhile counts towards the next snapshot. The slow seconds no longer bunched at the end of a
 snapshot, but that machine was too noisy to show a gain: 53, 48, 81, 41 and 53 ms.
 [On an idle one](scale-against-others.md) there was none to be had.
+
+## Too slowly
+
+An independent check filled the store for good, as one ordinary user. It sent jobs with 117 KB of
+random environment from 16 threads, and then went on with jobs too big for the cluster. Those are
+refused, but only after they are in the log. We had bounded the state, and forgotten the log. The
+restful snapshot fell behind, and a full store takes no snapshot, so the log could never be cut.
+
+Now the leader does not rest while the log is long, and submissions get `retry_later` while it is too
+long. One run each, with 278 MB of state:
+
+| long, too long | the store's peak, of 2,048 MiB | another user, afterwards |
+| --- | --- | --- |
+| no bounds | 1,999, after 160 s | `store_full` |
+| 200 MB, 600 MB | 1,497, in 260 s | accepted |
+| 150 MB, 300 MB (chosen) | 1,364, in 260 s | accepted |
+
+Two gaps remain. The wait falls on every user, and not just the one who floods. And a leader that dies
+while writing leaves its chunks until the next snapshot is published, so several such deaths in a row,
+during such a flood, could still fill the store. We have not tried that.

@@ -27,7 +27,7 @@ from hocket.model.messages import (
 )
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler import sessions, timeouts
+from hocket.scheduler import compaction, sessions, timeouts
 from hocket.scheduler.api import server as api_server
 from hocket.scheduler.api import shares
 from hocket.scheduler.store.gateway import OutcomeUnknown, StoreFull
@@ -204,6 +204,20 @@ def test_a_full_store_refuses_changes_and_still_answers_reads(served: Served) ->
     eventually(lambda: b"hocket_store_full 0" in request(alice, "GET", "/metrics")[1])
     client.submit(PAIR, "accepted")
     assert [found.key for found in client.jobs().jobs][:-1] == ["accepted"]
+
+
+def test_submissions_wait_for_a_snapshot_when_the_log_is_too_long(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = served.client("alice")
+    job = client.submit(PAIR).job
+    monkeypatch.setattr(compaction, "MOST_LOG_BYTES", 500_000)
+    body = b'{"key": "big", "spec": {"command": ["%s"], "accelerators": 800}}' % (b"x" * 30_000)
+    alice = served.http(ALICE)
+    eventually(lambda: request(alice, "POST", "/v1/jobs", body)[0] == 429)
+    assert client.cancel(job).cancelled
+    monkeypatch.setattr(compaction, "LONG_LOG_BYTES", 250_000)
+    client.submit(PAIR)
 
 
 def test_a_request_has_one_deadline_however_many_steps_it_takes(

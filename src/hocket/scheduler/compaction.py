@@ -3,6 +3,10 @@
 A byte of the log takes about twice as long to apply as a byte of a snapshot. So the leader writes
 the next snapshot when the log is half the size of the last. It writes only positions of its own
 epoch, so no two replicas ever write the same snapshot.
+
+A full store takes no snapshot, so its log could never be cut. The log must therefore be bounded:
+when it is long the leader hurries, and when it is too long submissions wait. Even those that the
+state machine will refuse are in the log.
 """
 
 import asyncio
@@ -18,6 +22,8 @@ from hocket.scheduler.store.gateway import OutcomeUnknown
 logger = logging.getLogger(__name__)
 
 LEAST_LOG_BYTES = 4_000_000
+LONG_LOG_BYTES = 150_000_000
+MOST_LOG_BYTES = 300_000_000  # the store must hold twice this, and two snapshots
 CHECK_S = 1.0
 REST_S = 0.04  # after each chunk, so that a snapshot takes under a tenth of a busy leader's time
 
@@ -28,11 +34,16 @@ class Compaction:
         self._mirror = mirror
         self._leadership = leadership
 
+    @property
+    def overwhelmed(self) -> bool:
+        return self._mirror.log_bytes > MOST_LOG_BYTES
+
     async def run(self) -> None:
         mirror = self._mirror
         while True:
             await asyncio.sleep(CHECK_S)
-            if mirror.log_bytes < max(LEAST_LOG_BYTES, mirror.snapshot.size_bytes // 2):
+            due_bytes = min(max(LEAST_LOG_BYTES, mirror.snapshot.size_bytes // 2), LONG_LOG_BYTES)
+            if mirror.log_bytes < due_bytes:
                 continue
             with suppress(OutcomeUnknown):
                 latest = await self._log.manifest()
@@ -47,7 +58,7 @@ class Compaction:
         for chunk in snapshot.encode(mirror.state):
             await self._insist(new.position, new.chunks, chunk)
             new = Manifest(new.position, new.chunks + 1, new.size_bytes + len(chunk))
-            await asyncio.sleep(REST_S)
+            await asyncio.sleep(REST_S if mirror.log_bytes < LONG_LOG_BYTES else 0)
         if await self._log.publish_snapshot(old, new):
             mirror.snapshot, mirror.log_bytes = new, mirror.log_bytes - covered_bytes
             logger.info(

@@ -15,7 +15,7 @@ from hocket.model.messages import LogChunk, ReadLog
 from hocket.model.planning import Explanation
 from hocket.scheduler import peers, timeouts
 from hocket.scheduler.compaction import Compaction
-from hocket.scheduler.core.commands import Command, Refused, Result
+from hocket.scheduler.core.commands import Command, Refused, Result, Submit
 from hocket.scheduler.core.state import Changes, State
 from hocket.scheduler.core.watchdog import SWEEP_S, Watchdog
 from hocket.scheduler.leadership import Leadership
@@ -99,6 +99,8 @@ class Replica:
             raise Refused(
                 "unavailable", "this replica is out of touch with the store or the leader"
             )
+        if isinstance(command, Submit) and self._compaction.overwhelmed:
+            raise Refused("retry_later", "submissions must wait until the log has been shortened")
         result = await self.proposals.propose(command, timeouts.REQUEST_S)
         if isinstance(result, Problem):
             raise Refused(result.code, result.message)
