@@ -73,8 +73,12 @@ long. One run each, with 278 MB of state:
 | --- | --- | --- |
 | no bounds | 1,999, after 160 s | `store_full` |
 | 200 MB, 600 MB | 1,497, in 260 s | accepted |
-| 150 MB, 300 MB (chosen) | 1,364, in 260 s | accepted |
+| 150 MB, 300 MB | 1,364, in 260 s | accepted |
+| the same, and 1 MB a user once it is long (chosen) | 1,021, from 150 s to the end at 230 | accepted |
 
-Two gaps remain. The wait falls on every user, and not just the one who floods. And a leader that dies
-while writing leaves its chunks until the next snapshot is published, so several such deaths in a row,
-during such a flood, could still fill the store. We have not tried that.
+Without that share, the wait fell on every user and not just the one who floods. With it, another user
+submitted 21 times during the flood, and never waited over 0.6 s.
+
+One gap remains. A leader that dies while writing leaves its chunks, up to 210 MB of them here, until the
+next snapshot is published. So about five such deaths in a row, during such a flood, could still fill
+the store. We have not tried that.

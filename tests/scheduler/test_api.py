@@ -206,18 +206,18 @@ def test_a_full_store_refuses_changes_and_still_answers_reads(served: Served) ->
     assert [found.key for found in client.jobs().jobs][:-1] == ["accepted"]
 
 
-def test_submissions_wait_for_a_snapshot_when_the_log_is_too_long(
+def test_while_the_log_is_long_a_flood_waits_and_others_do_not(
     served: Served, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    client = served.client("alice")
-    job = client.submit(PAIR).job
-    monkeypatch.setattr(compaction, "MOST_LOG_BYTES", 500_000)
+    alice, bob = served.http(ALICE), served.http(Identity("user", "bob"))
     body = b'{"key": "big", "spec": {"command": ["%s"], "accelerators": 800}}' % (b"x" * 30_000)
-    alice = served.http(ALICE)
+    monkeypatch.setattr(compaction, "LONG_LOG_BYTES", 0)
     eventually(lambda: request(alice, "POST", "/v1/jobs", body)[0] == 429)
-    assert client.cancel(job).cancelled
-    monkeypatch.setattr(compaction, "LONG_LOG_BYTES", 250_000)
-    client.submit(PAIR)
+    assert request(bob, "POST", "/v1/jobs", body)[0] == 422
+    monkeypatch.setattr(compaction, "MOST_LOG_BYTES", 0)
+    assert request(bob, "POST", "/v1/jobs", body)[0] == 429
+    monkeypatch.setattr(compaction, "LONG_LOG_BYTES", 10**9)
+    assert request(alice, "POST", "/v1/jobs", body)[0] == 422
 
 
 def test_a_request_has_one_deadline_however_many_steps_it_takes(

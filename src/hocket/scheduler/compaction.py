@@ -5,15 +5,19 @@ the next snapshot when the log is half the size of the last. It writes only posi
 epoch, so no two replicas ever write the same snapshot.
 
 A full store takes no snapshot, so its log could never be cut. The log must therefore be bounded:
-when it is long the leader hurries, and when it is too long submissions wait. Even those that the
-state machine will refuse are in the log.
+when it is long the leader hurries and those who submit much wait, and when it is too long all do.
+Even submissions that the state machine will refuse are in the log.
 """
 
 import asyncio
 import logging
+from collections import Counter
 from contextlib import suppress
 
+from msgspec import msgpack
+
 from hocket.scheduler.core import snapshot
+from hocket.scheduler.core.commands import Submit
 from hocket.scheduler.leadership import Leadership
 from hocket.scheduler.log import Log, Manifest
 from hocket.scheduler.mirror import Mirror
@@ -24,6 +28,7 @@ logger = logging.getLogger(__name__)
 LEAST_LOG_BYTES = 4_000_000
 LONG_LOG_BYTES = 150_000_000
 MOST_LOG_BYTES = 300_000_000  # the store must hold twice this, and two snapshots
+SHARE_BYTES = 1_000_000  # that a user may add to a long log, through each replica
 CHECK_S = 1.0
 REST_S = 0.04  # after each chunk, so that a snapshot takes under a tenth of a busy leader's time
 
@@ -33,10 +38,15 @@ class Compaction:
         self._log = log
         self._mirror = mirror
         self._leadership = leadership
+        self._sent_bytes: Counter[str] = Counter()  # by user, since the log became long
 
-    @property
-    def overwhelmed(self) -> bool:
-        return self._mirror.log_bytes > MOST_LOG_BYTES
+    def admits(self, submit: Submit) -> bool:
+        log_bytes = self._mirror.log_bytes
+        if log_bytes < LONG_LOG_BYTES:
+            self._sent_bytes.clear()
+            return True
+        self._sent_bytes[submit.user] += len(msgpack.encode(submit))
+        return self._sent_bytes[submit.user] <= SHARE_BYTES and log_bytes < MOST_LOG_BYTES
 
     async def run(self) -> None:
         mirror = self._mirror

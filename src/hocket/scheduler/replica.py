@@ -99,7 +99,7 @@ class Replica:
             raise Refused(
                 "unavailable", "this replica is out of touch with the store or the leader"
             )
-        if isinstance(command, Submit) and self._compaction.overwhelmed:
+        if isinstance(command, Submit) and not self._compaction.admits(command):
             raise Refused("retry_later", "submissions must wait until the log has been shortened")
         result = await self.proposals.propose(command, timeouts.REQUEST_S)
         if isinstance(result, Problem):
