@@ -118,6 +118,37 @@ with the same load for four minutes and the same checkers.
 | --- | --- | --- | --- | --- | --- |
 | 2,976 | 141 | 373 | 8 | 2.2 s | 0 |
 
+**With porters and compressed snapshots,** an independent check made one run at 9b1b6fd, on 7 separate
+machines of 2 or 4 cores, with the same load for eight minutes.
+
+- The leader's machine lost power. So did a follower's, together with a third of the servers.
+- The power went on all six at once, seven times. Six of the cuts came within about a second of 3 to
+  19 acknowledgements, and the other while the replicas were starting again. One had slow disks, and
+  after one the servers came back 11 s late.
+- Two of those cuts came 0.2 s after the leader had written a snapshot, of 3.3 MB at most before
+  compression. Every replica started from a snapshot each time that the cluster came back.
+- The leader was cut off three times: both ways, so that it was not heard, and so that it heard
+  nothing. A third of the servers were cut off for 22 s.
+- Schedule 13 was played with a wiped disk, after 41 acknowledgements that the third member had
+  missed. None of the 95 calls in the next 22 s got a result.
+
+| acknowledged | timed gangs | plan changes | healings | slowest new job after one | violations |
+| --- | --- | --- | --- | --- | --- |
+| 5,054 | 259 | 712 | 13 | 4.1 s | 0 |
+
+A separate script agreed that every acknowledged job was found at the end, and that none of the 6,041
+processes started twice or on a slot in use. 53 jobs failed, visibly, with their servers' power. For
+14 to 25 s after each blackout the cut could excuse no new job, and of those 1,085 only the ones that
+were written to fail did so. Each machine also kept a file that it never synced, and lost it at every cut.
+
+Acknowledgements stopped for 1.6 to 1.8 s when the leader was lost, but for 3.6 s when it heard
+nothing. They stopped for 4.8 to 7.5 s in a blackout, about 2 s of which the power was off. While a
+replica was away the load fell to about 4 jobs a second, since some of its calls insist on that
+replica and wait a second for it. So those faults were met under a light load.
+
+Two rehearsals on earlier code came first. One only tried the power switch, and was not judged. The
+other had three blackouts and schedule 13, with 1,508 jobs and no violation.
+
 ## On one machine
 
 The first three runs shared 8 cores with other work, at load averages of about 20 to 110 on 32 cores.
@@ -307,4 +338,4 @@ and never served.
 
 **What no fault run checks** now: tokens and expired credentials, jobs' accounts, the bounds on
 callers, time limits, a server's orderly shutdown, logs' contents, tenants' members, and an upgrade
-between versions. Real power loss has not been tried since db7e1d0.
+between versions. Real power loss was [tried again](#on-7-separate-machines) at 9b1b6fd.
