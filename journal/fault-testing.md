@@ -339,3 +339,49 @@ and never served.
 **What no fault run checks** now: tokens and expired credentials, jobs' accounts, the bounds on
 callers, time limits, a server's orderly shutdown, logs' contents, tenants' members, and an upgrade
 between versions. Real power loss was [tried again](#on-7-separate-machines) at 9b1b6fd.
+
+## An independent check, after the last fixes
+
+The code had changed in 21 commits since 0f4e10d, so everything was run once more, at 9b1b6fd, with a
+new seed, on 16 cores of a shared machine. Nothing was run twice.
+
+| run | faults | acknowledged | timed gangs | plan changes | slowest failover | slowest new job | slowest recovery | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| everything, seed 618694 | 986 | 22,225 | 2,073 | 5,199 | 2.6 s | 5.1 s | 11.2 s | 0 |
+| simulation, 2,000 seeds from 700000 | 32,191 | 70,634 | | | | | | 0 |
+
+Every schedule reached its situation. Schedule 16 needed its second try: in the first, all 3,022
+agents were back before the kill, and in the second 1,767. Both were judged.
+
+**A second opinion** came from the separate script of the earlier checks, extended to what operators
+set. It agreed on the counts.
+
+| promise | evidence | found |
+| --- | --- | --- |
+| never lost (P1), linearizable (P9) | 22,225 jobs, 172,670 calls | nothing, outside the waivers below |
+| never twice (P2), one job a slot (P3) | 27,841 processes; a slot changed hands 55,577 times | nothing |
+| older epochs are rejected (P4) | 96,279 accepts; 5 rejects of an older epoch | nothing |
+| one shift a version, in order (P5, P6) | 233,011 loops | nothing |
+| jobs loop on (P7), and none stalls (P12) | 5,963 loops while cut off | 0.38 s between loops at most |
+| nothing is dropped silently (P8) | 1,024 keys only refused, 126 only unknown | none of the first ran, and 37 of the second |
+| no answer before catching up (P10) | 1,541 requests with no intact quorum | none got a result |
+| work goes on (P11) | 331 healings | 5.1 s to a new job at most |
+| bystanders keep their plans (P12) | 30 timed processes that outlasted a calm failover or the storm | all did |
+| answers within 5 s | every challenge to a replica that was not halted | 4.77 s at most |
+| drains and quotas | 16 drains; 232 starts under a quota, of which 66 filled it | nothing |
+| permissions, revocations, fences, expired keys | 16,013, 16,013, 10 and 119 attempts | none got through |
+
+Where P1 and P9 are waived, every job that the script named had been wrongly fenced, forgotten, or
+unfinished at some moment that a restore or a recovery took back. The 237 that were lost had all been
+submitted in such a span. Reads went back only in `restore` and `recover-behind`. Of the 166 jobs that
+clients saw as held, none started afterwards. Fifteen jobs were forgotten before their 8 s were up, as
+before when the clocks were stepped forward.
+
+**No test was loosened** since fa875c3. In `tests/faults` no deadline grew and no checker was dropped.
+The two new recoveries have the waivers of `restore`, and a new checker bounds what all three may lose.
+In `bench/scale` the soak is longer, and the client ends its last try within its time.
+
+**What this run says little about.** Many of the last fixes were to starvation, dead links, releases
+and a flooded log. No schedule brings those about, so the run shows only that these fixes broke
+nothing else. [The list of what is not covered](../docs/fault-testing.md#what-is-not-covered) now
+names them.
