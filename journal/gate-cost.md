@@ -72,7 +72,12 @@ times:
 | running free | 48, 45, 50 | 107, 106, 113 | 34, 31, 31 | **87, 63, 71** |
 | timed, beyond the hold | 29, 26, 26 | 96, 44, 42 | 29, 26, 27 | 97, 39, 44 |
 
-Both are now within the limit. These are the gate's own figures: the PyTorch hook adds a small
+Both are within the limit there. The same code later missed it elsewhere. On four other virtual machines
+the median was 48 to 69 timed, and 57 to 76 free. The p99 was 83 to 130 timed, and 115 to 194 free, in
+seven runs. We take that for slower memory, since the benchmark empties the caches before each pass, but
+did not confirm it. A gate in C is the next step, if a hundredth of a percent of a loop ever matters.
+
+These are the gate's own figures: the PyTorch hook adds a small
 collective ([pytorch-hook.md](pytorch-hook.md)).
 
 ## Clocks

@@ -80,6 +80,17 @@ host's processors, where no other run waited 6. Without them the medians are 26 
 within the spread. So on an idle machine we gained nothing there. The gains are in the storm and in the
 store's memory.
 
+The last commit, 9b1b6fd, with the allocator's new settings, ran against fa875c3 in the same way. Nothing
+moved beyond its spread, but for the store's peak at 12,000 servers, from 380 to 521 MiB to 220 to 237.
+
+| | old | new |
+| --- | --- | --- |
+| 12,000: `ack_p99_ms` | 22, 26, 22 | 22, 19, 21 |
+| `replica_mib` | 905, 907, 929 | 904, 898, 904 |
+| 3,000: `ack_p99_ms` | 17, 25, 20 | 21, 17, 20 |
+| `start_p99_ms` | 64, 151, 43 | 33, 33, 134 |
+| `burst_s` | 1.0, 0.7, 0.7 | 0.8, 0.8, 0.7 |
+
 ## Slurm
 
 Debian's Slurm 22.05.8, with a primary and a backup controller, munge, one real `slurmd` for each
