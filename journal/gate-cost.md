@@ -75,7 +75,7 @@ times:
 Both are within the limit there. The same code later missed it elsewhere. On four other virtual machines
 the median was 48 to 69 timed, and 57 to 76 free. The p99 was 83 to 130 timed, and 115 to 194 free, in
 seven runs. We take that for slower memory, since the benchmark empties the caches before each pass, but
-did not confirm it. A gate in C is the next step, if a hundredth of a percent of a loop ever matters.
+did not confirm it. A gate in C is the next step, if a tenth of a percent of the shortest loop matters.
 
 These are the gate's own figures: the PyTorch hook adds a small
 collective ([pytorch-hook.md](pytorch-hook.md)).
