@@ -15,7 +15,7 @@ setup: .venv/ready .venv/compiled
 	@$(BIN)/python -m hocket.scheduler.store.programs
 	@touch $@
 
-.venv/compiled: .venv/ready $(shell grep -l 'planner.compiled\|numba' src/hocket/planner/*.py)
+.venv/compiled: .venv/ready $(shell grep -rl --include='*.py' 'planner.compiled\|numba' src/hocket/planner)
 	@echo "Compiling the planner's inner loops. This takes about a minute."
 	@$(BIN)/python -m hocket.planner.warm
 	@touch $@

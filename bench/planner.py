@@ -12,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from bench.runs import workload_for
 from hocket.cli.output import print_table
-from hocket.model.planning import Policy, TimingSwitched
+from hocket.model.planning import Policy, Replan, TimingSwitched
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
@@ -47,7 +47,8 @@ def switch_timing(planner: Planner, now_s: float, *, on: bool) -> tuple[float, i
     decisions = planner.decide(now_s)
     while planner.busy:
         decisions += planner.decide(now_s)
-    return (time.thread_time() - began_s) * 1000, len({decision.job for decision in decisions})
+    replanned = {decision.job for decision in decisions if isinstance(decision, Replan)}
+    return (time.thread_time() - began_s) * 1000, len(replanned)
 
 
 def main() -> None:

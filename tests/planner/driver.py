@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.plan import Placement, Plan, Turns
-from hocket.model.planning import Decision, Fact, JobAdopted, JobGone, Policy, Start
+from hocket.model.planning import Fact, JobAdopted, JobGone, Policy, Replan, Start
 from hocket.planner.policies import make_planner
 
 LINK_GBPS = 400.0
@@ -28,7 +28,7 @@ class Driver:
         self.placements: dict[str, Placement] = {}
         self.plans: dict[str, Plan] = {}
 
-    def tell(self, *facts: Fact, after_s: float = 0.0) -> list[Decision]:
+    def tell(self, *facts: Fact, after_s: float = 0.0) -> list[Start | Replan]:
         self.now_s += after_s
         for fact in facts:
             self.planner.tell(fact)
@@ -43,12 +43,13 @@ class Driver:
             if self.planner.busy:
                 decisions += self.planner.decide(self.now_s)
         assert not self.planner.busy
-        for decision in decisions:
+        plans = [decision for decision in decisions if isinstance(decision, Start | Replan)]
+        for decision in plans:
             if isinstance(decision, Start):
                 self._place(decision.job, decision.placement)
             assert decision.job in self.placements
             self.plans[decision.job] = decision.plan
-        return decisions
+        return plans
 
     def adopt(
         self,
@@ -62,7 +63,7 @@ class Driver:
         request = Request(name, 8 * len(placement.servers), declared=profile, time_limit_s=limit_s)
         self.tell(JobAdopted(request, placement, self.now_s, Plan(), profile))
 
-    def end(self, name: str, after_s: float = 0.0) -> list[Decision]:
+    def end(self, name: str, after_s: float = 0.0) -> list[Start | Replan]:
         return self.tell(JobGone(name, self.now_s + after_s), after_s=after_s)
 
     def turns(self, name: str) -> Turns:

@@ -51,7 +51,10 @@ def test_a_job_is_placed_beside_the_neighbour_it_fits_and_takes_turns_until_that
     assert 162 <= (new.shift_ms - even.shift_ms) % 360 <= 198
 
     planner.tell(TimingSwitched(None, on=False))
-    assert [decision.plan for decision in planner.decide(2)] == [Plan(), Plan()]
+    assert [decision.plan for decision in planner.decide(2) if isinstance(decision, Replan)] == [
+        Plan(),
+        Plan(),
+    ]
     planner.tell(TimingSwitched(None, on=True))
     planner.decide(3)
     planner.tell(JobGone("even", 4))

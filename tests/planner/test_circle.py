@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from pytest import approx
 
-from hocket.planner.circle import in_step, overlap_ms, small_circle_ms
+from hocket.planner.timing.circle import in_step, overlap_ms, small_circle_ms
 
 
 @settings(deadline=None)

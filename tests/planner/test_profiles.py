@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from hocket.model.job import BYTES_PER_GBIT_MS, Profile, Report
-from hocket.planner.profiles import MANY_LOOPS, Learner
+from hocket.planner.estimation.profiles import MANY_LOOPS, Learner
 
 TRUTH = Profile(500, 0.4, 300)
 

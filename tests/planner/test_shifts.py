@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from hocket.planner.compiled import Floats
-from hocket.planner.shifts import overlap_cost, solve_shifts, walk
+from hocket.planner.timing.shifts import overlap_cost, solve_shifts, walk
 
 CIRCLE = 12
 

@@ -6,7 +6,7 @@ from typing import Literal, Self
 
 from msgspec import Struct
 
-Routing = Literal["hashed", "pinned", "sprayed"]
+Routing = Literal["hashed", "probed", "pinned", "sprayed"]
 
 
 class Cluster(Struct, frozen=True):
@@ -20,6 +20,7 @@ class Cluster(Struct, frozen=True):
     routing: Routing = "hashed"
     hash_known: bool = True
     server_names: tuple[str, ...] = ()  # by server; empty where servers go by number
+    min_run_s: float = 1800.0  # the planner stops no job that started less than this ago
 
     @classmethod
     def regular(

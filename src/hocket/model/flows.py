@@ -41,7 +41,7 @@ def link_shares(
         spines: Sequence[int]
         if cluster.routing == "sprayed":
             spines = range(cluster.spines)
-        elif cluster.routing == "pinned" and (source, destination) in pinned:
+        elif cluster.routing in ("probed", "pinned") and (source, destination) in pinned:
             spines = (pinned[source, destination],)
         else:
             spines = (cluster.hashed_spine(source, destination),)

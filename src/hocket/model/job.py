@@ -31,13 +31,38 @@ class Request(Struct, frozen=True, gc=False):
     name: str  # unique among queued and running jobs
     accelerators: int  # up to one server's worth, or a whole number of servers
     submit_s: float = 0.0
-    pattern: Pattern = "ring"
+    pattern: Pattern | None = "ring"  # none: the user has not said
     stages: int = 1  # the rows of a grid
     declared: Profile | None = None  # the user's word, which may be wrong
     time_limit_s: float | None = None
     priority: int = 0
     tenant: str = "default"
     timing: bool = True  # false: never hold this job at its gate
+    user: str = ""
+    recipe: str | None = None  # a user's jobs with one recipe usually run and send alike
+    stoppable: bool = False  # it saves a checkpoint when signalled, so it may be moved
+    ran_s: float = 0.0  # in earlier attempts that ended with a checkpoint
+    avoid: tuple[int, ...] = ()  # servers to use only if the job could not run without them
+
+
+class Outflows(Struct, frozen=True, array_like=True, gc=False):
+    """What one server of a running job was seen to send to the job's other servers."""
+
+    source: int
+    destinations: tuple[int, ...]
+    shares: tuple[float, ...]  # by destination, of all the bytes that the source sent
+    spines: tuple[int, ...]  # by destination; -1 where it is not known, or no one spine is taken
+
+
+class RecipeStats(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What earlier jobs of one recipe were seen to do. Its size is bounded."""
+
+    pattern: Pattern | None = None
+    stages: int = 1
+    profile: Profile | None = None
+    run_s: tuple[float, ...] = ()  # the latest run times
+    save_s: float | None = None
+    load_s: float | None = None
 
 
 class Report(Struct, frozen=True, gc=False):

@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from hocket.model.job import Profile, Report, Request
+from hocket.model.job import Outflows, Pattern, Profile, RecipeStats, Report, Request
 from hocket.model.plan import Placement, Plan
 
 Policy = Literal["hocket", "hocket-untimed", "cassini", "best-fit", "first-fit"]
@@ -31,6 +31,13 @@ class JobGone(Struct, frozen=True, tag=True):
     at_s: float
 
 
+class JobStopping(Struct, frozen=True, tag=True):
+    """A running job was told to save and leave. It will be gone, and then queued again."""
+
+    job: str
+    at_s: float
+
+
 class RankLingers(Struct, frozen=True, tag=True):
     """A rank of a job that is otherwise gone keeps its server, and its part of a quota."""
 
@@ -47,6 +54,28 @@ class RankLeft(Struct, frozen=True, tag=True):
 class JobMeasured(Struct, frozen=True, tag=True):
     job: str
     report: Report
+
+
+class FlowsMeasured(Struct, frozen=True, tag=True):
+    """Replaces what was known of the flows from these of a job's servers."""
+
+    job: str
+    outflows: tuple[Outflows, ...]
+
+
+class RecipeLearned(Struct, frozen=True, tag=True):
+    """A decision that the scheduler keeps, and tells the next planner as a fact."""
+
+    user: str
+    recipe: str
+    stats: RecipeStats
+
+
+class RoomKept(Struct, frozen=True, tag=True):
+    """Servers being emptied for a queued job. Kept like `RecipeLearned`, while the job waits."""
+
+    job: str
+    servers: tuple[int, ...]  # none: the room is given up
 
 
 class ServerChanged(Struct, frozen=True, tag=True):
@@ -75,9 +104,13 @@ Fact = (
     JobQueued
     | JobAdopted
     | JobGone
+    | JobStopping
     | RankLingers
     | RankLeft
     | JobMeasured
+    | FlowsMeasured
+    | RecipeLearned
+    | RoomKept
     | ServerChanged
     | LinkChanged
     | TimingSwitched
@@ -100,7 +133,22 @@ class Replan(Struct, frozen=True, tag=True):
     profile: Profile | None
 
 
-Decision = Start | Replan
+StopReason = Literal[
+    "room",  # its servers complete a good placement for a larger job, `for_job`
+    "placement",  # it would run faster elsewhere, or slow its neighbours less
+    "priority",  # `for_job` has a higher priority
+]
+
+
+class Stop(Struct, frozen=True, tag=True):
+    """Have a stoppable job save a checkpoint and go back to the queue."""
+
+    job: str
+    reason: StopReason
+    for_job: str | None = None
+
+
+Decision = Start | Replan | Stop | RoomKept | RecipeLearned
 
 
 class Waiting(Struct, frozen=True, tag=True):
@@ -118,6 +166,9 @@ class Waiting(Struct, frozen=True, tag=True):
     until_s: float | None = None  # when it stops waiting for a better fit
 
 
+Source = Literal["measured", "remembered", "declared", "guess"]
+
+
 class Running(Struct, frozen=True, tag=True):
     """What the planner expects of a running job. Losses are shares of the job's time."""
 
@@ -125,6 +176,10 @@ class Running(Struct, frozen=True, tag=True):
     own_loss: float = 0.0  # from overloading its links all by itself
     free_loss: float = 0.0  # from collisions, if it and its neighbours ran free
     planned_loss: float = 0.0  # from collisions, padding and skips, under the plans in force
+    profile_source: Source = "guess"
+    pattern_source: Source = "guess"
+    pattern: Pattern | None = None
+    spines_known: bool = False
 
 
 Explanation = Waiting | Running

@@ -23,7 +23,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.flows import link_shares
 from hocket.model.job import Request
 from hocket.model.plan import Plan, Turns
-from hocket.model.planning import Decision, Fact, JobGone, Replan, TimingSwitched
+from hocket.model.planning import Decision, Fact, JobGone, Replan, Start, TimingSwitched
 from hocket.planner.baselines import BestFit, tightest_racks
 from hocket.planner.planner import Job
 
@@ -129,7 +129,7 @@ class Cassini(BestFit):
     def decide(self, now_s: float) -> list[Decision]:
         decisions = super().decide(now_s)
         waiting = self._disturbed & self.running.keys()
-        self._disturbed = {decision.job for decision in decisions} | waiting
+        self._disturbed = {start.job for start in decisions if isinstance(start, Start)} | waiting
         while self._disturbed:
             members = self._graph.component(min(self._disturbed))
             self._disturbed.difference_update(members)
@@ -172,7 +172,7 @@ class Cassini(BestFit):
     def _arcs(self, request: Request, servers: list[int]) -> dict[int, Arc]:
         if (profile := request.declared) is None:
             return {}
-        shares = link_shares(self._as_known, servers, request.pattern, request.stages)
+        shares = link_shares(self._as_known, servers, request.pattern or "ring", request.stages)
         return {
             link: Arc(profile.iteration_ms, profile.burst_ms, share * profile.gbps / capacity)
             for link, share in shares.items()

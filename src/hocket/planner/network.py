@@ -7,14 +7,15 @@ import numpy as np
 
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Pin, Plan, Turns
-from hocket.planner import affinity, traffic
-from hocket.planner.affinity import Node
+from hocket.planner import traffic
 from hocket.planner.applicant import Applicant
-from hocket.planner.circle import in_step
 from hocket.planner.collisions import Cost, cost_of
 from hocket.planner.compiled import Flags, Floats, Ints
 from hocket.planner.fabric import DEAD_GBPS, UNKNOWN, fabric_of, lane_capacities
 from hocket.planner.ranks import Flows, Route, pins, route
+from hocket.planner.timing import affinity
+from hocket.planner.timing.affinity import Node
+from hocket.planner.timing.circle import in_step
 from hocket.planner.traffic import MOMENTS
 
 GRAZE = 0.1  # the share of their bursts by which jobs in step may be planned to overlap

@@ -25,12 +25,12 @@ from hocket.model.planning import (
     TimingSwitched,
     Waiting,
 )
+from hocket.planner.estimation.profiles import Learner, usual_profile
 from hocket.planner.line import Line
 from hocket.planner.network import Network
 from hocket.planner.placement import Candidate, Placer
 from hocket.planner.planner import Job, Planner
 from hocket.planner.prices import Prices
-from hocket.planner.profiles import Learner, usual_profile
 from hocket.planner.ranks import flows_of
 from hocket.planner.twin import Twin
 from hocket.planner.upkeep import Upkeep

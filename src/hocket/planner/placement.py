@@ -15,12 +15,12 @@ from hocket.planner import racks
 from hocket.planner.applicant import ALL_TO_ALL, GRID, RING, Applicant
 from hocket.planner.collisions import Cost
 from hocket.planner.compiled import Floats, Ints
+from hocket.planner.estimation.profiles import LEAST_JITTER, usual_profile
 from hocket.planner.fabric import UNKNOWN
 from hocket.planner.fragments import Holes, fragments_cost
 from hocket.planner.lifetimes import Lifetimes
 from hocket.planner.network import Network
 from hocket.planner.prices import Prices
-from hocket.planner.profiles import LEAST_JITTER, usual_profile
 from hocket.planner.ranks import Route, arrange, flows_of
 from hocket.planner.slots import Slots
 from hocket.planner.traffic import empty_traffic
@@ -70,10 +70,10 @@ class Placer:
         may_time = self.may_time and request.timing and profile is not None and not blind
         profile = profile or usual_profile(self._cluster)
         gbps = max(1e-9, float(profile.gbps))
-        spines_used = {"ring": 1, "grid": 2, "all_to_all": spines}[request.pattern]
+        spines_used = {"ring": 1, "grid": 2, "all_to_all": spines}[request.pattern or "ring"]
         return Applicant(
             servers=self._cluster.servers_for(request.accelerators),
-            pattern=_PATTERNS[request.pattern],
+            pattern=_PATTERNS[request.pattern or "ring"],
             stages=request.stages,
             loop_ms=float(profile.iteration_ms),
             burst_ms=max(1e-3, float(profile.burst_ms)),

@@ -8,11 +8,11 @@ from collections.abc import Iterable
 from itertools import islice
 
 from hocket.model.plan import Turns
-from hocket.planner import affinity
-from hocket.planner.affinity import Node
 from hocket.planner.applicant import Applicant
 from hocket.planner.fabric import PINNED
 from hocket.planner.network import Network, Sender
+from hocket.planner.timing import affinity
+from hocket.planner.timing.affinity import Node
 
 MOST_PARTS = 8  # solved in one round
 MOST_REROUTED = 8  # for one arrival or departure

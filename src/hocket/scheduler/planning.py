@@ -16,7 +16,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from hocket.model.messages import Measurement
-from hocket.model.planning import Decision, Explanation, Fact, JobMeasured
+from hocket.model.planning import Decision, Explanation, Fact, JobMeasured, Replan, Start
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Decided
@@ -152,4 +152,6 @@ class Planning:
 
 
 def _bounded(decision: Decision) -> Decision:
+    if not isinstance(decision, Start | Replan):
+        return decision
     return replace(decision, plan=replace(decision.plan, pins=decision.plan.pins[:MOST_PINS]))

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from hocket.model.plan import Placement
-from hocket.model.planning import Decision, Fact, JobGone, JobMeasured, JobQueued, Start
+from hocket.model.planning import Decision, Fact, JobGone, JobMeasured, JobQueued, Replan, Start
 from hocket.planner.planner import TICK_S, Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
@@ -111,6 +111,8 @@ class _Simulation:
         started: set[int] = set()
         replanned: set[int] = set()
         for decision in self._consult(facts):
+            if not isinstance(decision, Start | Replan):
+                continue
             job = self._playback.index(decision.job)
             if isinstance(decision, Start):
                 self._start(job, decision.placement)

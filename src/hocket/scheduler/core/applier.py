@@ -18,6 +18,8 @@ SERVERS_NAMED = 4
 def carry_out(state: State, command: Decided) -> None:
     if command.generation != state.ledger.generation:
         return
+    if not isinstance(command.decision, Start | Replan):
+        return
     match command.decision, state.jobs.get(command.decision.job):
         case Start() as start, Job(state="queued") as job:
             _start(state, job, start)

@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hocket.planner.circle import in_step, overlap_ms, small_circle_ms
 from hocket.planner.compiled import Floats, compiled
+from hocket.planner.timing.circle import in_step, overlap_ms, small_circle_ms
 
 COLLISION_SPREAD = 1.5  # jitter from a free rival per ms of mean delay; it comes in runs of loops
 OVERSHOOT = 2.0  # deviations added to the gap, fitted to simulated pairs: steps overshoot it

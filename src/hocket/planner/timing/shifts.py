@@ -12,8 +12,8 @@ when no turn helps is what was cheapest to give up.
 
 import numpy as np
 
-from hocket.planner.circle import overlap_ms, small_circle_ms
 from hocket.planner.compiled import Flags, Floats, Ints, compiled
+from hocket.planner.timing.circle import overlap_ms, small_circle_ms
 
 MOST_ROOTS = 3
 MOST_SWEEPS = 6

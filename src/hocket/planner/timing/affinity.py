@@ -15,10 +15,10 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.model.plan import Turns
-from hocket.planner.circle import in_step
 from hocket.planner.compiled import Floats
-from hocket.planner.drift import Part, lost_servers, outlook
-from hocket.planner.timetable import best_timetable, join
+from hocket.planner.timing.circle import in_step
+from hocket.planner.timing.drift import Part, lost_servers, outlook
+from hocket.planner.timing.timetable import best_timetable, join
 
 MOST_IN_GROUP = 10
 MOST_AFFECTED = 16

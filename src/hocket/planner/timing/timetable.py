@@ -10,10 +10,10 @@ import math
 import numpy as np
 
 from hocket.model.plan import MOST_LAPS
-from hocket.planner.circle import whole_ticks
 from hocket.planner.compiled import Floats, compiled
-from hocket.planner.drift import Part, lost_servers
-from hocket.planner.shifts import solve_shifts
+from hocket.planner.timing.circle import whole_ticks
+from hocket.planner.timing.drift import Part, lost_servers
+from hocket.planner.timing.shifts import solve_shifts
 
 PADDINGS = (0.002, 0.005, *(0.01 * 1.32**step for step in range(15)))  # up to half a loop
 TIGHTEST = 0.8  # a beat is tried if it holds this much of any two rivals' bursts
