@@ -4,8 +4,14 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Pattern
+from hocket.model.job import Outflows, Pattern
 from hocket.model.plan import Pin
+
+MOST_DESTINATIONS = 128  # that an agent lists for a job; the rest of its bytes count as even
+
+_SOURCES_JUDGED = 32
+_EXPLAINED = 0.85  # of the bytes; the rest may be control traffic
+_EVEN = 0.7  # just above a grid of four, whose ranks send to two of their three peers
 
 
 def flows(pattern: Pattern, ranks: int, stages: int = 1) -> Iterator[tuple[int, int, float]]:
@@ -21,6 +27,49 @@ def flows(pattern: Pattern, ranks: int, stages: int = 1) -> Iterator[tuple[int, 
             case "all_to_all":
                 peers = [(peer, 1 / (ranks - 1)) for peer in range(ranks) if peer != rank]
         yield from ((rank, peer, share) for peer, share in peers if peer != rank)
+
+
+def recognise(servers: Sequence[int], outflows: Iterable[Outflows]) -> tuple[Pattern, int] | None:
+    """The pattern and its stages that a job's measured flows show, given its servers by rank.
+
+    Rings and the rows and columns of grids may run either way, or both. The answer is `None` if
+    no pattern fits, or if fewer than half of the servers have been seen to send.
+    """
+    ranks = len(servers)
+    rank_of = {server: rank for rank, server in enumerate(servers)}
+    senders = [one for one in outflows if one.source in rank_of and any(one.shares)]
+    if ranks < 2 or 2 * len(senders) < ranks:
+        return None
+    senders = senders[:: -(-len(senders) // _SOURCES_JUDGED)]
+    seen, evenness = [], 0.0
+    for sender in senders:
+        total = 1.0 if len(sender.shares) >= MOST_DESTINATIONS else sum(sender.shares)
+        sent = [
+            (rank_of[sender.source], rank_of[peer], share / total)
+            for peer, share in zip(sender.destinations, sender.shares, strict=True)
+            if peer in rank_of
+        ]
+        excess = sum(max(0.0, share - 1 / (ranks - 1)) for _, _, share in sent)
+        evenness += (1 - excess) / len(senders)
+        seen += sent
+    if ranks > 2 and evenness >= _EVEN:
+        return "all_to_all", 1
+
+    def explained(stages: int) -> float:
+        on_grid = (share for a, b, share in seen if _are_adjacent(a, b, ranks, ranks // stages))
+        return sum(on_grid) / len(senders)
+
+    if explained(1) >= _EXPLAINED:
+        return "ring", 1
+    stages = max((n for n in range(2, ranks) if ranks % n == 0), key=explained, default=1)
+    return ("grid", stages) if explained(stages) >= _EXPLAINED else None
+
+
+def _are_adjacent(one: int, other: int, ranks: int, width: int) -> bool:
+    """In a grid whose rows and columns wrap around. A ring is a grid of one row."""
+    if one // width == other // width:
+        return (other - one) % width in (1, width - 1)
+    return (other - one) % ranks in (width, ranks - width)
 
 
 def link_shares(
