@@ -51,7 +51,7 @@ def test_restarts_are_followed_and_kept_in_the_history(hocket: Shell) -> None:
     assert hocket.run(f"logs {job} --follow --attempt 1").split("\n") == ["try 1", "try 2", "try 3"]
     assert hocket.run(f"logs {job} --attempt 2") == "try 2"
     status = hocket.run(f"status {job}")
-    assert "3 of at most 6" in status
+    assert "2 of 5 used" in status
     assert "is queued for restart 2 of 5" in status
 
 

@@ -111,7 +111,7 @@ def stop_jobs_on_silence(patch: pytest.MonkeyPatch) -> None:
         presence.detach(state, command)
         for number in command.servers:
             for rank in state.servers[number].ranks:
-                lifecycle._stop(state, state.jobs[rank.job], "its server is silent")
+                lifecycle.stop(state, state.jobs[rank.job], "failure", "its server is silent")
 
     patch.setitem(machine._HANDLERS, commands.Detached, detach)
 

@@ -174,13 +174,13 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
     spec = job.spec
     when = "after" if job.state in FINISHED else "for"
     silent = [rank.server_name for rank in job.ranks if rank.silent]
-    most_attempts = spec.restarts + 1
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
         "State": f"{coloured(job.state)} {when} {_time(job)}",
         "Reason": _printable(job.reason),
         "Exit code": None if job.exit_code is None else str(job.exit_code),
-        "Attempt": job.attempt and spec.restarts and f"{job.attempt} of at most {most_attempts}",
+        "Attempt": job.attempt > 1 and str(job.attempt),
+        "Restarts": spec.restarts and f"{job.restarts_used} of {spec.restarts} used",
         "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",
         "Command": _printable(shlex.join(spec.command)),
         "Folder": _printable(spec.workdir or ""),

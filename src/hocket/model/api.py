@@ -190,6 +190,7 @@ class JobDetail(JobSummary, frozen=True):
     profile: Profile | None  # the one its plan was made from
     measured: Report | None
     history: list[JobEvent]  # oldest first
+    restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
 
 
 class SharedLink(Struct, frozen=True):

@@ -10,6 +10,7 @@ from hocket.model.planning import JobGone, JobQueued, Replan, Start
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.records import Job, Rank
 from hocket.scheduler.core.state import State
+from hocket.scheduler.core.transitions import move
 
 PLACEMENTS_KEPT = 5  # the logs of earlier attempts can no longer be found
 SERVERS_NAMED = 4
@@ -67,7 +68,6 @@ def _start(state: State, job: Job, start: Start) -> None:
         state.put_server(number, replace(server, ranks=ranks))
     placed = replace(
         job,
-        state="starting",
         reason="",
         attempt=attempt,
         placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
@@ -77,7 +77,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         started_ranks=0,
         gone_ranks=0,
         exit_code=None,
-        restartable=False,
+        stop_cause=None,
         loss=0.0,
         disbanded=False,
         freed_accelerator_s=0.0,
@@ -85,7 +85,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         plan=start.plan,
         profile=start.profile,
     )
-    state.put_job(placed, f"was placed on {_names(state, placement)}, {_timing(start.plan)}")
+    move(state, placed, "place", f"was placed on {_names(state, placement)}, {_timing(start.plan)}")
 
 
 def _replan(state: State, job: Job, replan: Replan) -> None:

@@ -1,7 +1,4 @@
-"""A job's way from its placement to its end.
-
-    queued -> starting -> running -> succeeded
-                  '---------'-> stopping -> failed, cancelled, or queued for a restart
+"""What moves a job from its placement to its end, along the tables in `transitions`.
 
 An attempt is over only when every rank is proven gone, by its agent or by a fence. Nothing here
 frees a slot, or lets the next attempt begin, for any other reason.
@@ -11,16 +8,19 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from hocket.model.api import Done, JobState
+from hocket.model.api import Done
 from hocket.model.messages import Exit
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, JobQueued, RankLeft, RankLingers
 from hocket.scheduler.core.applier import put_plan
 from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release
-from hocket.scheduler.core.records import Job, Rank, Spent
+from hocket.scheduler.core.records import Job, Rank, Spent, StopCause
 from hocket.scheduler.core.state import State
+from hocket.scheduler.core.transitions import SEQUELS, Event, move
 
 HELD_REASON = "it may have run since the backup that was restored"
+
+_OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
 
 def cancel(state: State, command: Cancel) -> None:
@@ -31,12 +31,12 @@ def cancel(state: State, command: Cancel) -> None:
     job = replace(job, cancelled=True, reason=reason)
     state.changes.servers |= state.astray_on(job.id)
     if job.is_placed:
-        _stop(state, job, reason)
+        stop(state, job, "cancellation", reason)
     elif job.state == "held" and (doubt := _doubt(state, job)):
         _hold_cancelled(state, job, doubt)
     else:
         state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
-        _finish(state, job, "cancelled")
+        _finish(state, job, "cancel")
 
 
 def release(state: State, command: Release) -> Done:
@@ -45,9 +45,9 @@ def release(state: State, command: Release) -> Done:
         raise Refused("conflict", f"job {job.id} is {job.state}, not held")
     if doubt := _doubt(state, job):
         raise Refused("conflict", f"job {job.id} cannot be released yet, because {doubt}")
-    beyond_any_that_ran = max(job.attempt, job.spec.restarts + 1)
-    job = replace(job, restored=False, attempt=beyond_any_that_ran)
-    _queue(state, job, f"was released by {command.by}")
+    beyond_any_that_ran = job.attempt + 1 + job.spec.restarts - job.restarts_used
+    job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
+    _queue(state, job, "release", f"was released by {command.by}")
     return Done(f"Job {job.id} is queued.")
 
 
@@ -55,7 +55,7 @@ def finish_held(state: State, job_ids: Iterable[str]) -> None:
     """In an order that does not depend on whether the state came from a snapshot."""
     for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
         if job.cancelled and not _doubt(state, job):
-            _finish(state, job, "cancelled")
+            _finish(state, job, "cancel")
 
 
 def _doubt(state: State, job: Job) -> str | None:
@@ -75,7 +75,7 @@ def rank_started(state: State, number: int, rank: Rank) -> None:
     job = state.jobs[rank.job]
     job = replace(job, started_ranks=job.started_ranks + 1)
     if job.state == "starting" and job.started_ranks == len(job.placement.servers):
-        state.put_job(replace(job, state="running"), "is running")
+        move(state, job, "run", "is running")
     else:
         state.put_job(job)
 
@@ -89,9 +89,9 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
     job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
     failed_first = job.state != "stopping" and (end.cause, end.code) != ("exited", 0)
     if failed_first or (end.cause == "time_limit" and _may_have_died_of_its_limit(job)):
-        job = replace(job, exit_code=end.code, restartable=end.cause != "time_limit")
-        job = replace(job, failed_uptime_s=state.ledger.uptime_s)
-        job = _stop(state, job, _failure(rank, state.server_name(number), end))
+        job = replace(job, exit_code=end.code, failed_uptime_s=state.ledger.uptime_s)
+        cause: StopCause = "time_limit" if end.cause == "time_limit" else "failure"
+        job = stop(state, job, cause, _failure(rank, state.server_name(number), end))
     if job.gone_ranks < len(job.placement.servers):
         state.put_job(job)
     else:
@@ -101,14 +101,14 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
 def _may_have_died_of_its_limit(job: Job) -> bool:
     """A rank that reaches its limit has its grace, in which its peers may crash for want of it."""
     lasted_s = job.failed_uptime_s - job.placed_uptime_s
-    return job.restartable and not job.cancelled and lasted_s >= (job.spec.time_limit_s or 0)
+    return job.stop_cause == "failure" and lasted_s >= (job.spec.time_limit_s or 0)
 
 
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
     if job and job.attempt == command.attempt and (missing := missing_server(state, job)):
         reason = f"{missing} went silent before its rank was seen to start"
-        _stop(state, replace(job, restartable=True), reason)
+        stop(state, job, "failure", reason)
 
 
 def missing_server(state: State, job: Job) -> str | None:
@@ -158,10 +158,11 @@ def _failure(rank: Rank, server_name: str, end: Exit) -> str:
     return f"{what} ({end.detail})" if end.detail else what
 
 
-def _stop(state: State, job: Job, reason: str) -> Job:
+def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
+    """Tell the agents to end this attempt. The cause decides what follows it."""
     state.changes.servers.update(job.placement.servers)
-    stopping = replace(job, state="stopping", reason=reason)
-    return state.put_job(stopping, f"is stopping, because {reason}")
+    job = replace(job, stop_cause=cause, reason=reason)
+    return move(state, job, "stop", f"is stopping, because {reason}")
 
 
 def _end_attempt(state: State, job: Job) -> None:
@@ -169,40 +170,53 @@ def _end_attempt(state: State, job: Job) -> None:
     job = replace(job, peers=())
     state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
     state.changes.ended.append(job.id)
-    may_have_restarted = job.restored and job.attempt <= job.spec.restarts
-    if job.cancelled and may_have_restarted and (doubt := _doubt(state, job)):
+    sequel = job.stop_cause and SEQUELS[job.stop_cause]
+    if sequel is None:
+        _finish(state, replace(job, exit_code=0), "succeed")
+    elif sequel == "cancel" and _may_have_run_again(job) and (doubt := _doubt(state, job)):
         _hold_cancelled(state, job, doubt)
-    elif job.cancelled:
-        _finish(state, job, "cancelled")
-    elif job.state != "stopping":
-        _finish(state, replace(job, exit_code=0), "succeeded")
-    elif not job.restartable or job.attempt > job.spec.restarts:
-        _finish(state, job, "failed")
-    elif job.restored:
+    elif sequel == "cancel":
+        _finish(state, job, "cancel")
+    elif sequel == "fail" or (sequel == "restart" and not job.has_restarts_left):
+        _finish(state, job, "fail")
+    elif sequel == "restart":
+        job = replace(job, restarts_used=job.restarts_used + 1)
+        _requeue(state, job, f"is queued for restart {job.restarts_used} of {job.spec.restarts}")
+    else:
+        _requeue(state, job, "is queued again")
+
+
+def _requeue(state: State, job: Job, sentence: str) -> None:
+    if job.restored:
         hold(state, job)
     else:
-        _queue(state, job, f"is queued for restart {job.attempt} of {job.spec.restarts}")
+        _queue(state, job, "requeue", sentence)
+
+
+def _may_have_run_again(job: Job) -> bool:
+    """In an attempt that a restore has forgotten."""
+    return job.restored and job.has_restarts_left
 
 
 def hold(state: State, job: Job) -> None:
-    held = replace(job, state="held", reason=HELD_REASON, plan=Plan())
-    state.put_job(held, f"is held, because {HELD_REASON}")
+    job = replace(job, reason=HELD_REASON, plan=Plan())
+    move(state, job, "hold", f"is held, because {HELD_REASON}")
 
 
 def _hold_cancelled(state: State, job: Job, doubt: str) -> None:
-    held = replace(job, state="held", plan=Plan())
-    state.put_job(held, f"is cancelled, but held for now, because {doubt}")
+    job = replace(job, plan=Plan())
+    move(state, job, "hold", f"is cancelled, but held for now, because {doubt}")
 
 
-def _queue(state: State, job: Job, event: str) -> None:
-    job = state.put_job(replace(job, state="queued", reason="", plan=Plan()), event)
+def _queue(state: State, job: Job, event: Event, sentence: str) -> None:
+    job = move(state, replace(job, reason="", plan=Plan()), event, sentence)
     state.changes.facts.append(JobQueued(job.request))
 
 
-def _finish(state: State, job: Job, outcome: JobState) -> None:
-    job = replace(job, state=outcome, plan=Plan(job.plan.turns))
+def _finish(state: State, job: Job, event: Event) -> None:
+    job = replace(job, plan=Plan(job.plan.turns))
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
-    state.put_job(job, "was cancelled" if outcome == "cancelled" else outcome)
+    move(state, job, event, _OUTCOMES[event])
 
 
 def _stop_billing(state: State, job: Job, ranks: int) -> Job:

@@ -4,6 +4,8 @@ Jobs and servers are frozen and replaced whole, so that a snapshot can be taken 
 written at leisure.
 """
 
+from typing import Literal
+
 from msgspec import Struct
 
 from hocket.model.api import FINISHED, JobEvent, JobState, ServerState
@@ -14,6 +16,8 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.spec import JobSpec
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
+
+StopCause = Literal["cancellation", "time_limit", "failure"]  # `transitions` says what follows each
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
@@ -34,7 +38,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     finished_uptime_s: float = 0.0
     history: tuple[JobEvent, ...] = ()
 
-    attempt: int = 0
+    attempt: int = 0  # rises with every placement
+    restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
     placements: tuple[tuple[int, Placement], ...] = ()  # of the last few attempts, numbered
     peers: tuple[Peer, ...] = ()
     placed_s: float = 0.0
@@ -42,7 +47,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     started_ranks: int = 0
     gone_ranks: int = 0
     exit_code: int | None = None
-    restartable: bool = False  # its failure is of a kind that a restart may cure
+    stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     failed_uptime_s: float = 0.0  # when a rank of it first failed
     loss: float = 0.0
     disbanded: bool = False
@@ -63,6 +68,10 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_finished(self) -> bool:
         return self.state in FINISHED
+
+    @property
+    def has_restarts_left(self) -> bool:
+        return self.restarts_used < self.spec.restarts
 
     @property
     def held_accelerators(self) -> int:

@@ -35,7 +35,8 @@ function jobFacts(job) {
     Accelerators: format.number(job.accelerators),
     Time: jobTime(job),
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s),
-    Attempt: spec.restarts && job.attempt && `${job.attempt} of at most ${spec.restarts + 1}`,
+    Attempt: job.attempt > 1 && `${job.attempt}`,
+    Restarts: spec.restarts && `${job.restarts_used} of ${spec.restarts} used`,
     "Exit code": job.exit_code?.toString(),
     Plan: plan.turns && `version ${job.version}: a turn every ${format.ms(plan.turns.period_ms)}, `
       + `at a shift of ${format.ms(plan.turns.shift_ms)}`,
