@@ -1,8 +1,8 @@
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
 from hocket.model.planning import JobGone, JobQueued, Start
-from hocket.planner.baselines import BACKFILL_DEPTH, BestFit, FirstFit, tightest_racks
 from hocket.planner.planner import Planner
+from hocket.planner.policies.baselines import BACKFILL_DEPTH, BestFit, FirstFit, tightest_racks
 
 CLUSTER = Cluster.regular(2, 4)
 

@@ -4,7 +4,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, JobQueued, Replan, ServerChanged, TimingSwitched
-from hocket.planner.cassini import AffinityGraph, Arc, Cassini, best_rotations
+from hocket.planner.policies.cassini import AffinityGraph, Arc, Cassini, best_rotations
 
 HALF = Arc(360, 180, 1.0)
 

@@ -46,8 +46,8 @@ def test_the_guard_allows_a_quarter_more_and_five_minutes() -> None:
 
     def breaches(mean_s: float, p99_s: float) -> list[str]:
         return guard_breaches(
-            replace(base, waits={"pattern": {"ring": Wait(9, mean_s, p99_s)}}),
-            replace(base, waits={"pattern": {"ring": Wait(9, 1200, 3600)}}),
+            replace(base, waits={"pattern": {"ring": Wait(20, mean_s, p99_s)}}),
+            replace(base, waits={"pattern": {"ring": Wait(20, 1200, 3600)}}),
         )
 
     assert breaches(1800, 7200) == []

@@ -15,6 +15,7 @@ from hocket.sim.presets import PRESETS
 
 if TYPE_CHECKING:
     from hocket.sim.score import Score
+    from hocket.sim.workload import Workload
 
 Settings = TypeVar("Settings", bound=Struct)
 
@@ -24,6 +25,10 @@ WorkloadFolder = Annotated[
 Seed = Annotated[int, typer.Option(min=0, help="The same seed gives the same result.")]
 Stride = Annotated[
     int, typer.Option(min=1, help="Real loops that each simulated loop stands for. 1 is exact.")
+]
+Stops = Annotated[bool, typer.Option(help="Whether jobs that can checkpoint may be stopped.")]
+CheckpointS = Annotated[
+    float | None, typer.Option(min=0, help="Seconds to save, and to load, in place of each job's.")
 ]
 
 
@@ -35,13 +40,14 @@ def simulate(
     policy: Annotated[SimulatedPolicy, typer.Option(help="Who decides.")] = "hocket",
     seed: Seed = 0,
     stride: Stride = DEFAULT_STRIDE,
+    stops: Stops = True,
+    checkpoint_s: CheckpointS = None,
     as_json: AsJson = False,
 ) -> None:
     """Simulate a workload under one policy, burst by burst."""
     from hocket.sim import simulation
-    from hocket.sim.workload import load_workload
 
-    loaded = load_workload(folder)
+    loaded = _load(folder, stops, checkpoint_s)
     if out:
         out.mkdir(parents=True, exist_ok=True)
     with _progress(policy) as show:
@@ -101,13 +107,13 @@ def score(
     from_s: Annotated[float | None, typer.Option(min=0, help="Measure from then.")] = None,
     to_s: Annotated[float | None, typer.Option(min=0, help="Measure until then.")] = None,
     seed: Seed = 0,
+    checkpoint_s: CheckpointS = None,
     as_json: AsJson = False,
 ) -> None:
     """Score a decision log again, loop by loop, with no planner and no short cut."""
     from hocket.sim.replay import read_events, replay
-    from hocket.sim.workload import load_workload
 
-    loaded = _with(load_workload(folder), from_s=from_s, to_s=to_s)
+    loaded = _with(_load(folder, True, checkpoint_s), from_s=from_s, to_s=to_s)
     if loaded.to_s <= loaded.from_s:
         raise typer.BadParameter("the window must end after it begins")
     with _progress("replay") as show:
@@ -157,6 +163,15 @@ def workload(
     note(f"Wrote {len(made.jobs):,} jobs for {made.cluster.servers:,} servers to {out}.")
 
 
+def _load(folder: Path, stops: bool, checkpoint_s: float | None) -> "Workload":
+    from hocket.sim.workload import load_workload
+
+    loaded = load_workload(folder)
+    if not stops:
+        return loaded.without_stops()
+    return loaded if checkpoint_s is None else loaded.with_checkpoint_s(checkpoint_s)
+
+
 def _with(settings: Settings, **overrides: object) -> Settings:
     given = {name: value for name, value in overrides.items() if value is not None}
     return structs.replace(settings, **given)
@@ -176,7 +191,7 @@ def _progress(title: str) -> Iterator[Callable[[float], None]]:
 def _print_score(score: "Score", **more: str) -> None:
     from hocket.sim.score import GUARDED
 
-    lost = score.losses.by_cause().items()
+    lost, stops = score.losses.by_cause().items(), score.stops
     print_fields(
         {
             "goodput": f"{score.goodput:.2%}",
@@ -184,6 +199,8 @@ def _print_score(score: "Score", **more: str) -> None:
             "efficiency": f"{score.efficiency:.2%}",
             "slowdown": f"mean {score.slowdown_mean:.3f}, p99 {score.slowdown_p99:.3f}",
             "lost to": ", ".join(f"{cause} {share:z.2%}" for cause, share in lost),
+            "stops": f"{stops.count:,}, or {stops.per_job_day:.2f} a job-day, which cost"
+            f" {stops.accelerator_h:,.0f} accelerator-hours",
             **more,
         }
     )

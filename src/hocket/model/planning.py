@@ -7,7 +7,7 @@ from msgspec import Struct
 from hocket.model.job import Outflows, Pattern, Profile, RecipeStats, Report, Request
 from hocket.model.plan import Placement, Plan
 
-Policy = Literal["hocket", "hocket-untimed", "cassini", "best-fit", "first-fit"]
+Policy = Literal["hocket", "hocket-untimed", "cassini", "switches", "best-fit", "first-fit"]
 
 
 class JobQueued(Struct, frozen=True, tag=True):

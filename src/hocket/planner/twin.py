@@ -27,9 +27,9 @@ from hocket.model.planning import (
     ServerChanged,
     Start,
 )
-from hocket.planner.baselines import BestFit
 from hocket.planner.network import Network
 from hocket.planner.placement import Placer
+from hocket.planner.policies.baselines import BestFit
 from hocket.planner.ranks import flows_of
 
 MOST_BEHIND = 20_000  # jobs that have really ended and that the twin still has to run

@@ -60,7 +60,10 @@ def headline(comparison: Comparison, policy: SimulatedPolicy) -> list[str]:
 def _run(workload: Workload, policy: SimulatedPolicy, seed: int, stride: int) -> Outcome:
     result = simulate(workload, policy, seed=seed, stride=stride)
     moments_s = np.linspace(0, workload.to_s, MOMENTS)
-    submitted = np.searchsorted([job.submit_s for job in workload.jobs], moments_s, "right")
-    started = np.searchsorted(np.sort(result.playback.started_s), moments_s, "right")
+    attempts = [attempt for attempts in result.playback.attempts for attempt in attempts]
+    joined_s = [job.submit_s for job in workload.jobs]
+    joined_s += (attempt.released_s for attempt in attempts if attempt.stopped)
+    submitted = np.searchsorted(sorted(joined_s), moments_s, "right")
+    started = np.searchsorted(sorted(each.started_s for each in attempts), moments_s, "right")
     queued = dict(zip(moments_s.tolist(), (submitted - started).tolist(), strict=True))
     return Outcome(result.summary, sorted(slowdowns(result.playback).tolist()), queued)

@@ -40,8 +40,12 @@ class Planned(_Event, frozen=True, tag="plan"):
         return Plan(Turns(self.period_ms, self.shift_ms or 0.0, self.slip_ms or 0.0), pins)
 
 
+class Stopped(_Event, frozen=True, tag="stop"):
+    """The signal to save. The slots are free `save_s` later."""
+
+
 class Finished(_Event, frozen=True, tag="finish"):
     pass
 
 
-Event = Started | Planned | Finished
+Event = Started | Planned | Stopped | Finished

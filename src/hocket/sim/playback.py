@@ -3,21 +3,41 @@
 A simulation gets the decisions from a planner, and a replay gets them from a log.
 """
 
+import heapq
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
 from hocket.model.errors import HocketError
-from hocket.model.plan import Plan
+from hocket.model.plan import Pin, Plan
 from hocket.planner.compiled import Records
-from hocket.sim.events import Event, Finished, Planned, Started
+from hocket.sim.events import Event, Finished, Planned, Started, Stopped
 from hocket.sim.network.network import Network
 from hocket.sim.workload import Workload
+
+ROUNDING_S = 1e-6
 
 
 class BadDecision(HocketError):
     """A decision that no cluster could carry out."""
+
+
+@dataclass(slots=True)
+class Attempt:
+    """One start of a job. It holds its slots while it loads, loops and saves."""
+
+    servers: tuple[int, ...]
+    started_s: float
+    loaded_s: float  # when it begins to loop
+    halted_s: float = math.inf  # when it finishes, or is told to stop
+    released_s: float = math.inf  # when its slots are free
+    stopped: bool = False
+    plan: Plan | None = None  # none until it is given its first
+
+    def looped_s(self, until_s: float) -> float:
+        return max(0.0, min(self.halted_s, until_s) - self.loaded_s)
 
 
 class Playback:
@@ -27,22 +47,28 @@ class Playback:
         self.workload = workload
         self.network = Network(workload.cluster, workload.jobs, seed=seed, stride=stride)
         self.events: list[Event] = []
-        self.started_s = np.full(len(workload.jobs), math.inf)
-        self.finished_s = np.full(len(workload.jobs), math.inf)
+        self.attempts: list[list[Attempt]] = [[] for _ in workload.jobs]
         self._index = {job.name: index for index, job in enumerate(workload.jobs)}
         self._free = [workload.cluster.accelerators_per_server] * workload.cluster.servers
-        self._servers: dict[int, tuple[int, ...]] = {}
-        self._plans: dict[int, Plan] = {}
+        self._holding: dict[int, Attempt] = {}
+        self._saving: list[tuple[float, int]] = []  # a heap of jobs, by when they have saved
         self._totals_before: Records | None = None
 
     @property
     def now_s(self) -> float:
         return self.network.now_s
 
+    @property
+    def next_saved_s(self) -> float:
+        return self._saving[0][0] if self._saving else math.inf
+
     def index(self, name: str) -> int:
         if name not in self._index:
             raise BadDecision(f"there is no job named {name}")
         return self._index[name]
+
+    def looped_s(self, job: int) -> float:
+        return sum(attempt.looped_s(self.now_s) for attempt in self.attempts[job])
 
     def run(self, until_s: float) -> int | None:
         """Go on until then, or until some job has done its loops, and return that job."""
@@ -59,47 +85,87 @@ class Playback:
 
     def start(self, job: int, servers: Sequence[int]) -> None:
         spec, cluster = self.workload.jobs[job], self.workload.cluster
-        servers = tuple(map(int, servers))
+        servers, earlier = tuple(map(int, servers)), self.attempts[job]
         wanted = cluster.servers_for(spec.accelerators)
-        self._require(job, self.started_s[job] == math.inf, "starts twice")
+        queued = job not in self._holding and (not earlier or earlier[-1].stopped)
+        self._require(job, queued, "starts twice")
         self._require(job, spec.submit_s <= self.now_s, "starts before it is submitted")
         self._require(job, len(servers) == len(set(servers)) == wanted, f"needs {wanted} servers")
         for server in servers:
             self._require(job, 0 <= server < cluster.servers, "is given an unknown server")
             self._free[server] -= spec.accelerators // wanted
             self._require(job, self._free[server] >= 0, f"does not fit on server {server}")
-        self.started_s[job], self._servers[job], self._plans[job] = self.now_s, servers, Plan()
-        self.network.start(job, servers)
+        load_s = (spec.load_s or 0.0) if earlier else 0.0
+        self._holding[job] = Attempt(servers, self.now_s, self.now_s + load_s)
+        earlier.append(self._holding[job])
+        self.network.start(job, servers, load_s)
         self.events.append(Started(self.now_s, spec.name, servers))
 
     def replan(self, job: int, plan: Plan) -> bool:
         """Returns whether the plan is a new one."""
-        cluster = self.workload.cluster
-        self._require(job, job in self._plans, "gets a plan while it is not running")
-        if plan == self._plans[job]:
+        self._require(job, job in self._holding, "gets a plan while it is not running")
+        attempt = self._holding[job]
+        at_start = attempt.plan is None and attempt.started_s == self.now_s
+        old, attempt.plan = attempt.plan or Plan(), plan
+        if plan == old:
             return False
-        if plan.pins:
-            self._require(job, cluster.routing == "pinned", "names spines, but cannot be pinned")
-            known = all(0 <= pin.spine < cluster.spines for pin in plan.pins)
-            self._require(job, known, "names an unknown spine")
+        if plan.pins != old.pins:
+            self._check_pins(job, plan.pins)
+            if self.workload.cluster.routing == "probed" and not at_start:
+                self._require(job, set(plan.pins) == set(old.pins), "changes its probed spines")
         if turns := plan.turns:
             finite = math.isfinite(turns.period_ms + turns.shift_ms + turns.slip_ms)
             self._require(job, finite and turns.period_ms > 0 <= turns.slip_ms, f"has {turns}")
-        self._plans[job] = plan
         self.network.replan(job, plan)
         self.events.append(Planned.of(self.now_s, self.workload.jobs[job].name, plan))
         return True
 
-    def finish(self, job: int) -> None:
-        spec = self.workload.jobs[job]
-        self._require(job, job in self._plans, "finishes while it is not running")
-        del self._plans[job]
-        servers = self._servers.pop(job)
-        for server in servers:
-            self._free[server] += spec.accelerators // len(servers)
-        self.finished_s[job] = self.now_s
+    def stop(self, job: int) -> None:
+        """The job stops looping now, and `release_saved` frees its slots once it has saved."""
+        spec, attempt = self.workload.jobs[job], self._looping(job, "is stopped")
+        self._require(job, spec.save_s is not None, "is stopped, but cannot save a checkpoint")
+        ran_s = self.now_s - attempt.started_s
+        long_enough = ran_s >= self.workload.cluster.min_run_s - ROUNDING_S
+        self._require(job, long_enough, f"is stopped only {ran_s:.0f} s after its start")
+        attempt.halted_s, attempt.stopped = self.now_s, True
+        attempt.released_s = self.now_s + (spec.save_s or 0.0)
+        heapq.heappush(self._saving, (attempt.released_s, job))
         self.network.stop(job)
-        self.events.append(Finished(self.now_s, spec.name))
+        self.events.append(Stopped(self.now_s, spec.name))
+
+    def release_saved(self) -> list[int]:
+        """Free the slots of the stopped jobs that have saved by now, and return those jobs."""
+        saved: list[int] = []
+        while self.next_saved_s <= self.now_s + ROUNDING_S:
+            saved.append(heapq.heappop(self._saving)[1])
+            self._release(saved[-1])
+        return saved
+
+    def finish(self, job: int) -> None:
+        attempt = self._looping(job, "finishes")
+        attempt.halted_s = attempt.released_s = self.now_s
+        self._release(job)
+        self.network.stop(job)
+        self.events.append(Finished(self.now_s, self.workload.jobs[job].name))
+
+    def _looping(self, job: int, what: str) -> Attempt:
+        running = job in self._holding and not self._holding[job].stopped
+        self._require(job, running, f"{what} while it is not running")
+        return self._holding[job]
+
+    def _release(self, job: int) -> None:
+        servers = self._holding.pop(job).servers
+        for server in servers:
+            self._free[server] += self.workload.jobs[job].accelerators // len(servers)
+
+    def _check_pins(self, job: int, pins: Sequence[Pin]) -> None:
+        cluster, own = self.workload.cluster, set(self._holding[job].servers)
+        steerable = cluster.routing in ("probed", "pinned")
+        self._require(job, steerable, "names spines, but cannot be pinned")
+        known = all(0 <= pin.spine < cluster.spines for pin in pins)
+        self._require(job, known, "names an unknown spine")
+        within = all(pin.source in own and pin.destination in own for pin in pins)
+        self._require(job, within, "names a flow between servers that it does not hold")
 
     def _require(self, job: int, condition: bool, problem: str) -> None:
         if not condition:

@@ -6,11 +6,11 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from hocket.sim.events import Event, Planned, Started
+from hocket.sim.events import Event, Planned, Started, Stopped
 from hocket.sim.json_lines import read_lines
 from hocket.sim.playback import BadDecision, Playback
 from hocket.sim.score import Score, Spread, score
-from hocket.sim.workload import JobSpec, Workload
+from hocket.sim.workload import Workload
 
 
 class Replay(Struct, frozen=True):
@@ -39,11 +39,14 @@ def replay(
         if event.t < playback.now_s:
             raise BadDecision(f"the log goes back in time at {event.t} s")
         _run(playback, event.t)
+        playback.release_saved()
         job = playback.index(event.job)
         if isinstance(event, Started):
             playback.start(job, event.servers)
         elif isinstance(event, Planned):
             playback.replan(job, event.plan)
+        elif isinstance(event, Stopped):
+            playback.stop(job)
         else:
             playback.finish(job)
             errors.append(_finish_error(playback, job))
@@ -59,11 +62,5 @@ def _run(playback: Playback, until_s: float) -> None:
 
 def _finish_error(playback: Playback, job: int) -> float:
     """A job that was cut short would have done the rest at the speed it had so far."""
-    needed_ms = _worth_ms(playback.workload.jobs[job]) * (playback.network.slowdown(job) or 1.0)
-    logged_ms = (playback.finished_s[job] - playback.started_s[job]) * 1000
-    return float(abs(logged_ms / needed_ms - 1))
-
-
-def _worth_ms(job: JobSpec) -> float:
-    later = max(0, job.iterations - job.change.after) if job.change else 0
-    return (job.iterations - later) * job.iteration_ms + later * job.last_profile.iteration_ms
+    needed_ms = playback.workload.jobs[job].worth_ms * (playback.network.slowdown(job) or 1.0)
+    return abs(playback.looped_s(job) * 1000 / needed_ms - 1)

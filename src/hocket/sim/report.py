@@ -19,6 +19,7 @@ POLICY_COLOURS = {
     "hocket": "#0072b2",
     "hocket-untimed": "#56b4e9",
     "cassini": "#cc79a7",
+    "switches": "#009e73",
     "best-fit": "#e69f00",
     "first-fit": "#d55e00",
     "ideal": "#777777",
@@ -29,6 +30,7 @@ LOSS_COLOURS = {
     "collisions": "#ee6677",
     "padding": "#66ccee",
     "skips": "#4477aa",
+    "stops": "#228833",
     "other": "#ccbb44",
 }
 STYLE = """

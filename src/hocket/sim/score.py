@@ -2,18 +2,22 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from typing import Self
+from statistics import median
+from typing import Any, Self, TypeVar
 
+import msgspec
 import numpy as np
 from msgspec import Struct, structs
 
 from hocket.planner.compiled import Records
-from hocket.sim.playback import Playback
-from hocket.sim.workload import JobSpec
+from hocket.sim.playback import Attempt, Playback
+from hocket.sim.workload import JobSpec, Workload
 
 LONG_BURST = 0.45
+DAY_S = 86_400
 SIZES = {"1 server or less": 1, "2 to 8 servers": 8, "9 to 32 servers": 32, "more": np.inf}
 GUARDED = ("size", "pattern", "burst")
+FEWEST_GUARDED = 20  # jobs in a class
 
 
 class Losses(Struct, frozen=True):
@@ -24,6 +28,7 @@ class Losses(Struct, frozen=True):
     collisions: float
     padding: float  # holds for the next turn
     skips: float  # holds for a later turn, having missed one
+    stops: float  # saving a checkpoint when stopped, and loading it
     other: float  # checkpoint stalls, jitter, and loops cut by the window's edges
 
     def by_cause(self) -> dict[str, float]:
@@ -47,6 +52,12 @@ class Wait(Struct, frozen=True):
     p99_s: float
 
 
+class Stops(Struct, frozen=True):
+    count: int  # in the window
+    per_job_day: float  # of the time for which jobs held slots
+    accelerator_h: float  # spent saving and loading
+
+
 class Score(Struct, frozen=True):
     goodput: float
     occupancy: float
@@ -54,24 +65,26 @@ class Score(Struct, frozen=True):
     slowdown_p99: float
     slowdown_mean: float
     losses: Losses
+    stops: Stops
     wait: Wait
     waits: dict[str, dict[str, Wait]]  # by size, pattern, burst and tenant
+
+
+AnyScore = TypeVar("AnyScore", bound=Score)
 
 
 def score(playback: Playback) -> Score:
     """For a playback that has run to the end of its window."""
     workload = playback.workload
-    window = workload.from_s, workload.to_s
-    weights = np.array([job.accelerators for job in workload.jobs]) / (
-        workload.cluster.accelerators * (workload.to_s - workload.from_s)
-    )
-    held_s = np.clip(playback.finished_s, *window) - np.clip(playback.started_s, *window)
-    occupancy = float(weights @ held_s)
+    capacity_s = workload.cluster.accelerators * (workload.to_s - workload.from_s)
+    weights = np.array([job.accelerators for job in workload.jobs]) / capacity_s
+    held_s, paused_s, stops = np.array([_held(each, workload) for each in playback.attempts]).T
+    occupancy, paused = float(weights @ held_s), float(weights @ paused_s)
     goodput, own, collisions, padding, skips = (
         float(weights @ playback.window_total(field)) / 1000
         for field in ("worth_ms", "own_ms", "collision_ms", "padding_ms", "skip_ms")
     )
-    other = occupancy - goodput - own - collisions - padding - skips
+    other = occupancy - goodput - own - collisions - padding - skips - paused
     slowed = slowdowns(playback)
     waits = _waits(playback)
     return Score(
@@ -80,10 +93,20 @@ def score(playback: Playback) -> Score:
         efficiency=goodput / occupancy if occupancy else 1.0,
         slowdown_p99=float(np.percentile(slowed, 99)),
         slowdown_mean=float(slowed.mean()),
-        losses=Losses(1 - occupancy, own, collisions, padding, skips, other),
+        losses=Losses(1 - occupancy, own, collisions, padding, skips, paused, other),
+        stops=Stops(
+            count=int(stops.sum()),
+            per_job_day=float(stops.sum() * DAY_S / max(1.0, held_s.sum())),
+            accelerator_h=paused * capacity_s / 3600,
+        ),
         wait=waits.pop("all", {}).get("all", Wait(0, 0.0, 0.0)),
         waits=waits,
     )
+
+
+def median_of(runs: Sequence[AnyScore]) -> AnyScore:
+    """Each figure's median over several seeds. The guard is judged on this."""
+    return msgspec.convert(_medians(msgspec.to_builtins(list(runs))), type(runs[0]))
 
 
 def slowdowns(playback: Playback) -> Records:
@@ -113,6 +136,8 @@ def _guarded_waits(run: Score, best_fit: Score) -> Iterator[tuple[str, str, str,
     for kind in GUARDED:
         for group, wait in run.waits.get(kind, {}).items():
             base = best_fit.waits.get(kind, {}).get(group, Wait(0, 0.0, 0.0))
+            if max(wait.jobs, base.jobs) < FEWEST_GUARDED:
+                continue
             yield kind, group, "mean", wait.mean_s, 1.25 * base.mean_s + 5 * 60
             yield kind, group, "p99", wait.p99_s, 1.5 * base.p99_s + 30 * 60
 
@@ -120,10 +145,10 @@ def _guarded_waits(run: Score, best_fit: Score) -> Iterator[tuple[str, str, str,
 def _waits(playback: Playback) -> dict[str, dict[str, Wait]]:
     workload = playback.workload
     samples: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-    for job, started_s in zip(workload.jobs, playback.started_s.tolist(), strict=True):
-        if started_s >= workload.from_s and job.submit_s <= workload.to_s:
+    for job, attempts in zip(workload.jobs, playback.attempts, strict=True):
+        if (waited_s := _waited_s(job, attempts, workload)) is not None:
             for kind, group in _groups(job, workload.cluster.servers_for(job.accelerators)):
-                samples[kind][group].append(min(started_s, workload.to_s) - job.submit_s)
+                samples[kind][group].append(waited_s)
     return {
         kind: {
             group: Wait(len(waits), float(np.mean(waits)), float(np.percentile(waits, 99)))
@@ -131,6 +156,35 @@ def _waits(playback: Playback) -> dict[str, dict[str, Wait]]:
         }
         for kind, groups in samples.items()
     }
+
+
+def _waited_s(job: JobSpec, attempts: list[Attempt], workload: Workload) -> float | None:
+    """None for a job that neither starts in the window nor is queued when it ends."""
+    until_s = workload.to_s
+    if not attempts:
+        return until_s - job.submit_s if job.submit_s <= until_s else None
+    last = attempts[-1]
+    if last.started_s < workload.from_s and not (last.stopped and last.released_s <= until_s):
+        return None
+    if not last.stopped:
+        until_s = min(until_s, last.loaded_s)
+    return until_s - job.submit_s - sum(attempt.looped_s(until_s) for attempt in attempts)
+
+
+def _held(attempts: list[Attempt], workload: Workload) -> tuple[float, float, int]:
+    """In the window: how long a job held slots, how much of that it did not loop, and its stops."""
+    from_s, to_s = workload.from_s, workload.to_s
+    held_s = sum(max(0, min(a.released_s, to_s) - max(a.started_s, from_s)) for a in attempts)
+    looped_s = sum(max(0, min(a.halted_s, to_s) - max(a.loaded_s, from_s)) for a in attempts)
+    return held_s, held_s - looped_s, sum(a.stopped and a.halted_s >= from_s for a in attempts)
+
+
+def _medians(trees: list[Any]) -> object:
+    """Of numbers, or key by key of dictionaries. A count stays whole."""
+    if isinstance(trees[0], dict):
+        keys = dict.fromkeys(key for tree in trees for key in tree)
+        return {key: _medians([tree[key] for tree in trees if key in tree]) for key in keys}
+    return type(trees[0])(median(trees))
 
 
 def _groups(job: JobSpec, servers: int) -> Iterator[tuple[str, str]]:

@@ -10,7 +10,17 @@ import msgspec
 from msgspec import Struct, structs
 
 from hocket.model.plan import Placement
-from hocket.model.planning import Decision, Fact, JobGone, JobMeasured, JobQueued, Replan, Start
+from hocket.model.planning import (
+    Decision,
+    Fact,
+    FlowsMeasured,
+    JobGone,
+    JobMeasured,
+    JobQueued,
+    Replan,
+    Start,
+    Stop,
+)
 from hocket.planner.planner import TICK_S, Planner
 from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
@@ -51,9 +61,12 @@ def simulate(
     *,
     seed: int = 0,
     stride: int = DEFAULT_STRIDE,
+    stops: bool = True,
     on_progress: Callable[[float], object] = lambda share: None,
 ) -> Result:
     """Run to the end of the window. `hocket.sim.network.network` explains the stride."""
+    if not stops:
+        workload = workload.without_stops()
     if isinstance(planner, Planner):
         return _Simulation(workload, planner, seed, stride).run(on_progress)
     if planner.startswith("hocket"):
@@ -88,37 +101,48 @@ class _Simulation:
         playback, end_s = self._playback, self._workload.to_s
         while True:
             arrival_s = self._arrivals[0].submit_s if self._arrivals else math.inf
-            done = playback.run(min(arrival_s, self._tick_s, end_s))
+            done = playback.run(min(arrival_s, self._tick_s, playback.next_saved_s, end_s))
             if done is None and playback.now_s >= end_s:
                 return Result(self._summary(), playback)
             self._step(done)
             on_progress(playback.now_s / end_s)
 
-    def _step(self, done: int | None) -> None:
-        jobs, now_s = self._workload.jobs, self._playback.now_s
+    def _facts(self, done: int | None) -> list[Fact]:
+        playback, jobs, now_s = self._playback, self._workload.jobs, self._playback.now_s
         facts: list[Fact] = []
         if done is not None:
-            self._playback.finish(done)
-            self._held -= _slots(self._placements.pop(done))
-            facts.append(JobGone(jobs[done].name, now_s))
+            playback.finish(done)
+            facts.append(self._gone(done))
+        for job in playback.release_saved():
+            again = structs.replace(jobs[job].request, ran_s=playback.looped_s(job))
+            facts += [self._gone(job), JobQueued(again)]
         while self._arrivals and self._arrivals[0].submit_s <= now_s:
             facts.append(JobQueued(self._arrivals.popleft().request))
         if now_s >= self._tick_s:
             self._tick_s += TICK_S
-            reports = self._playback.network.reports()
-            facts += (JobMeasured(jobs[job].name, report) for job, report in reports)
+            for job, report in playback.network.reports():
+                if outflows := playback.network.new_outflows(job):
+                    facts.append(FlowsMeasured(jobs[job].name, outflows))
+                facts.append(JobMeasured(jobs[job].name, report))
+        return facts
 
+    def _gone(self, job: int) -> JobGone:
+        self._held -= _slots(self._placements.pop(job))
+        return JobGone(self._workload.jobs[job].name, self._playback.now_s)
+
+    def _step(self, done: int | None) -> None:
         started: set[int] = set()
         replanned: set[int] = set()
-        for decision in self._consult(facts):
-            if not isinstance(decision, Start | Replan):
-                continue
-            job = self._playback.index(decision.job)
-            if isinstance(decision, Start):
-                self._start(job, decision.placement)
-                started.add(job)
-            if self._playback.replan(job, decision.plan) and job not in started:
-                replanned.add(job)
+        for decision in self._consult(self._facts(done)):
+            if isinstance(decision, Stop):
+                self._playback.stop(self._playback.index(decision.job))
+            elif isinstance(decision, Start | Replan):
+                job = self._playback.index(decision.job)
+                if isinstance(decision, Start):
+                    self._start(job, decision.placement)
+                    started.add(job)
+                if self._playback.replan(job, decision.plan) and job not in started:
+                    replanned.add(job)
         self._replans += len(replanned)
         if started or done is not None:
             self._replanned.append(len(replanned))

@@ -5,7 +5,7 @@ docs/workloads.md describes the files.
 
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Self
 
 import msgspec
 from msgspec import Meta, Struct, structs
@@ -62,6 +62,10 @@ class JobSpec(_Entry, frozen=True):
     change: Change | None = None
     time_limit_s: Annotated[float, Meta(gt=0)] | None = None
     declared: Declared | None = Declared()
+    pattern_declared: bool = True
+    recipe: str | None = None
+    save_s: Seconds | None = None
+    load_s: Seconds | None = None
     priority: int = 0
     tenant: str = "default"
 
@@ -75,6 +79,14 @@ class JobSpec(_Entry, frozen=True):
         return Profile(loop.iteration_ms, loop.comm_fraction, self.gbps, self.jitter)
 
     @property
+    def worth_ms(self) -> float:
+        """How long all its loops take unhindered."""
+        later = max(0, self.iterations - self.change.after) if self.change else 0
+        return (
+            self.iterations - later
+        ) * self.iteration_ms + later * self.last_profile.iteration_ms
+
+    @property
     def request(self) -> Request:
         """All that a scheduler is told, which leaves out the job's length and its jitter."""
         declared = None
@@ -86,12 +98,14 @@ class JobSpec(_Entry, frozen=True):
             name=self.name,
             accelerators=self.accelerators,
             submit_s=self.submit_s,
-            pattern=self.pattern,
-            stages=self.stages,
+            pattern=self.pattern if self.pattern_declared else None,
+            stages=self.stages if self.pattern_declared else 1,
             declared=declared,
             time_limit_s=self.time_limit_s,
             priority=self.priority,
             tenant=self.tenant,
+            recipe=self.recipe,
+            stoppable=self.save_s is not None,
         )
 
 
@@ -100,6 +114,18 @@ class Workload(Struct, frozen=True):
     jobs: tuple[JobSpec, ...]  # in order of arrival
     from_s: float
     to_s: float
+
+    def without_stops(self) -> Self:
+        jobs = tuple(structs.replace(job, save_s=None, load_s=None) for job in self.jobs)
+        return structs.replace(self, jobs=jobs)
+
+    def with_checkpoint_s(self, seconds: float) -> Self:
+        """Every job that can be stopped takes this long to save, and as long to load."""
+        jobs = tuple(
+            job if job.save_s is None else structs.replace(job, save_s=seconds, load_s=seconds)
+            for job in self.jobs
+        )
+        return structs.replace(self, jobs=jobs)
 
 
 class _Measure(_Entry, frozen=True):
@@ -156,6 +182,8 @@ def _misfits(job: JobSpec, cluster: Cluster) -> Iterator[tuple[str, str]]:
         yield "accelerators", f"the cluster has only {cluster.accelerators}"
     if servers > 1 and job.accelerators % width:
         yield "accelerators", f"must be at most {width}, or a multiple of {width}"
+    if (job.save_s is None) != (job.load_s is None):
+        yield "save_s", "save_s and load_s go together"
     if job.stages > 1 and job.pattern != "grid":
         yield "stages", "only a grid has stages"
     if servers % job.stages:

@@ -35,15 +35,15 @@ def advance(state: State, until_ms: float) -> tuple[int, float]:
 
 
 @entry_point
-def launch(state: State, job: int, now_ms: float) -> None:
-    state.loops[job].started_ms = now_ms
-    _begin_loop(state, job, now_ms)
+def launch(state: State, job: int, at_ms: float) -> None:
+    """The job goes on from the loops that it has done, at a moment that may lie ahead."""
+    _begin_loop(state, job, at_ms)
 
 
 @entry_point
 def halt(state: State, job: int) -> None:
-    state.bursts[job].phase = ABSENT
-    state.tallies[job].loops = 0
+    burst = state.bursts[job]
+    burst.phase, burst.first, burst.stop = ABSENT, 0, 0
     schedule(state, job, math.inf)
 
 
@@ -53,7 +53,7 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
     loop.began_ms = now_ms
     if loop.done == loop.loops:
         unhindered_ms = loop.compute_ms + loop.burst_ms
-        mean_ms = (now_ms - loop.started_ms) / loop.done if loop.done else unhindered_ms
+        mean_ms = state.totals[job].elapsed_ms / loop.done if loop.done else unhindered_ms
         state.bursts[job].phase = ENDING
         schedule(state, job, now_ms + loop.last_share * mean_ms)
         return

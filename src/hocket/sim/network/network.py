@@ -14,12 +14,12 @@ import numpy as np
 
 from hocket.gate.rule import NO_TURN
 from hocket.model.cluster import Cluster
-from hocket.model.flows import link_shares
-from hocket.model.job import BYTES_PER_GBIT_MS, Report
+from hocket.model.job import BYTES_PER_GBIT_MS, Outflows, Report
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.planner.compiled import Records
 from hocket.sim.network import state as arrays
 from hocket.sim.network.loops import NOBODY, NORMALS, advance, halt, launch
+from hocket.sim.network.routing import Flows, Router
 from hocket.sim.network.state import State
 from hocket.sim.network.wiring import rewire
 from hocket.sim.workload import JobSpec
@@ -38,7 +38,8 @@ class Network:
         self, cluster: Cluster, jobs: Sequence[JobSpec], *, seed: int = 0, stride: int = 1
     ) -> None:
         self.now_s = 0.0
-        self._cluster = cluster
+        self._router = Router(cluster)
+        self._link_gbps = np.array(cluster.link_gbps)
         self._jobs = jobs
         self._stride = stride
         self._state = _empty_state(len(jobs), len(cluster.link_gbps))
@@ -46,6 +47,8 @@ class Network:
         self._servers: dict[int, Sequence[int]] = {}
         self._plans: dict[int, Plan] = {}
         self._edges: dict[int, bytes] = {}
+        self._sent_gbps: dict[int, float] = {}
+        self._unreported: dict[int, Flows] = {}
         self._wired = True
 
     @property
@@ -58,13 +61,13 @@ class Network:
         total = self._state.totals[job]
         return float(total["elapsed_ms"] / total["worth_ms"]) if total["worth_ms"] else None
 
-    def start(self, job: int, servers: Sequence[int]) -> None:
-        """The job runs free on hashed spines until it gets a plan."""
+    def start(self, job: int, servers: Sequence[int], load_s: float = 0.0) -> None:
+        """After loading, the job runs free on hashed spines until it gets a plan."""
         self._servers[job], self._plans[job] = servers, Plan()
         self._describe(job)
         self._route(job, ())
         self._time(job, None)
-        launch(self._state, job, self._clock_ms(self.now_s))
+        launch(self._state, job, self._clock_ms(self.now_s + load_s))
 
     def replan(self, job: int, plan: Plan) -> None:
         if job not in self._plans:
@@ -80,7 +83,9 @@ class Network:
         if self._plans.pop(job, None) is None:
             return
         halt(self._state, job)
-        del self._servers[job]
+        self._state.tallies[job] = 0
+        del self._servers[job], self._sent_gbps[job]
+        self._unreported.pop(job, None)
         if self._edges.pop(job, None):
             self._wired = False
 
@@ -106,7 +111,12 @@ class Network:
         tallies[due] = 0
         for job, tally in zip(due.tolist(), measured, strict=True):
             if len(self._servers[job]) > 1:
-                yield job, _report(tally, self._jobs[job].gbps)
+                yield job, _report(tally, self._sent_gbps[job])
+
+    def new_outflows(self, job: int) -> tuple[Outflows, ...]:
+        """A job's flows, once after its start and once after each change of its spines."""
+        flows = self._unreported.pop(job, None)
+        return () if flows is None else flows.outflows()
 
     def _clock_ms(self, at_s: float) -> float:
         return at_s * 1000 / self._stride
@@ -129,13 +139,18 @@ class Network:
         loop["slip_ms"], loop["last_turn"] = turns.slip_ms, NO_TURN
 
     def _route(self, job: int, pins: Sequence[Pin]) -> None:
-        spec, capacity = self._jobs[job], self._cluster.link_gbps
-        shares = link_shares(self._cluster, self._servers[job], spec.pattern, spec.stages, pins)
-        loads = {link: share * spec.gbps / capacity[link] for link, share in shares.items()}
-        self._state.bursts[job]["top_speed"] = 1 / max([1.0, *loads.values()])
-        if loads:
-            edges = [(load, job, link) for link, load in loads.items()]
-            self._edges[job] = np.array(edges, arrays.EDGE).tobytes()
+        spec, servers = self._jobs[job], self._servers[job]
+        if len(servers) == 1:
+            self._state.bursts[job]["top_speed"], self._sent_gbps[job] = 1.0, 0.0
+            return
+        flows = self._unreported[job] = self._router.flows(servers, spec.pattern, spec.stages, pins)
+        self._sent_gbps[job] = spec.gbps * flows.share * len(flows.sources) / len(servers)
+        loads = self._router.link_shares(flows) * spec.gbps / self._link_gbps
+        self._state.bursts[job]["top_speed"] = 1 / max(1.0, loads.max())
+        if len(links := np.flatnonzero(loads)):
+            edges = np.empty(len(links), arrays.EDGE)
+            edges["load"], edges["job"], edges["link"] = loads[links], job, links
+            self._edges[job] = edges.tobytes()
             self._wired = False
 
 

@@ -18,7 +18,7 @@ def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
 # A job's loop, its turns (none while period_ms is 0), and how far it has got.
 LOOP = _record(
     "compute_ms burst_ms jitter correlation stall_ms later_compute_ms later_burst_ms last_share"
-    " period_ms shift_ms slip_ms noise started_ms began_ms at_gate_ms burst_began_ms",
+    " period_ms shift_ms slip_ms noise began_ms at_gate_ms burst_began_ms",
     "stall_every change_at loops done random last_turn skipped",
 )
 

@@ -2,10 +2,11 @@
 
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
-from hocket.planner.baselines import BestFit, FirstFit
-from hocket.planner.cassini import Cassini
 from hocket.planner.phased import Phased
 from hocket.planner.planner import Planner
+from hocket.planner.policies.baselines import BestFit, FirstFit
+from hocket.planner.policies.cassini import Cassini
+from hocket.planner.policies.switches import Switches
 from hocket.planner.prices import UNTIMED, Prices
 
 
@@ -16,4 +17,6 @@ def make_planner(policy: Policy, cluster: Cluster, seed: int = 0) -> Planner:
         return Phased(cluster, seed, may_time=False, prices=UNTIMED)
     if policy == "cassini":
         return Cassini(cluster)
+    if policy == "switches":
+        return Switches(cluster)
     return FirstFit(cluster) if policy == "first-fit" else BestFit(cluster)

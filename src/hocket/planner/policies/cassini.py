@@ -24,8 +24,8 @@ from hocket.model.flows import link_shares
 from hocket.model.job import Request
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Decision, Fact, JobGone, Replan, Start, TimingSwitched
-from hocket.planner.baselines import BestFit, tightest_racks
 from hocket.planner.planner import Job
+from hocket.planner.policies.baselines import BestFit, tightest_racks
 
 CANDIDATES = 10
 ANGLES = 72
