@@ -3,6 +3,7 @@ from hocket.model.job import Request
 from hocket.model.planning import JobGone, JobQueued, Start
 from hocket.planner.planner import Planner
 from hocket.planner.policies.baselines import BACKFILL_DEPTH, BestFit, FirstFit, tightest_racks
+from hocket.planner.policies.switches import PATIENCE_S, Switches
 
 CLUSTER = Cluster.regular(2, 4)
 
@@ -43,6 +44,33 @@ def test_later_jobs_start_only_if_they_cannot_delay_the_first() -> None:
     for name in ("running", "short"):
         planner.tell(JobGone(name, 1000))
     assert list(submit(planner, now_s=1000)) == ["first"]
+
+
+def test_all_that_is_freed_at_the_reserved_moment_is_left_over() -> None:
+    planner = BestFit(CLUSTER)
+    submit(planner, Request("one", 24), Request("its twin", 24))
+    assert list(submit(planner, Request("first", 40), Request("spare", 16), now_s=9)) == ["spare"]
+
+
+def holes_of_two() -> Switches:
+    """Each rack has two idle servers."""
+    planner = Switches(CLUSTER)
+    submit(planner, *(Request(f"on {server}", 8) for server in range(8)))
+    for server in (0, 1, 4, 5):
+        planner.tell(JobGone(f"on {server}", 0))
+    return planner
+
+
+def test_switches_starts_the_largest_job_that_fits_in_the_fewest_racks() -> None:
+    jobs = [Request("needs a rack", 24), Request("small", 8), Request("a", 16), Request("b", 16)]
+    assert submit(holes_of_two(), *jobs) == {"a": (0, 1), "b": (4, 5)}
+
+
+def test_switches_scatters_the_first_job_after_four_hours() -> None:
+    planner = holes_of_two()
+    assert submit(planner, Request("needs a rack", 24), now_s=100) == {}
+    assert submit(planner, now_s=99 + PATIENCE_S) == {}
+    assert submit(planner, now_s=100 + PATIENCE_S) == {"needs a rack": (0, 1, 4)}
 
 
 def test_backfill_looks_only_so_far() -> None:

@@ -69,7 +69,7 @@ class InOrder(Planner):
         """When the first job is sure to fit, and the accelerators it leaves over then."""
         moment_s, free = now_s, self.slots.free_accelerators
         for end_s, accelerators in self._limits:
-            if free >= first.accelerators:
+            if free >= first.accelerators and end_s > moment_s:
                 break
             moment_s, free = max(end_s, now_s), free + accelerators
         return moment_s, free - first.accelerators
