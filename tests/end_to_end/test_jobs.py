@@ -17,7 +17,7 @@ PROFILE = "--comm-fraction 0.4 --gbps 0.02 --iteration-ms"
 @pytest.fixture(scope="module")
 def lab(namespaces: None, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Terminal]:
     terminal = Terminal(tmp_path_factory.mktemp("lab"))
-    terminal.run("up --detach --racks 3 --servers-per-rack 2 --link-mbps 20")
+    terminal.run("up --detach --racks 3 --servers-per-rack 2 --spines 1 --link-mbps 20")
     processes = terminal.lab_processes()
     yield terminal
     terminal.run("down")

@@ -78,7 +78,7 @@ def test_an_ordinary_users_lab_leaves_nothing_when_it_is_killed(ordinary_user: T
 
 @pytest.mark.usefixtures("namespaces")
 def test_the_schedulers_pins_steer_the_packets(tmp_path: Path) -> None:
-    cluster = lab_cluster(3, 2, spines=2, routing="pinned", link_gbps=0.02)
+    cluster = lab_cluster(3, 2, spines=2, routing="pinned", link_gbps=0.02, hash_known=True)
     jobs = [Emulation(f"job{n}", 3, Profile(200 + 70 * n, 0.6, 0.02), seed=n) for n in (0, 1)]
     with Lab(cluster, tmp_path / "lab", replicas=1) as lab, lab.client() as client:
         assert lab.fabric

@@ -1,6 +1,7 @@
 """Real bytes on a real fabric: each link must carry what the model says it does."""
 
 import subprocess
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -44,13 +45,23 @@ def assert_links_carry_their_shares(
     [("hashed", "ring"), ("hashed", "grid"), ("hashed", "all_to_all"), ("sprayed", "ring")],
 )
 def test_packets_take_the_links_that_the_model_names(routing: Routing, pattern: Pattern) -> None:
-    cluster = lab_cluster(3, 2, spines=3, routing=routing, link_gbps=0.5)
+    cluster = lab_cluster(3, 2, spines=3, routing=routing, link_gbps=0.5, hash_known=True)
     with bare_fabric(cluster) as bare:
         assert_links_carry_their_shares(bare, cluster, (4, 0, 1, 3), pattern)
 
 
+def test_by_default_the_kernel_spreads_two_servers_connections_over_the_spines() -> None:
+    cluster = lab_cluster(2, 1, spines=2)
+    knock = f"for port in range(1, 65): socket().connect_ex(({wiring.address(1)!r}, port))"
+    with bare_fabric(cluster) as bare:
+        command = [sys.executable, "-c", f"from socket import socket\n{knock}"]
+        subprocess.run([*bare.fabric.enter("server0"), *command], check=True)
+        sent = bare.fabric.sent_bytes()
+    assert min(sent[cluster.uplink(0, spine)] for spine in (0, 1)) > 0
+
+
 def test_a_pin_steers_a_flow_until_it_is_lifted() -> None:
-    cluster = lab_cluster(2, 2, spines=3, routing="pinned", link_gbps=0.5)
+    cluster = lab_cluster(2, 2, spines=3, routing="pinned", link_gbps=0.5, hash_known=True)
     pin = Pin(1, 2, (cluster.hashed_spine(1, 2) + 1) % 3)
     with bare_fabric(cluster) as bare:
 

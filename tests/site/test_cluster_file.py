@@ -44,7 +44,13 @@ def load(folder: Path, text: str) -> Cluster:
 
 def test_a_regular_site(tmp_path: Path) -> None:
     cluster = load(tmp_path, REGULAR + "[measure]\nfrom_s = 1\n")
-    assert cluster == Cluster.regular(3, 4, spines=2, routing="pinned")
+    assert cluster == Cluster.regular(3, 4, spines=2, routing="pinned", hash_known=False)
+
+
+def test_the_hash_is_known_only_if_the_file_or_the_caller_says_so(tmp_path: Path) -> None:
+    assert load(tmp_path, REGULAR + "hash_known = true\n").hash_known
+    assert load(tmp_path, REGULAR.replace("pinned", "probed")).routing == "probed"
+    assert load_cluster(tmp_path / "cluster.toml", hash_known=True).hash_known
 
 
 def test_named_servers_uneven_racks_and_a_slow_link(tmp_path: Path) -> None:

@@ -31,7 +31,7 @@ def up(
     site: SiteFolder = None,
     racks: Annotated[int, typer.Option(min=1, max=32)] = 4,
     servers_per_rack: Annotated[int, typer.Option(min=1, max=32)] = 2,
-    spines: Annotated[int, typer.Option(min=1, max=16)] = 1,
+    spines: Annotated[int, typer.Option(min=1, max=16)] = 2,
     link_mbps: Annotated[float, typer.Option(min=1, help="Each spine link, each way.")] = 100,
     routing: Routing = "hashed",
     cluster: Annotated[

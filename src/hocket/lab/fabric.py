@@ -20,7 +20,16 @@ from hocket.model.errors import HocketError
 
 _HOLD = ["sleep", "infinity"]
 _HOLD_TIMEOUT_S = 30.0
-_ROUTER_SETTINGS = {"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"}
+_ROUTER_SETTINGS = {
+    "ip_forward": "1",
+    "conf/all/rp_filter": "0",
+    "conf/default/rp_filter": "0",
+    "icmp_ratelimit": "0",
+}
+
+# Hash on addresses, protocol and ports. Policy 1 claims to, but over veth it takes the random hash
+# of the sender's socket, so a probe and a connection with the same ports would go different ways.
+_ECMP_SETTINGS = {"fib_multipath_hash_policy": "3", "fib_multipath_hash_fields": "0x37"}
 
 # The queues hold a whole window, so nothing is lost, and TCP has no reason to slow down or to take
 # a packet that was overtaken on another spine for a lost one.
@@ -51,10 +60,12 @@ class Fabric:
         for server in range(cluster.servers):
             self._batch(f"server{server}", "ip", wiring.server_routes(server))
         for rack in range(cluster.racks):
+            if cluster.spines > 1:
+                self._set(f"rack{rack}", _ECMP_SETTINGS)
             self._batch(f"rack{rack}", "ip", wiring.rack_routes(cluster, rack))
             self._batch(f"rack{rack}", "tc", wiring.rack_queues(cluster, rack))
         for spine in range(cluster.spines):
-            self._batch(f"spine{spine}", "ip", wiring.spine_routes(cluster))
+            self._batch(f"spine{spine}", "ip", wiring.spine_routes(cluster, spine))
             self._batch(f"spine{spine}", "tc", wiring.spine_queues(cluster, spine))
 
     def enter(self, namespace: str) -> list[str]:
@@ -66,6 +77,10 @@ class Fabric:
         rack = f"rack{self._cluster.rack_of[server]}"
         script = f"sed -E '{wiring.pin_script(server)}' | {_tool('ip')} -batch -"
         return [*self.enter(rack), "sh", "-c", script]
+
+    def rehash(self, rack: int, spines: Iterable[int]) -> None:
+        """Spread a rack's flows over these spines, in this order, as when a link comes or goes."""
+        self._batch(f"rack{rack}", "ip", [wiring.multipath_route(spines)])
 
     def sent_bytes(self) -> list[int]:
         """By link, all that it has carried, headers included."""

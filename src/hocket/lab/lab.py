@@ -43,6 +43,7 @@ def lab_cluster(
     routing: Routing = "hashed",
     link_gbps: float = 0.1,
     accelerators_per_server: int = 8,
+    hash_known: bool = False,
 ) -> Cluster:
     """A cluster with links slow enough for one machine to fill."""
     return Cluster(
@@ -52,6 +53,7 @@ def lab_cluster(
         accelerators_per_server=accelerators_per_server,
         server_gbps=4 * spines * link_gbps,
         routing=routing,
+        hash_known=hash_known,
     )
 
 

@@ -4,10 +4,11 @@ Every server, rack and spine is a network namespace, and every cable a veth pair
 named after what is at its other end. All cables are point to point, so all ends share one hardware
 address and nobody needs ARP.
 
-A rack keeps a routing table for each of its servers, with a route to every server in another
-rack. That is how a flow takes the spine that `Cluster.hashed_spine` names. A pin is a second route
-with a better metric, so deleting it brings back the hashed one. Spraying overrides the routes,
-packet by packet, by the low bits of the IP identification field.
+A rack has one multipath route over all spines, so the kernel's own ECMP picks a connection's spine
+by a secret hash of its addresses and ports. Before that, the rack looks in a routing table for the
+source server. A pin is a route there. So is the spine that `Cluster.hashed_spine` names, with a
+worse metric, if the cluster's hash is to be known. Spraying overrides the routes, packet by packet,
+by the low bits of the IP identification field. Switches have addresses only to answer probes.
 
 Only the links between racks and spines are limited, as in the model. A busy link serves its source
 servers in turn. Emulated jobs' acknowledgements and other tiny packets skip the queue, as
@@ -15,7 +16,7 @@ congestion notices do on a RoCE fabric. Rates are true, with no scale factor: a 
 in the cluster file carries 100 Mbit/s of payload.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from ipaddress import IPv4Address
 
 from hocket.model.cluster import Cluster
@@ -26,6 +27,8 @@ SERVER_INTERFACE = "fabric0"
 PROMPT_TOS = 0x10
 
 _FIRST_ADDRESS = IPv4Address("10.77.0.1")
+_FIRST_SPINE_ADDRESS = IPv4Address("10.78.0.1")
+_FIRST_RACK_ADDRESS = IPv4Address("10.79.0.1")
 _END = "address 02:00:00:00:00:01 mtu 9000 gso_max_size 16000"
 _NEXT_HOP = "via 169.254.0.1 onlink"
 _FIRST_TABLE = 1000
@@ -70,16 +73,23 @@ def rack_routes(cluster: Cluster, rack: int) -> Iterator[str]:
     members = cluster.servers_by_rack()[rack]
     yield from _raise_ends([f"server{server}" for server in members])
     yield from _raise_ends([f"spine{spine}" for spine in range(cluster.spines)])
+    yield f"address add {_FIRST_RACK_ADDRESS + rack}/32 dev lo"
+    yield multipath_route(range(cluster.spines))
     for source in members:
         yield f"route add {address(source)} dev server{source} {_NEXT_HOP}"
         yield f"rule add iif server{source} lookup {_FIRST_TABLE + source}"
-        for destination in _strangers(cluster, rack):
+        for destination in _strangers(cluster, rack) if cluster.hash_known else ():
             route = _route(source, address(destination), _HASHED_METRIC)
             yield f"route add {route} {_over(cluster.hashed_spine(source, destination))}"
 
 
-def spine_routes(cluster: Cluster) -> Iterator[str]:
+def multipath_route(spines: Iterable[int]) -> str:
+    return "route replace default " + " ".join(f"nexthop {_over(spine)}" for spine in spines)
+
+
+def spine_routes(cluster: Cluster, spine: int) -> Iterator[str]:
     yield from _raise_ends([f"rack{rack}" for rack in range(cluster.racks)])
+    yield f"address add {_FIRST_SPINE_ADDRESS + spine}/32 dev lo"
     for server, rack in enumerate(cluster.rack_of):
         yield f"route add {address(server)} dev rack{rack} {_NEXT_HOP}"
 

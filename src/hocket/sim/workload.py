@@ -139,7 +139,7 @@ class _ClusterFile(Struct):
 
 def load_workload(folder: Path) -> Workload:
     cluster_file = folder / "cluster.toml"
-    cluster = load_cluster(cluster_file)
+    cluster = load_cluster(cluster_file, hash_known=True)
     if not all(cluster.link_gbps):
         raise bad_field(cluster_file, ["links"], "a simulated link cannot be down")
     plain, packed = folder / "jobs.jsonl", folder / "jobs.jsonl.gz"

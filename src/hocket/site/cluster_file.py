@@ -33,7 +33,7 @@ class _Shape(Struct, forbid_unknown_fields=True):
     oversubscription: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = None
     link_gbps: Gbps | None = None
     routing: Routing = "hashed"
-    hash_known: bool = True
+    hash_known: bool | None = None
 
 
 class _Servers(Struct, forbid_unknown_fields=True):
@@ -48,7 +48,8 @@ class _File(Struct, forbid_unknown_fields=True):
     measure: dict[str, Any] = {}  # the simulator's
 
 
-def load_cluster(path: Path) -> Cluster:
+def load_cluster(path: Path, *, hash_known: bool = False) -> Cluster:
+    """`hash_known` holds where the file does not say. No real switch's hash is known."""
     file = read_toml(path, _File)
     shape = file.cluster
     racks_by_name = _racks_by_name(path, file)
@@ -60,7 +61,7 @@ def load_cluster(path: Path) -> Cluster:
         accelerators_per_server=shape.accelerators_per_server,
         server_gbps=shape.server_gbps,
         routing=shape.routing,
-        hash_known=shape.hash_known,
+        hash_known=hash_known if shape.hash_known is None else shape.hash_known,
         server_names=tuple(racks_by_name) if file.servers else (),
     )
     return _with_links(path, cluster, file.links) if file.links else cluster
