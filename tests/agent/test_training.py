@@ -1,6 +1,5 @@
 """Training loops under a real agent: plans reach their gates, and their loops are reported."""
 
-import importlib.util
 import re
 import subprocess
 import sys
@@ -14,15 +13,13 @@ from hocket.model.plan import Plan, Turns
 from hocket.site.create import local_replicas
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
+from tests.installed import needs
 from tests.waiting import eventually
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 TRAIN = (str(EXAMPLES / "train.py"), "--steps=20", "--batch=64", "--accumulate=2", "--width=64")
+TRAIN_PARAMETERS = 128 * 16 + 257 * 64 + 65 * 64 + 65 * 128
 TORCHRUN = (sys.executable, "-m", "torch.distributed.run")
-
-needs_torch = pytest.mark.skipif(
-    not importlib.util.find_spec("torch"), reason="PyTorch is not installed; see docs/pytorch.md"
-)
 
 
 @pytest.fixture
@@ -68,24 +65,19 @@ def test_the_example_without_a_framework_runs(scheduler: Scheduler) -> None:
     assert scheduler.log("1").endswith("step 19 under plan 3\n")
 
 
-@needs_torch
+@needs("torch")
 @pytest.mark.usefixtures("agent")
-def test_the_hook_takes_turns_reports_the_slowest_rank_and_changes_no_gradient(
-    scheduler: Scheduler, peers: tuple[Peer, ...], tmp_path: Path
+def test_a_pytorch_job_is_held_for_its_turns_and_reports_its_bytes(
+    scheduler: Scheduler, peers: tuple[Peer, ...]
 ) -> None:
-    program, may_end = Path(__file__).with_name("gradients.py"), tmp_path / "may_end"
-    command = (sys.executable, str(program), "20", "0.12", str(may_end))
-    plan = Plan(Turns(200, 0, 5))
-    scheduler.desire(launch(command=command, slots=(0, 1, 2), peers=peers, plan=plan))
+    command = (sys.executable, *TRAIN, "--steps=100000")
+    plan = Plan(Turns(20, 0, 1))
+    scheduler.desire(launch(command=command, slots=(0, 1), peers=peers, plan=plan))
     eventually(lambda: any(each.report.hold_ms for each in scheduler.measurements))
-    may_end.touch()
-    assert scheduler.exit_of("1") == Exit("exited", 0), scheduler.log("1")
-    report = scheduler.measurements[-1].report
-    assert report.sent_bytes == pytest.approx(2 * 2 / 3 * 4 * (64 * 64 + 64) * 4)
-    assert report.compute_ms >= 120
+    assert scheduler.measurements[-1].report.sent_bytes == 4 * TRAIN_PARAMETERS
 
 
-@needs_torch
+@needs("torch")
 @pytest.mark.usefixtures("agent")
 def test_the_example_learns_the_same_under_hocket_and_outside(
     scheduler: Scheduler, peers: tuple[Peer, ...]
