@@ -79,6 +79,24 @@ long. One run each, with 278 MB of state:
 Without that share, the wait fell on every user and not just the one who floods. With it, another user
 submitted 21 times during the flood, and never waited over 0.6 s.
 
-One gap remains. A leader that dies while writing leaves its chunks, up to 210 MB of them here, until the
-next snapshot is published. So about five such deaths in a row, during such a flood, could still fill
-the store. We have not tried that.
+## One draft
+
+That left a gap. A leader that died while writing left its chunks, up to 210 MB of them here, until the
+next snapshot was published. So about five such deaths in a row could still fill the store. In
+simulation, eight deaths left nine snapshots.
+
+| option | why not |
+| --- | --- |
+| A new leader sweeps up old chunks | A deposed leader that was paused goes on writing behind the broom. |
+| Two fixed slots, written in turn | A late chunk would land in the middle of the next writer's snapshot. |
+| A larger quota | It only changes the number of deaths. |
+| **One key names the draft** | Chosen. The transaction that moves it deletes the old draft, and each chunk is guarded on it. |
+
+The same eight deaths now leave one. The key only ever rises, so two writers cannot share a position
+either, which twin replicas could have done.
+
+Deleted chunks stay in etcd's file until it compacts, some 10 to 20 s later. If that reaches the quota,
+the supervisor compacts at once and clears the alarm, so it costs seconds. What is still not bounded:
+if no leader ever lives to finish a snapshot, submissions stop at 300 MB of log, but other changes and
+heartbeats go on adding to it. The quota is now a flag. A member records the one that it was started
+with, since a replica with another flag may adopt it.

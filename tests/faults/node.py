@@ -9,7 +9,6 @@ environment says so.
 import os
 import sys
 import time
-from functools import partial
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -42,8 +41,12 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
             wires.cross("after commit", name, entry)
         return committed
 
+    def open_small_store(*arguments: Any, **options: Any) -> object:
+        options["quota_bytes"] = STORE_QUOTA_BYTES
+        return open_store(*arguments, **options)
+
     patch.object(Log, "append", wired_append).start()
-    patch.object(service, "open_store", partial(open_store, quota_bytes=STORE_QUOTA_BYTES)).start()
+    patch.object(service, "open_store", open_small_store).start()
     compaction.LEAST_LOG_BYTES //= 10
     admission.HISTORY_S = float(os.environ.get(HISTORY_VARIABLE, admission.HISTORY_S))
     staff.SERVERS_FOR_TWO = int(os.environ.get(PORTERS_VARIABLE, staff.SERVERS_FOR_TWO))

@@ -30,6 +30,12 @@ def scheduler(
         bool,
         typer.Option("--keep-store", help="Leave its member of the store running when it stops."),
     ] = False,
+    store_quota_gib: Annotated[
+        int,
+        typer.Option(
+            min=2, max=8, help="How large its member of the store may grow, once restarted."
+        ),
+    ] = 2,
 ) -> None:
     """Run a replica of the scheduler, and beside it a member of the store."""
     import uvloop
@@ -46,4 +52,5 @@ def scheduler(
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     tune_memory()
     start_logging(Identity.replica(replica))
-    uvloop.run(serve_until_signalled(Settings(found, replica, data, policy, keep_store, mount)))
+    settings = Settings(found, replica, data, policy, keep_store, mount, store_quota_gib << 30)
+    uvloop.run(serve_until_signalled(settings))

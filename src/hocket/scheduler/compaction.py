@@ -1,8 +1,7 @@
 """Keeping the log short: a replica that starts must read the last snapshot and all that follows.
 
 A byte of the log takes about twice as long to apply as a byte of a snapshot. So the leader writes
-the next snapshot when the log is half the size of the last. It writes only positions of its own
-epoch, so no two replicas ever write the same snapshot.
+the next snapshot when the log is half the size of the last.
 
 A full store takes no snapshot, so its log could never be cut. The log must therefore be bounded:
 when it is long the leader hurries and those who submit much wait, and when it is too long all do.
@@ -65,11 +64,15 @@ class Compaction:
     async def _write(self, old: Manifest) -> None:
         mirror = self._mirror
         new, covered_bytes = Manifest(mirror.position), mirror.log_bytes
-        for chunk in snapshot.encode(mirror.state):
-            await self._insist(new.position, new.chunks, chunk)
+        chunks = snapshot.encode(mirror.state)
+        if not await self._log.begin_snapshot(old, new.position):
+            return
+        for chunk in chunks:
+            if not await self._insist(new.position, new.chunks, chunk):
+                return
             new = Manifest(new.position, new.chunks + 1, new.size_bytes + len(chunk))
             await asyncio.sleep(REST_S if mirror.log_bytes < LONG_LOG_BYTES else 0)
-        if await self._log.publish_snapshot(old, new):
+        if await self._log.publish_snapshot(new):
             mirror.snapshot, mirror.log_bytes = new, mirror.log_bytes - covered_bytes
             logger.info(
                 "Wrote a snapshot of %d bytes at %d, to shorten the log.",
@@ -77,8 +80,8 @@ class Compaction:
                 new.position,
             )
 
-    async def _insist(self, position: int, number: int, chunk: bytes) -> None:
-        """Beginning again would leave the chunks so far behind, in a store that may be filling."""
+    async def _insist(self, position: int, number: int, chunk: bytes) -> bool:
+        """Beginning again would waste the chunks so far, while the log grows."""
         while True:
             with suppress(OutcomeUnknown):
                 return await self._log.put_chunk(position, number, chunk)

@@ -6,6 +6,10 @@ a deposed leader can add nothing, and a new one has necessarily applied everythi
 
 Entries and snapshots never change, so they may be read from any member however stale. Only the
 head must be fresh, and it is read by a transaction, which goes through the store's own log.
+
+The store never holds more than two snapshots: the published one, and one *draft*. Beginning a draft
+deletes the one before it, and a chunk is stored only while its draft is the latest. So a leader
+that dies or is deposed while it writes leaves nothing that can pile up.
 """
 
 import zlib
@@ -34,6 +38,7 @@ CHUNKS_A_READ = 32
 
 _HEAD = b"hocket/head"
 _MANIFEST = b"hocket/snapshot"
+_DRAFT = b"hocket/draft"  # the position of the snapshot that was begun last
 _END = 10**19
 
 _ENTRY = msgpack.Decoder(Entry)
@@ -78,6 +83,14 @@ def _chunk_key(position: int, chunk: int) -> bytes:
 
 def _head(epoch: int, position: int) -> bytes:
     return b"%d %d" % (epoch, position)
+
+
+def _is_draft(position: int) -> Guard:
+    return Equals(_DRAFT, b"%d" % position) if position else Absent(_DRAFT)
+
+
+def _is_published(manifest: Manifest) -> Guard:
+    return Equals(_MANIFEST, msgpack.encode(manifest)) if manifest.position else Absent(_MANIFEST)
 
 
 class Log:
@@ -125,19 +138,32 @@ class Log:
                 loader.feed(zlib.decompress(chunk.value))
         return loader.finish()
 
-    async def put_chunk(self, position: int, number: int, chunk: bytes) -> None:
-        packed = zlib.compress(chunk, zlib.Z_BEST_SPEED)
-        await self._store.transact([], [Put(_chunk_key(position, number), packed)])
+    async def begin_snapshot(self, old: Manifest, position: int) -> bool:
+        """Replace any earlier draft, if `old` is still the latest. A position is given out once."""
+        found = await self._peek(Range(_DRAFT))
+        draft = int(found[0].value) if found else 0
+        if position <= max(draft, old.position):
+            return False
+        writes: list[Operation] = [
+            Delete(_chunk_key(old.position + 1, 0), _chunk_key(_END, 0)),
+            Put(_DRAFT, b"%d" % position),
+        ]
+        guards = _is_published(old), _is_draft(draft)
+        return (await self._store.transact(guards, writes)).succeeded
 
-    async def publish_snapshot(self, old: Manifest, new: Manifest) -> bool:
-        """If `old` is still the latest, replace it, and drop all that the new one makes useless."""
-        guard = Equals(_MANIFEST, msgpack.encode(old)) if old.position else Absent(_MANIFEST)
+    async def put_chunk(self, position: int, number: int, chunk: bytes) -> bool:
+        """False if a later draft has replaced this one."""
+        put = Put(_chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED))
+        return (await self._store.transact([_is_draft(position)], [put])).succeeded
+
+    async def publish_snapshot(self, new: Manifest) -> bool:
+        """If it is still the draft, make it the latest, and drop all that it makes useless."""
         writes: list[Operation] = [
             Put(_MANIFEST, msgpack.encode(new)),
             Delete(_chunk_key(0, 0), _chunk_key(new.position, 0)),
             Delete(_entry_key(0), _entry_key(max(1, new.position - ENTRIES_SPARED))),
         ]
-        return (await self._store.transact([guard], writes)).succeeded
+        return (await self._store.transact([_is_draft(new.position)], writes)).succeeded
 
     async def _peek(self, keys: Range) -> list[Item]:
         return (await self._store.peek(keys)).ranges[0]

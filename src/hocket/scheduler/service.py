@@ -19,6 +19,7 @@ from hocket.model.planning import Policy
 from hocket.scheduler.api.calls import Services
 from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.server import make_runner
+from hocket.scheduler.claim import Claim
 from hocket.scheduler.connections import AgentConnection, Mesh
 from hocket.scheduler.core.commands import HandOver, Refused
 from hocket.scheduler.log import Keys, Log
@@ -29,8 +30,10 @@ from hocket.scheduler.porters.listening import bind, listen
 from hocket.scheduler.porters.staff import Entrance, Staff
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.store.client import StoreReplaced
+from hocket.scheduler.store.member.upkeep import QUOTA_BYTES
 from hocket.scheduler.store.opening import open_store
 from hocket.scheduler.timeouts import ELECTION_S, until
+from hocket.site.authority import issued_ms
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.door import Door
@@ -50,6 +53,7 @@ class Settings:
     policy: Policy
     keep_store: bool
     mount: Callable[[web.Application], None]  # adds the dashboard
+    store_quota_bytes: int = QUOTA_BYTES
 
 
 async def serve_until_signalled(settings: Settings) -> None:
@@ -58,7 +62,13 @@ async def serve_until_signalled(settings: Settings) -> None:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     site, folder = settings.site, settings.data_folder
     cluster = load_cluster(site.cluster_file)
-    async with open_store(site, settings.replica, folder, keep_member=settings.keep_store) as store:
+    async with open_store(
+        site,
+        settings.replica,
+        folder,
+        keep_member=settings.keep_store,
+        quota_bytes=settings.store_quota_bytes,
+    ) as store:
         while not stop.is_set():
             try:
                 await serve(settings, cluster, store, stop)
@@ -79,23 +89,33 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
     peers = Peers(me, len(site.replicas), mesh.send)
     replica = Replica(cluster, Log(store), peers, planner.play, time.time, secrets.randbits(61))
     mesh.deliver = replica.receive
-    context = client_context(site, Identity.replica(me))
     async with AsyncExitStack() as stack:
         stack.push_async_callback(planner.close)
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
-        stack.callback(tasks.create_task(replica.run()).cancel)
+        stack.callback(tasks.create_task(_take_part(site, store, replica, mesh)).cancel)
         stack.callback(tasks.create_task(give_back_holes()).cancel)
-        for peer in site.replicas[:me]:
-            stack.callback(tasks.create_task(mesh.dial(peer.host, peer.peer_port, context)).cancel)
-        listener = stack.enter_context(bind(site.replicas[me].host, site.replicas[me].peer_port))
-        answering = listen(listener, peer_context(site, me), mesh.connection)
-        stack.callback(tasks.create_task(answering).cancel)
         stack.callback(mesh.close)
         stack.callback(replica.sessions.close_all)
         await _listen(settings, cluster.servers, replica, tasks, stack)
         logger.info("Replica %d will listen at %s.", me, site.replicas[me].api_url)
         await stop.wait()
         await _hand_over(replica)
+
+
+async def _take_part(site: Site, store: Keys, replica: Replica, mesh: Mesh) -> None:
+    """Follow the log and talk with the other replicas, unless this one has moved elsewhere."""
+    me = replica.peers.me
+    address, identity = site.replicas[me], Identity.replica(me)
+    claim = Claim(store, me, address.host, issued_ms(site.credentials_file(identity)))
+    context = client_context(site, identity)
+    with bind(address.host, address.peer_port) as listener:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(claim.keep())
+            await claim.granted.wait()
+            tasks.create_task(replica.run())
+            for peer in site.replicas[:me]:
+                tasks.create_task(mesh.dial(peer.host, peer.peer_port, context))
+            await listen(listener, peer_context(site, me), mesh.connection)
 
 
 async def _listen(

@@ -15,6 +15,7 @@ PROBE_S = 0.5  # for an agent that is about to be fenced to show that it lives
 REQUEST_S = 4.5
 LAST_WORD_S = 0.25  # after that, for the step that ran out of time to say why
 OUT_OF_TOUCH_S = 5.0  # a replica sends its agents away and refuses writes
+CLAIM_S = 1.0  # a replica checks that no other machine has taken its number
 RETRY_S = 0.05
 
 assert HEARTBEAT_S < POLL_S < ELECTION_S / 3, "a live leader must be seen before it is deposed"

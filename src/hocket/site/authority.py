@@ -55,8 +55,16 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
 
 
 def expires_s(file: Path) -> float:
+    return _certificate(file).not_valid_after_utc.timestamp()
+
+
+def issued_ms(file: Path) -> int:
+    return _certificate(file).serial_number >> SERIAL_RANDOM_BITS
+
+
+def _certificate(file: Path) -> x509.Certificate:
     try:
-        return x509.load_pem_x509_certificate(file.read_bytes()).not_valid_after_utc.timestamp()
+        return x509.load_pem_x509_certificate(file.read_bytes())
     except ValueError:
         raise BadFile(f"{file}: it holds no certificate") from None
 
@@ -94,11 +102,11 @@ class _Authority:
 
 def _draft(name: str, key: ec.EllipticCurvePrivateKey, days: int) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
-    issued_ms = int(1000 * now.timestamp())
+    now_ms = int(1000 * now.timestamp())
     return x509.CertificateBuilder(
         subject_name=_name(name),
         public_key=key.public_key(),
-        serial_number=issued_ms << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS),
+        serial_number=now_ms << SERIAL_RANDOM_BITS | secrets.randbits(SERIAL_RANDOM_BITS),
         not_valid_before=(now - CLOCK_SLACK).replace(tzinfo=None),
         not_valid_after=(now + timedelta(days=days)).replace(tzinfo=None),
     )

@@ -18,6 +18,7 @@ from msgspec import Struct
 
 from hocket.scheduler.store.member import wal
 from hocket.scheduler.store.member.rules import Position
+from hocket.scheduler.store.member.upkeep import QUOTA_BYTES
 
 DATA = "etcd"
 SEED = "seed.db"
@@ -31,6 +32,7 @@ class Life(Struct, frozen=True):
     peer_url: str
     roll: str | None = None  # the one that it was founded from
     joined_at: int = 0  # or else the index that it must reach before it votes
+    quota_bytes: int = QUOTA_BYTES  # its etcd's, whatever the replica that adopts it was told
 
 
 class Disk:

@@ -43,7 +43,7 @@ class Supervisor:
         self._replica = site.replicas[me]
         self._disk = Disk(folder)
         self._peers = Peers(gateway.session, site)
-        self._janitor = upkeep.Janitor(gateway, self._replica.store_url, quota_bytes)
+        self._janitor = upkeep.Janitor(gateway, self._replica.store_url)
         self._etcd: Etcd | None = None
         self._life: Life | None = None
         self._pledged: Roll | None = None
@@ -127,10 +127,10 @@ class Supervisor:
             if position and position.index >= self._life.joined_at:
                 self._become(structs.replace(self.status, standing="caught up"))
         elif self.status.standing == "voter":
-            await self._check_voter(self.status)
+            await self._check_voter(self.status, self._life.quota_bytes)
         self._disk.trim_log()
 
-    async def _check_voter(self, status: Running) -> None:
+    async def _check_voter(self, status: Running, quota_bytes: int) -> None:
         try:
             health = await upkeep.ask_health(self._gateway, self._replica.store_url)
         except OutcomeUnknown:
@@ -140,9 +140,9 @@ class Supervisor:
             self._become(structs.replace(status, standing="behind"))
             return
         self._become(structs.replace(status, led=True))
-        metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / self._quota_bytes)
+        metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / quota_bytes)
         with contextlib.suppress(OutcomeUnknown):
-            await self._janitor.tidy(health)
+            await self._janitor.tidy(health, quota_bytes)
 
     async def _look(self) -> View:
         view = await self._peers.view()
@@ -223,7 +223,8 @@ class Supervisor:
             raise
 
     async def _begin(self, life: Life, scratch: Path, members: str) -> None:
-        settings = await asyncio.to_thread(upkeep.settings, self._site, self._me, self._quota_bytes)
+        life = structs.replace(life, quota_bytes=self._quota_bytes)
+        settings = await asyncio.to_thread(upkeep.settings, self._site, self._me, life.quota_bytes)
         settings |= self._membership(life, members) | {"initial-cluster-state": "existing"}
         folder = await asyncio.to_thread(self._disk.begin, life, scratch)
         if self._site.new_store_file.exists():  # otherwise the folder may be read-only

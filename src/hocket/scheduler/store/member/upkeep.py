@@ -79,13 +79,13 @@ async def ask_health(gateway: Gateway, endpoint: str) -> Health:
 class Janitor:
     """etcd's file never shrinks by itself, and its alarm never goes off again by itself."""
 
-    def __init__(self, gateway: Gateway, endpoint: str, quota_bytes: int) -> None:
-        self._gateway, self._endpoint, self._quota_bytes = gateway, endpoint, quota_bytes
+    def __init__(self, gateway: Gateway, endpoint: str) -> None:
+        self._gateway, self._endpoint = gateway, endpoint
         self._rest_until_s = 0.0
 
-    async def tidy(self, health: Health) -> None:
+    async def tidy(self, health: Health, quota_bytes: int) -> None:
         alarmed = any("NOSPACE" in error for error in health.errors)
-        if health.db_size > NEARLY_FULL * self._quota_bytes:
+        if health.db_size > NEARLY_FULL * quota_bytes:
             # A store that takes no writes does not bring its count of free pages up to date.
             worth_it = alarmed or health.db_size_in_use < health.db_size / 2
             if worth_it and time.monotonic() > self._rest_until_s:
