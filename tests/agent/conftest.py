@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from hocket.site.config import Site
-from tests.agent.rig import AgentProcess, Scheduler, make_site
+from tests.agent.rig import AgentProcess, Scheduler, has_cgroups, make_site
 
 
 @pytest.fixture
@@ -23,6 +23,14 @@ def scheduler(site: Site) -> Iterator[Scheduler]:
 def unstarted(site: Site, tmp_path: Path) -> Iterator[AgentProcess]:
     with closing(AgentProcess(site, tmp_path / "data")) as agent:
         yield agent
+
+
+@pytest.fixture(params=["cgroups", "marks"])
+def either_way(request: pytest.FixtureRequest, unstarted: AgentProcess) -> None:
+    """Of knowing a job's processes. Name it before `agent`."""
+    unstarted.cgroups = request.param == "cgroups"
+    if unstarted.cgroups and not has_cgroups():
+        pytest.skip("cgroups need root")
 
 
 @pytest.fixture

@@ -8,6 +8,8 @@ from hocket.model.messages import Launch, Peer
 from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec
 
+FILL_SHM = "ln $HOCKET_GATE /dev/shm/kept; head -c 9M /dev/zero >/dev/shm/junk; true"
+
 
 def launch(job: str = "1", script: str = "true", **changes: Any) -> Launch:
     """Each change is to a field of the launch, or else of its spec."""

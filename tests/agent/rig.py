@@ -1,6 +1,8 @@
 """A real agent process, and replicas whose every word is the test's."""
 
 import itertools
+import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -11,8 +13,9 @@ from pathlib import Path
 
 import psutil
 
-from hocket.agent.keepers import server_marks
-from hocket.agent.marks import kill_marked, remove_channels
+from hocket.agent.cgroups import Cgroup, own_cgroup
+from hocket.agent.marks import kill_marked, name_glob, remove_channels
+from hocket.agent.orders import agent_marks
 from hocket.model.cluster import Cluster
 from hocket.model.frames import FrameReader, frame
 from hocket.model.messages import (
@@ -39,6 +42,16 @@ from hocket.site.tls import server_context
 from tests.waiting import eventually
 
 POLL_S = 0.002
+WITH_SMALL_SHM = [
+    *("unshare", "--mount", "sh", "-c"),
+    *('mount -t tmpfs -o size=8m shm /dev/shm && exec "$@"', "agent"),
+]
+
+
+def has_cgroups() -> bool:
+    with suppress(OSError):
+        return os.geteuid() == 0 and os.access(own_cgroup(), os.W_OK)
+    return False
 
 
 def make_site(folder: Path) -> Site:
@@ -127,7 +140,8 @@ class Scheduler:
     def _hear(self, message: FromAgent) -> None:
         match message:
             case Status():
-                if message.replaces == self.desired.incarnation != message.incarnation:
+                is_new = message.replaces == self.desired.incarnation != message.incarnation
+                if is_new and not message.incomplete:
                     listed = {rank.job for rank in message.ranks}
                     adopted = (each for each in self.desired.launches if each.job in listed)
                     self._commit(message.incarnation, tuple(adopted))
@@ -146,16 +160,33 @@ class Scheduler:
 class AgentProcess:
     def __init__(self, site: Site, data: Path, server: int = 0) -> None:
         self.data = data
-        self.marks = server_marks(site, server)
-        self.command = [sys.executable, "-c", "from hocket.cli.main import main; main()", "agent"]
-        self.command += [f"--site={site.folder}", f"--server={server}", f"--data={data}"]
+        self.site = site
+        self.server = server
+        self.runtime = data.with_name("run")
+        self.cgroups = has_cgroups()
+        self.prefix: list[str] = []
+        self.marks = agent_marks(data)
         self.process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def command(self) -> list[str]:
+        hocket = [*self.prefix, sys.executable, "-c", "from hocket.cli.main import main; main()"]
+        options = [f"--site={self.site.folder}", f"--server={self.server}", f"--data={self.data}"]
+        options += [f"--runtime={self.runtime}", *["--no-cgroups"] * (not self.cgroups)]
+        return [*hocket, "agent", *options]
+
+    def spawn(self, *options: str, single_user: bool = True) -> None:
+        self.process = subprocess.Popen([*self.command, *options, *["--single-user"] * single_user])
 
     def start(self, scheduler: Scheduler, *options: str, single_user: bool = True) -> None:
         """Returns once it is registered, and knows it."""
         before = scheduler.desired.incarnation
-        self.process = subprocess.Popen([*self.command, *options, *["--single-user"] * single_user])
+        self.spawn(*options, single_user=single_user)
         eventually(lambda: scheduler.status and before != scheduler.status.replaces)
+
+    def job_cgroups(self) -> list[Cgroup]:
+        folders = own_cgroup().glob(f"{name_glob(self.marks)}-*") if has_cgroups() else []
+        return list(map(Cgroup, folders))
 
     def kill(self) -> None:
         if self.process:
@@ -175,4 +206,8 @@ class AgentProcess:
     def close(self) -> None:
         self.kill()
         eventually(lambda: kill_marked(self.marks))
+        for cgroup in self.job_cgroups():
+            eventually(cgroup.kill)
+            cgroup.remove()
         remove_channels(self.marks)
+        shutil.rmtree(self.runtime, ignore_errors=True)

@@ -1,17 +1,16 @@
 import os
 import pwd
-import socket
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from hocket.agent.accounts import Accounts
-from hocket.agent.keepers import server_marks
 from hocket.model.errors import HocketError
 from hocket.site.config import Site
 from hocket.site.identity import Identity
-from tests.agent.launches import launch
-from tests.agent.rig import AgentProcess, Scheduler
+from tests.agent.launches import FILL_SHM, launch
+from tests.agent.rig import WITH_SMALL_SHM, AgentProcess, Scheduler
 
 
 @pytest.fixture
@@ -61,17 +60,22 @@ def test_a_job_runs_as_its_account_and_reaches_nothing_of_the_agent_s(
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change accounts")
-def test_a_job_that_takes_the_agent_s_lock_does_not_keep_it_from_starting(
-    unstarted: AgentProcess, scheduler: Scheduler, site: Site
+def test_what_a_job_leaves_in_shared_memory_goes_with_it(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:
-    lock = f"\0hocket-agent-{server_marks(site, 0).start:x}"
-    with socket.socket(socket.AF_UNIX) as squatter:
-        os.seteuid(pwd.getpwnam("nobody").pw_uid)
-        try:
-            squatter.bind(lock)
-            squatter.listen()
-        finally:
-            os.seteuid(0)
-        unstarted.start(scheduler)
-        scheduler.desire(launch("1", "true"))
-        assert scheduler.exit_of("1").code == 0
+    (tmp_path / "accounts.toml").write_text('alice = "nobody"')
+    unstarted.prefix = WITH_SMALL_SHM
+    unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
+    scheduler.desire(launch("1", FILL_SHM, workdir="/"))
+    assert scheduler.exit_of("1").code == 0
+    scheduler.desire(launch("2", "[ -s $HOCKET_GATE ] && ls /dev/shm | wc -l", workdir="/"))
+    assert scheduler.exit_of("2").code == 0
+    assert scheduler.log("2") == "1\n"
+    assert scheduler.status and not scheduler.status.problem
+
+
+def test_a_runtime_folder_that_a_job_could_write_to_is_refused(unstarted: AgentProcess) -> None:
+    unstarted.runtime.mkdir()
+    unstarted.runtime.chmod(0o1777)
+    ended = subprocess.run([*unstarted.command, "--single-user"], capture_output=True, text=True)
+    assert "other accounts can write" in ended.stderr

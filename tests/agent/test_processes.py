@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.keeper import signal_targets
-from hocket.agent.marks import channel_glob
+from hocket.agent.marks import name_glob
 from hocket.model.messages import Exit, Peer
 from hocket.site.config import Site
 from tests.agent.launches import launch
@@ -58,7 +58,8 @@ def test_processes_get_the_environment_of_torchrun(
     assert agent.process
     parent = psutil.Process(agent.process.pid)
     eventually(lambda: not parent.children() and not list(agent.data.glob("[hw]*/*")))
-    assert not list(Path("/dev/shm").glob(channel_glob(agent.marks).name))
+    assert not list(Path("/dev/shm").glob(name_glob(agent.marks)))
+    assert not agent.job_cgroups()
 
 
 @pytest.mark.usefixtures("agent")
@@ -115,7 +116,7 @@ def test_a_lingering_keeper_ends_in_a_shutdown_and_leaves_the_exit_on_disk(
     assert scheduler.exit_of("1").code == 6
 
 
-@pytest.mark.usefixtures("agent")
+@pytest.mark.usefixtures("either_way", "agent")
 @pytest.mark.parametrize("ending", ["stop", "stray", "rank killed", "keeper killed"])
 def test_no_exit_is_reported_while_a_descendant_lives(scheduler: Scheduler, ending: str) -> None:
     job = launch("1", f"{ESCAPE}; sleep 600", grace_s=0.2)
@@ -174,21 +175,26 @@ def test_after_a_reboot_the_disk_tells_what_ended_and_what_was_lost(
     assert scheduler.exit_of("2").cause == "lost"
 
 
+@pytest.mark.parametrize("table", ["kept", "lost"])
 def test_orphans_of_a_killed_keeper_end_before_a_wiped_agent_registers(
-    agent: AgentProcess, scheduler: Scheduler
+    either_way: None, agent: AgentProcess, scheduler: Scheduler, table: str
 ) -> None:
     scheduler.desire(launch("1", f"{ESCAPE}; sleep 600"))
     keeper, shell, escaped = processes_of(scheduler, "1")
     agent.kill()
     keeper.kill()
     shutil.rmtree(agent.data)
+    if table == "lost":
+        shutil.rmtree(agent.runtime)
     agent.start(scheduler)
+    if table == "kept":
+        assert scheduler.exit_of("1").cause == "lost"
     assert not is_alive(shell) and not is_alive(escaped)
-    assert scheduler.rank("1") is None
+    assert (scheduler.rank("1") is None) == (table == "lost")
 
 
 def test_a_process_that_keeps_changing_its_id_is_caught(
-    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+    either_way: None, agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:
     os.mkfifo(tmp_path / "alive")
     alive = os.open(tmp_path / "alive", os.O_RDONLY | os.O_NONBLOCK)
@@ -217,7 +223,7 @@ def test_agents_that_share_a_machine_keep_to_their_own(
     scheduler.close()
     with (
         closing(Scheduler(site, server=1)) as others,
-        closing(AgentProcess(site, agent.data, server=1)) as neighbour,
+        closing(AgentProcess(site, tmp_path / "other" / "data", server=1)) as neighbour,
     ):
         neighbour.start(others)
         assert others.status and others.status.ranks == ()
@@ -235,6 +241,7 @@ def test_jobs_wait_for_a_disk_that_takes_no_record(
     scheduler.desire(first, replace(second, stop=True))
     assert scheduler.exit_of("2") == Exit("unstarted")
     assert not (tmp_path / "ran").exists()
+    assert scheduler.status and scheduler.status.problem
 
     (agent.data / "held").unlink()
     assert scheduler.exit_of("1") == Exit("exited", 0)

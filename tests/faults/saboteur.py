@@ -1,5 +1,6 @@
 """Every fault that can be done to a rig. Each lasts until `heal`, which also writes it down."""
 
+import shutil
 import signal
 import threading
 import time
@@ -156,6 +157,8 @@ class Saboteur:
             jobs = [p for p in everyone if processes.variable_of(p, "HOCKET_SERVER") in names]
             running = set(processes.with_descendants([*frozen, *jobs])) - frozen
         processes.power_off(list(frozen))
+        for node in nodes:
+            shutil.rmtree(node.runtime, ignore_errors=True)
 
     def fence(self, server: int) -> None:
         call = self._rig.clients.operator.call

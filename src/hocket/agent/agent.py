@@ -54,8 +54,8 @@ log = logging.getLogger(__name__)
 
 class Runner(Protocol):
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
-        """Takes the inventory. After it returns, each event of a rank goes to `tell`, from the
-        event loop and never from inside `obey`."""
+        """Takes the inventory. Events go to `tell`, never from inside `obey`, and those of ranks
+        only after this has returned."""
 
     def obey(self, instruction: RankInstruction) -> None: ...
 
@@ -74,12 +74,13 @@ class Agent:
         first_port: int,
         runner: Runner,
         audit: Callable[[Audit], None],
+        launch_table: str = "",
     ) -> None:
         self._replicas = random.sample(replicas, len(replicas))
         self._tls = tls
         self._runner = runner
         self._audit = audit
-        self.state = AgentState(secrets.token_hex(8), address, first_port)
+        self.state = AgentState(secrets.token_hex(8), address, first_port, launch_table)
         self._clock_error = ClockError()
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()

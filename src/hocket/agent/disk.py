@@ -9,6 +9,7 @@ audit.jsonl         every accept and reject
 import logging
 import os
 import shutil
+import tempfile
 from collections.abc import Container, Iterator
 from contextlib import suppress
 from logging.handlers import RotatingFileHandler
@@ -62,11 +63,16 @@ class Disk:
         _sync(record_file)
         _sync(record_file.parent)
 
-    def records(self, marks: Container[int]) -> Iterator[tuple[int, Orders, Exit | None]]:
+    def try_writing(self) -> None:
+        """Raises the OSError that a launch would meet."""
+        self.create()
+        with tempfile.TemporaryFile(dir=self.folder / "held", buffering=0) as file:
+            file.write(b"test")
+
+    def records(self) -> Iterator[tuple[int, Orders, Exit | None]]:
         for path in (self.folder / "held").glob("[0-9]*"):
             try:
-                if int(path.name) in marks:
-                    yield int(path.name), *parse_record(path.read_bytes())
+                yield int(path.name), *parse_record(path.read_bytes())
             except (OSError, ValueError):  # cut short by a crash
                 with suppress(OSError):
                     path.unlink()

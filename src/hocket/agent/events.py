@@ -48,7 +48,20 @@ class RankGone(Struct, frozen=True):
     exit: Exit
 
 
-Event = Desired | Pong | NewEpoch | Disconnected | RankStarted | RankPutOff | RankGone
+class Unready(Struct, frozen=True):
+    """Why the server should get no new jobs. Empty once it is ready again."""
+
+    why: str
+
+
+class Unaccounted(Struct, frozen=True):
+    """What may hold a slot, and is missing from the inventory. Empty once there is nothing."""
+
+    what: str
+
+
+RankEvent = RankStarted | RankPutOff | RankGone
+Event = Desired | Pong | NewEpoch | Disconnected | RankEvent | Unready | Unaccounted
 
 
 class StartRank(Struct, frozen=True):

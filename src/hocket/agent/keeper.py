@@ -1,7 +1,9 @@
 """The keeper: one small process for each rank, the parent of its processes. It outlives agents.
 
 It is a subreaper, so every orphan of the job becomes its child, however it was forked. When the
-kernel says that it has no children, the job is gone: that is the proof on which slots are freed.
+kernel says that it has no children, and that the rank's cgroup is empty, the job is gone: that is
+the proof on which slots are freed. The keeper itself stays outside the cgroup.
+
 It then lingers until the agent kills it, because a live keeper is a record that no old or empty
 disk can take away.
 
@@ -10,6 +12,8 @@ It holds all that an agent needs in open files, which a later agent opens again 
     RECORD   in memory: a line of orders, then a line for the outcome once the job is gone
     BELL     a pipe that gets a byte when the job has started, and another when it is gone
     CHANNEL  the memory shared with the job's gates
+
+Until it forks it also has TABLE, the launch table, and perhaps TMPFS, the job's own /dev/shm.
 
 Its one command is STOP: warn the job, wait, then kill what is left. SIGTERM, which a shutdown
 sends, does the same, but the job then counts as lost however well it exits, and the keeper
@@ -26,11 +30,14 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn, TypedDict
 
+from hocket.agent.cgroups import Cgroup
+from hocket.agent.launch_table import Entry, write_entry
 from hocket.agent.logs import copy_to_log
 from hocket.agent.marks import bear_mark, remove_channel
+from hocket.agent.shm import mount_privately
 from hocket.site.kinship import adopt_orphans
 
-RECORD, BELL, ERRORS, CHANNEL = range(4)
+RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS = range(6)
 STOP = signal.SIGUSR1
 SIGNALS = (signal.SIGCHLD, STOP, signal.SIGTERM)  # blocked from birth, and waited for
 
@@ -53,6 +60,10 @@ class Orders(TypedDict):
     slots: list[int]
     command: list[str]
     workdir: str
+    has_launcher: bool  # then the command starts in `/`, and enters the working folder later
+    cgroup: str | None
+    private_shm: bool
+    table: str  # the launch table's id
     account: Account | None  # none: the keeper's own
     environment: dict[str, str]
     processes: list[dict[str, str]]  # what each adds to the environment
@@ -69,9 +80,14 @@ class Outcome(TypedDict):
     detail: str
 
 
+def entry_of(orders: Orders, mark: int) -> Entry:
+    return Entry(orders["job"], orders["attempt"], orders["slots"], mark, orders.get("cgroup"))
+
+
 class Keeper:
     def __init__(self, orders: Orders) -> None:
         self._orders = orders
+        self._cgroup = Cgroup(orders["cgroup"]) if orders["cgroup"] else None
         self._running: dict[int, str] = {}  # by process id, its RANK
         self._failure: Outcome | None = None  # the first
         self._complaints, self._complain = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
@@ -89,10 +105,7 @@ class Keeper:
         _ring()
         self._wait()
         self._warn()
-        while self._reap():
-            for target in signal_targets() | _children():  # a child may keep changing its group
-                _signal(target, signal.SIGKILL)
-            signal.sigtimedwait([signal.SIGCHLD], _LOOK_AGAIN_S)
+        self._kill()
         copier.join(_FLUSH_S)
         return self._failure or Outcome(cause="exited", code=0, detail="")
 
@@ -126,6 +139,16 @@ class Keeper:
                 warned.add(target)
             signal.sigtimedwait([signal.SIGCHLD], _LOOK_AGAIN_S)
 
+    def _kill(self) -> None:
+        while self._reap() or (self._cgroup and not self._cgroup.is_empty()):
+            if self._cgroup:
+                self._cgroup.kill()
+            for target in signal_targets() | _children():  # a child may keep changing its group
+                _signal(target, signal.SIGKILL)
+            signal.sigtimedwait([signal.SIGCHLD], _LOOK_AGAIN_S)
+        if self._cgroup:
+            self._cgroup.remove()
+
     def _reap(self) -> bool:
         """Collects the dead. False once no descendant is left."""
         while True:
@@ -151,19 +174,24 @@ class Keeper:
 
 def _become_job(orders: Orders, variables: dict[str, str], output: int, complain: int) -> NoReturn:
     command = orders["command"]
-    attempting = "become the job's account"
+    attempting = "join the job's cgroup"
     try:
         os.setsid()  # in the keeper's session, the job could join the keeper's group
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         os.dup2(output, 1)
         os.dup2(output, 2)
         os.close(CHANNEL)
+        if cgroup := orders["cgroup"]:
+            Cgroup(cgroup).join()
+        attempting = "become the job's account"
         if account := orders["account"]:
             os.setgroups(account["groups"])
             os.setgid(account["gid"])
             os.setuid(account["uid"])
         attempting = f"enter {orders['workdir']!r}"
         os.chdir(orders["workdir"])
+        if orders["has_launcher"]:
+            os.chdir("/")
         attempting = f"run {command[0]!r}"
         for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
             signal.signal(number, signal.SIG_DFL)
@@ -202,8 +230,11 @@ def main() -> None:
     mark = int(sys.argv[1])
     bear_mark(mark)
     adopt_orphans()
-    os.closerange(CHANNEL + 1, os.sysconf("SC_OPEN_MAX"))
     orders = json.loads(os.pread(RECORD, os.fstat(RECORD).st_size, 0))
+    if orders["private_shm"]:
+        mount_privately(TMPFS)
+    write_entry(TABLE, entry_of(orders, mark))
+    os.closerange(CHANNEL + 1, os.sysconf("SC_OPEN_MAX"))
     outcome = Keeper(orders).run()
     line = json.dumps(outcome).encode() + b"\n"
     remove_channel(mark)

@@ -1,12 +1,11 @@
 """The agent's hold on keepers: starting one, finding those that survive, reading their records."""
 
 import asyncio
-import hashlib
 import json
 import os
 import signal
 import sys
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,12 +14,15 @@ import msgspec
 
 import hocket
 from hocket.agent import keeper
-from hocket.agent.keeper import BELL, CHANNEL, ERRORS, RECORD, Orders
-from hocket.agent.marks import channel_path, kill_marked, marks_of, process_ids, remove_channel
+from hocket.agent.cgroups import Cgroup
+from hocket.agent.keeper import BELL, CHANNEL, ERRORS, RECORD, TABLE, TMPFS, Orders
+from hocket.agent.launch_table import Entry
+from hocket.agent.marks import SHARED_MEMORY, kill_marked, name_of, process_ids, remove_channel
+from hocket.agent.shm import new_tmpfs
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
 from hocket.model.messages import Exit
-from hocket.site.config import Site
+from hocket.model.spec import as_line
 
 KILL_AGAIN_S = 0.05
 _ARGUMENTS = ["-S", "-P", "-m", keeper.__name__]
@@ -32,6 +34,7 @@ class KeeperHandle:
     """Open files, which stay valid whatever becomes of the keeper or its process id."""
 
     mark: int
+    pid: int
     process: int  # readable once the keeper is dead
     record: int
     bell: int
@@ -39,6 +42,14 @@ class KeeperHandle:
 
     def read_record(self) -> tuple[Orders, Exit | None]:
         return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0))
+
+    def descendants(self) -> set[int]:
+        found: set[int] = set()
+        parents = {self.pid}
+        while parents:
+            parents = {child for parent in parents for child in _children_of(parent)} - found
+            found |= parents
+        return found
 
     def send(self, number: int) -> None:
         with suppress(ProcessLookupError):
@@ -51,8 +62,11 @@ class KeeperHandle:
             os.close(descriptor)
 
 
-def server_marks(site: Site, server: int) -> range:
-    return marks_of(hashlib.sha256(site.ca_file.read_bytes() + b"%d" % server).digest())
+def _children_of(pid: int) -> Iterator[int]:
+    with suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):
+                yield from map(int, (thread / "children").read_text().split())
 
 
 def format_record(orders: Orders) -> bytes:
@@ -67,11 +81,12 @@ def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
 
 def make_exit(cause: str, detail: str, code: int | None = None) -> Exit:
     """With the detail cut down to what the protocol carries."""
-    line = "".join(letter if letter.isprintable() else " " for letter in detail)[:256]
-    return msgspec.convert({"cause": cause, "code": code, "detail": line}, Exit)
+    return msgspec.convert({"cause": cause, "code": code, "detail": as_line(detail)}, Exit)
 
 
-def spawn_keeper(mark: int, orders: Orders, timing: Timing, errors_file: Path) -> KeeperHandle:
+def spawn_keeper(
+    mark: int, orders: Orders, timing: Timing, errors_file: Path, table: int
+) -> KeeperHandle:
     """An OSError means that no process was made."""
     with ExitStack() as on_failure, ExitStack() as always:
         record = _closed_by(on_failure, os.memfd_create("hocket-record"))
@@ -80,7 +95,12 @@ def spawn_keeper(mark: int, orders: Orders, timing: Timing, errors_file: Path) -
         _closed_by(on_failure, bell)
         _closed_by(always, ringer)
         errors = _closed_by(always, os.open(errors_file, os.O_WRONLY | os.O_CREAT, 0o600))
-        channel = os.open(channel_path(mark), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+        if orders["cgroup"]:
+            Cgroup(orders["cgroup"]).create()
+            on_failure.callback(Cgroup(orders["cgroup"]).remove)
+        tmpfs = new_tmpfs() if orders["private_shm"] else os.open(SHARED_MEMORY, os.O_PATH)
+        _closed_by(always, tmpfs)
+        channel = os.open(name_of(mark), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=tmpfs)
         _closed_by(on_failure, channel)
         on_failure.callback(remove_channel, mark)
         os.posix_fallocate(channel, 0, CHANNEL_BYTES)
@@ -88,9 +108,9 @@ def spawn_keeper(mark: int, orders: Orders, timing: Timing, errors_file: Path) -
         if account := orders["account"]:
             os.fchown(channel, account["uid"], account["gid"])
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
-        process = _spawn(mark, files)
+        pid, process = _spawn(mark, files | {TABLE: table, TMPFS: tmpfs})
         on_failure.pop_all()
-        return KeeperHandle(mark, process, record, bell, channel)
+        return KeeperHandle(mark, pid, process, record, bell, channel)
 
 
 def _closed_by(stack: ExitStack, descriptor: int) -> int:
@@ -98,7 +118,7 @@ def _closed_by(stack: ExitStack, descriptor: int) -> int:
     return descriptor
 
 
-def _spawn(mark: int, files: dict[int, int]) -> int:
+def _spawn(mark: int, files: dict[int, int]) -> tuple[int, int]:
     pid = os.posix_spawn(
         sys.executable,
         [sys.executable, *_ARGUMENTS, str(mark)],
@@ -108,21 +128,21 @@ def _spawn(mark: int, files: dict[int, int]) -> int:
         setsigmask=keeper.SIGNALS,
     )
     try:
-        return os.pidfd_open(pid)
+        return pid, os.pidfd_open(pid)
     except OSError as error:
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
         raise HocketError(f"cannot watch its keeper: {error}") from None
 
 
-def find_keepers(marks: Container[int]) -> Iterator[KeeperHandle]:
+def find_keepers(is_wanted: Callable[[int], bool]) -> Iterator[KeeperHandle]:
     """One that dies while it is looked at is left out, like one that died before."""
     for pid in process_ids():
         with (
             suppress(FileNotFoundError, ProcessLookupError, PermissionError),
             ExitStack() as on_failure,
         ):
-            if (mark := _keeper_mark(pid)) not in marks:
+            if not ((mark := _keeper_mark(pid)) and is_wanted(mark)):
                 continue
             process = _closed_by(on_failure, os.pidfd_open(pid))
             files = [
@@ -131,7 +151,7 @@ def find_keepers(marks: Container[int]) -> Iterator[KeeperHandle]:
             ]
             if _keeper_mark(pid) == mark:
                 on_failure.pop_all()
-                yield KeeperHandle(mark, process, *files)
+                yield KeeperHandle(mark, pid, process, *files)
 
 
 def _keeper_mark(pid: int) -> int:
@@ -143,9 +163,12 @@ def _keeper_mark(pid: int) -> int:
     return int(arguments[-2]) if is_ours and os.getsid(pid) == pid else 0
 
 
-async def end_marked(marks: Container[int], spared: Container[int] = ()) -> None:
-    """Returns once no process bears one of the marks, however long that takes."""
+async def end_processes(entry: Entry) -> None:
+    """Of a rank that has no keeper. Returns once they are all gone, however long that takes."""
+    cgroup = Cgroup(entry.cgroup) if entry.cgroup else None
     pause_s = KILL_AGAIN_S
-    while not await asyncio.to_thread(kill_marked, marks, spared):
+    while not (cgroup.kill() if cgroup else await asyncio.to_thread(kill_marked, {entry.mark})):
         await asyncio.sleep(pause_s)
         pause_s = min(2 * pause_s, 2.0)
+    if cgroup:
+        cgroup.remove()

@@ -1,9 +1,10 @@
-"""How a rank's processes are recognised with no disk, no parent and no cgroup.
+"""Marks: the number that names a rank on this machine, and finds its processes without a cgroup.
 
 A keeper gives itself a mark before it forks: a large number, set as its limit on file locks.
 Linux has not enforced that limit since 2.4, but hands it down through fork, exec, setsid, setuid
-and a cleared environment, and shows it in /proc. The upper bits name the site and the server, so
-agents that share a machine never take each other's processes; the lower bits name the rank.
+and a cleared environment, and shows it in /proc. A job can change it, so it is looked at only when
+a rank has no cgroup and its keeper has died. The upper bits name the agent's data folder, so agents
+that share a machine never take each other's processes; the lower bits name the rank.
 """
 
 import os
@@ -22,7 +23,7 @@ _RANK_BITS = 24
 
 
 def marks_of(digest: bytes) -> range:
-    """All the marks of one server, from a hash that names it and its site."""
+    """All the marks of one agent, from a hash of its data folder's path."""
     first = (1 << 37 | int.from_bytes(digest) % (1 << 37)) << _RANK_BITS
     return range(first, first + (1 << _RANK_BITS))
 
@@ -31,13 +32,22 @@ def bear_mark(mark: int) -> None:
     resource.setrlimit(_LOCKS_LIMIT, (mark, resource.getrlimit(_LOCKS_LIMIT)[1]))
 
 
+def name_of(mark: int) -> str:
+    """That of the rank's file in /dev/shm, and the beginning of its cgroup's."""
+    return f"hocket-{mark:x}"
+
+
+def name_glob(marks: range) -> str:
+    """Matches the names of all of an agent's marks."""
+    return f"hocket-{marks.start >> _RANK_BITS:x}{'[0-9a-f]' * (_RANK_BITS // 4)}"
+
+
+def mark_in(name: str) -> int:
+    return int(name.split("-")[1], 16)
+
+
 def channel_path(mark: int) -> Path:
-    return SHARED_MEMORY / f"hocket-{mark:x}"
-
-
-def channel_glob(marks: range) -> Path:
-    """Matches the channels of all of a server's marks."""
-    return SHARED_MEMORY / f"hocket-{marks.start >> _RANK_BITS:x}{'[0-9a-f]' * (_RANK_BITS // 4)}"
+    return SHARED_MEMORY / name_of(mark)
 
 
 def remove_channel(mark: int) -> None:
@@ -46,8 +56,8 @@ def remove_channel(mark: int) -> None:
 
 
 def remove_channels(marks: range, spared: Container[int] = ()) -> None:
-    for path in SHARED_MEMORY.glob(channel_glob(marks).name):
-        if (mark := int(path.name.partition("-")[2], 16)) not in spared:
+    for path in SHARED_MEMORY.glob(name_glob(marks)):
+        if (mark := mark_in(path.name)) not in spared:
             remove_channel(mark)
 
 
@@ -56,7 +66,16 @@ def process_ids() -> set[int]:
 
 
 def kill_marked(marks: Container[int], spared: Container[int] = ()) -> bool:
-    """Kills every process that bears a mark that is not spared. True if there was provably none.
+    """Kills every process that bears a mark that is not spared. True if there was provably none."""
+    return _signal_marked(marks, spared, signal.SIGKILL)
+
+
+def any_marked(marks: Container[int]) -> bool:
+    return not _signal_marked(marks, (), 0)
+
+
+def _signal_marked(marks: Container[int], spared: Container[int], number: int) -> bool:
+    """True if there was provably no such process.
 
     A process can fork and exit between the listing of /proc and the look at it, so the listing
     is repeated until every process in one has been seen to be a stranger.
@@ -74,7 +93,7 @@ def kill_marked(marks: Container[int], spared: Container[int] = ()) -> bool:
                     dead.add(pid)
                 else:
                     found = True
-                    _kill(pid, mark)
+                    _signal(pid, mark, number)
             except (FileNotFoundError, ProcessLookupError):
                 continue
         if found or unknown <= strangers:
@@ -99,11 +118,11 @@ def _is_dead(pid: int) -> bool:
     return b"\nState:\tZ" in status and b"\nThreads:\t1\n" in status
 
 
-def _kill(pid: int, mark: int) -> None:
+def _signal(pid: int, mark: int, number: int) -> None:
     handle = os.pidfd_open(pid)
     try:
         if _mark_of(pid) == mark:  # still, now that the number cannot come to mean another
             with suppress(PermissionError):
-                signal.pidfd_send_signal(handle, signal.SIGKILL)
+                signal.pidfd_send_signal(handle, number)
     finally:
         os.close(handle)

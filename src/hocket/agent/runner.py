@@ -14,6 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
+from hocket.agent.cgroups import Cgroup
 from hocket.agent.events import (
     ApplyPlan,
     Event,
@@ -26,19 +27,17 @@ from hocket.agent.events import (
     StartRank,
     StopRank,
     Survivor,
+    Unaccounted,
 )
+from hocket.agent.inventory import take_inventory, unaccounted_for
 from hocket.agent.keeper import STOP
-from hocket.agent.keepers import (
-    KeeperHandle,
-    end_marked,
-    find_keepers,
-    make_exit,
-    spawn_keeper,
-)
+from hocket.agent.keepers import KeeperHandle, end_processes, make_exit, spawn_keeper
+from hocket.agent.launch_table import Entry
 from hocket.agent.logs import read_log
 from hocket.agent.loops import LoopReader, read_version, summarise, timing_of, write_timing
-from hocket.agent.marks import remove_channel, remove_channels
+from hocket.agent.marks import remove_channel
 from hocket.agent.orders import Host
+from hocket.agent.readiness import Readiness
 from hocket.agent.routes import Routes
 from hocket.model.errors import HocketError
 from hocket.model.messages import (
@@ -52,9 +51,9 @@ from hocket.model.messages import (
 
 PRUNE_EVERY_S = 300.0
 PUT_OFF_S = 2.0
+ACCOUNT_AGAIN_S = 1.0
 
 KEEPER_DIED = Exit("lost", detail="its keeper process died")
-VANISHED = Exit("lost", detail="its processes vanished while no agent ran")
 
 log = logging.getLogger(__name__)
 
@@ -62,47 +61,45 @@ log = logging.getLogger(__name__)
 @dataclass
 class _Rank:
     name: RankId
-    mark: int
+    entry: Entry
     keeper: KeeperHandle | None = None
     loops: LoopReader | None = None  # on the server of the job's rank 0
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class ProcessRunner:
-    def __init__(self, host: Host, marks: range, routes: Routes, tasks: asyncio.TaskGroup) -> None:
+    def __init__(self, host: Host, routes: Routes, tasks: asyncio.TaskGroup) -> None:
         self._host = host
-        self._marks = marks
         self._routes = routes
         self._tasks = tasks
+        self._unaccounted = ""
         self._ranks: dict[RankId, _Rank] = {}
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
         self._tell = tell
-        keepers = {keeper.mark: keeper for keeper in find_keepers(self._marks)}
-        log.info("Found %d keepers. Ending any process that has lost its keeper.", len(keepers))
-        await end_marked(self._marks, spared=keepers)
-        remove_channels(self._marks, spared=keepers)
-        records = [(mark, *keeper.read_record()) for mark, keeper in keepers.items()]
-        records += self._host.disk.records(self._marks)
+        self._readiness = Readiness(self._host, tell)
+        self._readiness.update()
+        inventory = await take_inventory(self._host)
+        adopted = {found.entry.mark for found in inventory.values()}
+        if not await self._account(adopted):
+            self._tasks.create_task(self._account_until_done(adopted))
         survivors = []
-        for mark, orders, exit in records:
-            name, keeper = RankId(orders["job"], orders["attempt"]), keepers.get(mark)
-            if name in self._ranks:  # a live keeper knows better than the disk
-                continue
-            exit = exit if keeper else exit or VANISHED
-            version = read_version(keeper.channel) if keeper else 0
-            survivors.append(Survivor(name, tuple(orders["slots"]), version, exit))
-            self._ranks[name] = rank = _Rank(name, mark, keeper)
-            self._tasks.create_task(self._retire(rank) if exit else self._watch(rank))
-            log.info("Adopted %s, which %s.", name, "has ended" if exit else "still runs")
+        for name, found in inventory.items():
+            version = read_version(found.keeper.channel) if found.keeper else 0
+            survivors.append(Survivor(name, tuple(found.entry.slots), version, found.exit))
+            self._ranks[name] = rank = _Rank(name, found.entry, found.keeper)
+            self._tasks.create_task(self._retire(rank) if found.exit else self._watch(rank))
+            log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
         self._tasks.create_task(self._prune_logs())
+        self._tasks.create_task(self._readiness.run())
         return survivors
 
     def obey(self, instruction: RankInstruction) -> None:
         match instruction:
             case StartRank(launch):
-                name = RankId(launch.job, launch.attempt)
-                self._ranks[name] = _Rank(name, self._unused_mark())
+                name, mark = RankId(launch.job, launch.attempt), self._unused_mark()
+                entry = Entry(*name, list(launch.slots), mark, self._host.cgroup_of(name, mark))
+                self._ranks[name] = _Rank(name, entry)
                 self._tasks.create_task(self._start(self._ranks[name], launch))
             case ApplyPlan(launch):
                 rank = self._ranks[RankId(launch.job, launch.attempt)]
@@ -110,12 +107,19 @@ class ProcessRunner:
                 log.info("Gave %s version %d of its plan.", rank.name, launch.version)
             case StopRank(name, why):
                 log.info("Stopping %s, because %s.", name, why)
-                keeper = self._ranks[name].keeper
-                assert keeper
-                keeper.send(STOP)
-                keeper.send(signal.SIGCONT)
+                if keeper := self._ranks[name].keeper:  # else it is being killed already
+                    keeper.send(STOP)
+                    keeper.send(signal.SIGCONT)
             case ForgetRank(name) if name in self._ranks:
+                self._host.table.forget(self._ranks[name].entry)
                 self._ranks.pop(name).forgotten.set()
+
+    def pids(self, name: RankId) -> set[int]:
+        """The processes that a rank has now, without its keeper."""
+        rank = self._ranks.get(name)
+        if rank and rank.entry.cgroup:
+            return Cgroup(rank.entry.cgroup).pids()
+        return rank.keeper.descendants() if rank and rank.keeper else set()
 
     def measure(self, name: RankId) -> Measurement | None:
         rank = self._ranks.get(name)
@@ -128,14 +132,29 @@ class ProcessRunner:
         chunk = await asyncio.to_thread(read_log, folder, request.offset, limit_bytes)
         return LogChunk(request.request, *chunk, not await asyncio.to_thread(folder.exists))
 
+    async def _account(self, adopted: set[int]) -> bool:
+        what = await asyncio.to_thread(unaccounted_for, self._host, adopted)
+        if what and what != self._unaccounted:
+            log.error("This server takes no jobs: %s.", what)
+        if not what:
+            self._host.table.declare_complete()
+        self._unaccounted = what
+        self._tell(Unaccounted(what))
+        return not what
+
+    async def _account_until_done(self, adopted: set[int]) -> None:
+        while not await self._account(adopted):  # noqa: ASYNC110 (nothing announces it)
+            await asyncio.sleep(ACCOUNT_AGAIN_S)
+
     def _unused_mark(self) -> int:
-        used = {rank.mark for rank in self._ranks.values()}
-        while (mark := secrets.choice(self._marks)) in used:
+        used = {rank.entry.mark for rank in self._ranks.values()}
+        while (mark := secrets.choice(self._host.marks)) in used:
             pass
         return mark
 
     def _apply_plan(self, rank: _Rank, launch: Launch) -> None:
-        assert rank.keeper
+        if rank.keeper is None:
+            return
         write_timing(rank.keeper.channel, timing_of(launch))
         self._routes.follow(launch)
         if launch.rank == 0 and rank.loops is None:
@@ -149,7 +168,7 @@ class ProcessRunner:
             await self._put_off(rank, error)
             return
         except HocketError as error:
-            await end_marked({rank.mark})
+            await end_processes(rank.entry)
             await self._end(rank, make_exit("spawn_failed", str(error)))
             return
         self._apply_plan(rank, launch)
@@ -158,34 +177,33 @@ class ProcessRunner:
         await self._watch(rank)
 
     def _spawn(self, rank: _Rank, launch: Launch) -> KeeperHandle:
-        orders = self._host.orders_for(launch, rank.mark)
+        mark, table = rank.entry.mark, self._host.table
+        orders = self._host.orders_for(launch, mark)
         self._host.disk.prepare(rank.name, orders)
         errors_file = self._host.disk.log_folder(rank.name) / "keeper.errors"
-        return spawn_keeper(rank.mark, orders, timing_of(launch), errors_file)
+        table.reserve(rank.entry)
+        return spawn_keeper(mark, orders, timing_of(launch), errors_file, table.descriptor)
 
     async def _put_off(self, rank: _Rank, error: OSError) -> None:
         """Failing instead would free the slots, and a full disk would eat the whole queue."""
         log.error("Cannot start %s yet: %s.", rank.name, error)
-        await asyncio.to_thread(self._host.disk.forget, rank.name, rank.mark)
+        self._readiness.start_failed(error)
+        await asyncio.to_thread(self._host.disk.forget, rank.name, rank.entry.mark)
         await asyncio.sleep(PUT_OFF_S)
         del self._ranks[rank.name]
         self._tell(RankPutOff(rank.name))
 
     async def _watch(self, rank: _Rank) -> None:
-        assert rank.keeper
-        alive = True
-        while (exit := rank.keeper.read_record()[1]) is None and alive:
-            await _readable(rank.keeper.bell)
-            with suppress(BlockingIOError):
-                alive = bool(os.read(rank.keeper.bell, 16))
+        exit = await _outcome_of(rank.keeper) if rank.keeper else None
         if exit is None:
-            await end_marked({rank.mark})
+            await end_processes(rank.entry)
         await self._end(rank, exit or KEEPER_DIED)
 
     async def _end(self, rank: _Rank, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", rank.name, exit.detail or "it ended well")
         self._routes.drop(rank.name)
-        remove_channel(rank.mark)
+        remove_channel(rank.entry.mark)
+        self._readiness.update()  # before its slots are offered again
         self._tell(RankGone(rank.name, exit))
         await self._retire(rank)
 
@@ -195,13 +213,23 @@ class ProcessRunner:
             keeper.send(signal.SIGKILL)
             await _readable(keeper.process)
             keeper.close()
-        await asyncio.to_thread(self._host.disk.forget, rank.name, rank.mark)
+        await asyncio.to_thread(self._host.disk.forget, rank.name, rank.entry.mark)
 
     async def _prune_logs(self) -> NoReturn:
         while True:
             in_use = {self._host.disk.log_folder(name) for name in self._ranks}
             await asyncio.to_thread(self._host.disk.prune_logs, in_use)
             await asyncio.sleep(PRUNE_EVERY_S)
+
+
+async def _outcome_of(keeper: KeeperHandle) -> Exit | None:
+    """None if it dies without one."""
+    alive = True
+    while (exit := keeper.read_record()[1]) is None and alive:
+        await _readable(keeper.bell)
+        with suppress(BlockingIOError):
+            alive = bool(os.read(keeper.bell, 16))
+    return exit
 
 
 async def _readable(descriptor: int) -> None:

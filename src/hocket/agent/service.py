@@ -1,11 +1,10 @@
 """Puts a real server's agent together, and runs it until it is told to end."""
 
 import asyncio
+import hashlib
 import logging
 import os
 import signal
-import socket
-import struct
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,11 +12,15 @@ from pathlib import Path
 
 from hocket.agent.accounts import Accounts
 from hocket.agent.agent import Agent
+from hocket.agent.cgroups import Cgroup, own_cgroup
 from hocket.agent.disk import AuditFile, Disk
-from hocket.agent.keepers import server_marks
-from hocket.agent.orders import Host
+from hocket.agent.launch_table import LaunchTable
+from hocket.agent.launcher import find_launcher
+from hocket.agent.marks import name_of
+from hocket.agent.orders import Host, agent_marks
 from hocket.agent.routes import Routes
 from hocket.agent.runner import ProcessRunner
+from hocket.agent.shm import new_tmpfs
 from hocket.model.errors import HocketError
 from hocket.site.config import Site
 from hocket.site.identity import Identity
@@ -31,10 +34,13 @@ class Settings:
     site: Site
     server: int
     data_folder: Path
+    runtime_folder: Path
     audit_file: Path
     address: str
     first_port: int
     accounts: Mapping[str, str] | None  # by user, where the names differ; none for a single user
+    cgroups: bool = False
+    private_shm: bool = False
     launcher: Sequence[str] = ()
     route_hook: Sequence[str] = ()
 
@@ -42,23 +48,23 @@ class Settings:
 async def serve(settings: Settings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
     tls = client_context(site, identity)
-    marks = server_marks(site, settings.server)
-    _check_kernel()
-    _lock_out_other_agents(settings.server, marks)
-    if settings.accounts is None:
-        accounts = None
-        log.warning("Single-user: every job runs under this agent's account, and can act as it.")
-    else:
-        accounts = Accounts(site.credentials_file(identity), settings.accounts)
-    host = Host(Disk(settings.data_folder), accounts, settings.launcher)
+    host = _host(settings)
     host.disk.create()
     audit = AuditFile(settings.audit_file, settings.server)
     async with asyncio.TaskGroup() as tasks:
         routes = Routes(settings.route_hook)
         tasks.create_task(routes.run())
-        runner = ProcessRunner(host, marks, routes, tasks)
+        runner = ProcessRunner(host, routes, tasks)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
-        agent = Agent(replicas, tls, settings.address, settings.first_port, runner, audit.append)
+        agent = Agent(
+            replicas,
+            tls,
+            settings.address,
+            settings.first_port,
+            runner,
+            audit.append,
+            host.table.id,
+        )
         await agent.run()
 
 
@@ -71,33 +77,59 @@ async def serve_until_signalled(settings: Settings) -> None:
     log.info("Ended on a signal. The jobs run on, and the next agent will adopt them.")
 
 
-def _check_kernel() -> None:
+def _host(settings: Settings) -> Host:
     if not Path("/proc/thread-self/children").exists():
         raise HocketError("the agent needs Linux 5.4 or later, built with CONFIG_PROC_CHILDREN")
+    marks = agent_marks(settings.data_folder)
+    return Host(
+        disk=Disk(settings.data_folder),
+        marks=marks,
+        table=_launch_table(settings, marks),
+        cgroups=_cgroups_folder(marks) if settings.cgroups else None,
+        private_shm=settings.private_shm and _can_mount(),
+        accounts=_accounts(settings),
+        launcher=find_launcher(settings.launcher),
+    )
 
 
-def _lock_out_other_agents(server: int, marks: range) -> None:
-    """Needs no disk, and lasts as long as any thread of this process could still start a job.
-
-    Any account can take its name, and a job that does so must not keep the agent from starting.
-    """
-    name = f"\0hocket-agent-{marks.start:x}"
-    with socket.socket(socket.AF_UNIX) as lock:
-        try:
-            lock.bind(name)
-            lock.listen(socket.SOMAXCONN)
-            lock.detach()
-        except OSError:
-            if _account_holding(name) == os.geteuid():
-                raise HocketError(f"an agent of server {server} is already running here") from None
-            log.warning("Going on without the lock against a second agent; another account has it.")
+def _launch_table(settings: Settings, marks: range) -> LaunchTable:
+    folder = settings.runtime_folder
+    site_digest = hashlib.sha256(settings.site.ca_file.read_bytes()).hexdigest()
+    try:
+        folder.mkdir(0o700, parents=True, exist_ok=True)
+        if folder.lstat().st_uid != os.geteuid() or folder.stat().st_mode & 0o022:
+            raise HocketError(f"other accounts can write to {folder}; name another with --runtime")
+        return LaunchTable(folder / f"{marks.start:x}.launches", f"{site_digest} {settings.server}")
+    except BlockingIOError:
+        raise HocketError(f"an agent is already running on {settings.data_folder}") from None
+    except OSError as error:
+        raise HocketError(f"cannot use {folder}: {error.strerror}; see --runtime") from None
 
 
-def _account_holding(name: str) -> int | None:
-    with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as probe:
-        if probe.connect_ex(name):
-            return None
-        _, uid, _ = struct.unpack(
-            "iII", probe.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
-        )
-        return int(uid)
+def _cgroups_folder(marks: range) -> Path:
+    try:
+        trial = Cgroup(own_cgroup() / name_of(marks.start))
+        trial.create()
+    except OSError as error:
+        raise HocketError(
+            f"cannot make cgroups for jobs ({error}); to do without them, say --no-cgroups"
+        ) from None
+    trial.remove()
+    return trial.folder.parent
+
+
+def _can_mount() -> bool:
+    try:
+        os.close(new_tmpfs())
+    except OSError as error:
+        log.warning("Jobs share the machine's /dev/shm, since no other can be made: %s.", error)
+        return False
+    return True
+
+
+def _accounts(settings: Settings) -> Accounts | None:
+    if settings.accounts is None:
+        log.warning("Single-user: every job runs under this agent's account, and can act as it.")
+        return None
+    credentials = settings.site.credentials_file(Identity.server(settings.server))
+    return Accounts(credentials, settings.accounts)

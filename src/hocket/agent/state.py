@@ -4,7 +4,8 @@ model/messages.py has the protocol. The promises rest on three rules here.
 
 Never twice. A rank is remembered from the order to start it until an accepted `Desired` omits it.
 Every later `Desired` omits it too, and every earlier one is below the floor. A new boot remembers
-nothing, but obeys nothing until the log has judged its inventory.
+nothing, but obeys nothing until the log has judged its inventory, and offers none while there are
+processes that it cannot account for.
 
 One job a slot. A rank holds its slots until it is proven gone, whatever the scheduler believes.
 
@@ -31,8 +32,11 @@ from hocket.agent.events import (
     StartRank,
     StopRank,
     Survivor,
+    Unaccounted,
+    Unready,
 )
 from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, RankStatus, Status
+from hocket.model.spec import as_line
 
 
 @dataclass(slots=True)
@@ -47,7 +51,7 @@ class _Rank:
 
 
 class AgentState:
-    def __init__(self, boot: str, address: str, first_port: int) -> None:
+    def __init__(self, boot: str, address: str, first_port: int, launch_table: str = "") -> None:
         """`boot` must be random, and never the same for two runs of an agent."""
         self.epoch = 0
         self.position = 0
@@ -55,6 +59,8 @@ class AgentState:
         self._registrations = 0
         self._address = address
         self._first_port = first_port
+        self._launch_table = launch_table
+        self._unready = self._unaccounted = ""
         self._desired: Desired | None = None  # the last accepted by this incarnation
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._sent: Status | None = None  # on this connection
@@ -97,6 +103,10 @@ class AgentState:
                 del self._ranks[name]
             case RankGone(name, exit):
                 self._ranks[name].exit, self._ranks[name].listed = exit, True
+            case Unready(why):
+                self._unready = why
+            case Unaccounted(what):
+                self._unaccounted = what
         if self._desired is not None:
             instructions += self._reconcile(self._desired)
         return [*instructions, *self._report()]
@@ -202,7 +212,16 @@ class AgentState:
             for name, rank in self._ranks.items()
             if rank.listed
         )
-        status = Status(self.incarnation, self._replaces, self._address, self._first_port, ranks)
+        status = Status(
+            self.incarnation,
+            self._replaces,
+            self._address,
+            self._first_port,
+            ranks,
+            launch_table=self._launch_table,
+            problem=as_line(self._unaccounted or self._unready),
+            incomplete=bool(self._unaccounted),
+        )
         if status == self._sent:
             return []
         self._sent = status

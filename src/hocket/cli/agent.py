@@ -27,6 +27,10 @@ def agent(
     data: Annotated[Path, typer.Option(help="The folder for jobs' logs and records.")] = Path(
         "/var/lib/hocket/agent"
     ),
+    runtime: Annotated[
+        Path | None,
+        typer.Option(help="A folder that is never restored from a copy. For root, /run/hocket."),
+    ] = None,
     address: Annotated[
         str, typer.Option(help="Where other servers' jobs reach this one. By default its name.")
     ] = "",
@@ -40,6 +44,12 @@ def agent(
     single_user: Annotated[
         bool, typer.Option("--single-user", help="Run every job under the agent's own account.")
     ] = False,
+    cgroups: Annotated[
+        bool | None, typer.Option(help="Hold each job in a cgroup. By default, if run by root.")
+    ] = None,
+    private_shm: Annotated[
+        bool, typer.Option(help="Give each job a /dev/shm of its own, unless --single-user.")
+    ] = True,
     launcher: Annotated[
         str, typer.Option(help="A command to put before every job's, such as `numactl -l`.")
     ] = "",
@@ -56,15 +66,18 @@ def agent(
 
     from hocket.agent.service import Settings, serve_until_signalled
 
-    found = find_site(site)
+    found, uid = find_site(site), os.geteuid()
     settings = Settings(
         site=found,
         server=found.only("server") if server is None else server,
         data_folder=data,
+        runtime_folder=runtime or Path(f"/dev/shm/hocket.{uid}" if uid else "/run/hocket"),
         audit_file=audit or data / "audit.jsonl",
         address=_checked_address(address or socket.gethostname()),
         first_port=first_port,
         accounts=None if single_user else _account_map(accounts),
+        cgroups=uid == 0 if cgroups is None else cgroups,
+        private_shm=private_shm and not single_user,
         launcher=_words(launcher),
         route_hook=_words(route_hook),
     )

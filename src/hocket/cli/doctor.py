@@ -140,6 +140,8 @@ def _cluster(site: Site) -> Iterator[Finding]:
     for replica in view.replicas:
         if not replica.reachable:
             yield Finding("problem", f"{replica.name} is out of reach; start `hocket scheduler`")
+    if unready := view.servers.get("unready"):
+        yield Finding("warning", f"{unready} servers cannot start jobs; `hocket servers` says why")
     if silent := view.servers.get("silent"):
         advice = "start their agents, or switch them off and `hocket fence` them"
         yield Finding("warning", f"{silent} servers are silent; {advice}")

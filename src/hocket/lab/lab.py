@@ -8,6 +8,7 @@ the jobs' processes enter their servers' namespaces and send over the fabric.
 """
 
 import shlex
+import shutil
 import sys
 import time
 from collections.abc import Sequence
@@ -144,6 +145,7 @@ class Lab:
             if variable_of(process, _SERVER_VARIABLE) == str(server) and is_alive(process)
         ]:
             power_off(with_descendants(theirs))
+        shutil.rmtree(self.agents[server].runtime, ignore_errors=True)
 
     def agent_for(self, server: int) -> Node:
         """Not yet started. On loopback it may be for a server that was added later."""
@@ -158,7 +160,7 @@ class Lab:
                 "route-hook": shlex.join(self.fabric.route_hook(server)),
             }
         node = self._node(f"server{server}", "agent", server=server, **network)
-        node.command.append("--single-user")
+        node.command += ["--single-user", "--no-cgroups", f"--runtime={node.runtime}"]
         node.environment[_SERVER_VARIABLE] = str(server)
         return node
 

@@ -18,6 +18,7 @@ class Node:
         folder.mkdir(parents=True)
         self.name = folder.name
         self.data = folder / "data"  # its disk
+        self.runtime = folder / "run"  # what a power cut would clear
         self.log = folder / "log"
         self.command = [*command, f"--data={self.data}"]
         self.environment: dict[str, str] = {}

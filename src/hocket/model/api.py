@@ -28,7 +28,7 @@ JobState = Literal[
 ]
 FINISHED: frozenset[JobState] = frozenset({"succeeded", "failed", "cancelled"})
 
-ServerState = Literal["up", "drained", "silent", "fenced", "unregistered", "removed"]
+ServerState = Literal["up", "drained", "unready", "silent", "fenced", "unregistered", "removed"]
 
 ProblemCode = Literal[
     "malformed",

@@ -10,7 +10,8 @@ An agent's disk may be old or empty, so nothing rests on it. Instead:
    them, with `replaces` set to the incarnation in the last `Desired` that it saw.
 2. The log registers the new incarnation only if `replaces` is still the current one, so a dead
    boot's late report cannot undo its successor. Launches that the report lists are adopted. The
-   others are lost: they fail, and are never started again.
+   others are lost: they fail, and are never started again. But if the report names the same
+   *launch table* as the last registration, it lists all that have begun, and the others stand.
 3. The agent acts only on a `Desired` that bears its own incarnation and is not below its floors of
    epoch and position. Such a message is newer than the registration, so it restores the floors.
 4. It starts a launch that it has no `RankStatus` for, once the launch's slots are empty. It keeps
@@ -117,12 +118,15 @@ class RankStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     exit: Exit | None = None  # none: it has started, and some process may still be alive
 
 
-class Status(Struct, frozen=True, tag=True, gc=False):
+class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     incarnation: Name
     replaces: Line
     address: Name  # where the other ranks of a job reach this server
     first_port: Annotated[int, Meta(ge=1, le=65_000)]  # one port for each slot, from this one up
     ranks: Annotated[tuple[RankStatus, ...], Meta(max_length=MAX_RANKS)] = ()
+    launch_table: Line = ""  # its id; empty if the agent has none
+    problem: Line = ""  # why the server should get no new jobs
+    incomplete: bool = False  # ranks may be missing, so this status must not be registered
 
 
 class Ping(Struct, frozen=True, tag=True):

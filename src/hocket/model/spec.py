@@ -77,6 +77,11 @@ def in_words(error: Exception) -> str:
     return f"{field.rstrip('`')}: {problem[:1].lower()}{problem[1:]}" if field else problem
 
 
+def as_line(text: str) -> str:
+    """Cut down to what a `Line` may hold."""
+    return "".join(letter if letter.isprintable() else " " for letter in text[:256])
+
+
 def new_key() -> str:
     """A submission key that begins with its date.
 

@@ -141,7 +141,7 @@ def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(sit
     assert site.state.servers[1].state == "fenced"
     site.report(1, job, boot="second", replaces=desired(site.state, 1).incarnation)
     assert (site.state.servers[1].state, site.state.servers[1].usable) == ("up", False)
-    site.report(1, job, OK, boot="second")
+    site.report(1, boot="second")
     assert site.state.changes.facts == [ServerChanged(1, usable=True)]
 
 
@@ -202,7 +202,7 @@ def test_a_held_job_is_not_released_while_it_may_be_running(site: Driver) -> Non
         assert site.refusal(commands.Release(job, "admin")) == "conflict"
         come_back(site, server, found)
     assert site.refusal(commands.Release(job, "admin")) == "conflict"
-    site.report(2, job, OK, boot="again")
+    site.report(2, boot="again")
     assert site.refusal(commands.Release(job, "admin")) is None
 
 
@@ -232,6 +232,6 @@ def test_a_held_job_that_is_cancelled_is_stopped_and_only_then_ends(site: Driver
     assert list(map(site.state_of, jobs)) == ["held"] * 3
     site.do(commands.Fence(3, desired(site.state, 3).incarnation, "off"))
     assert list(map(site.state_of, jobs)) == ["held", "cancelled", "held"]
-    site.report(0, running, OK, boot="again")
-    site.report(2, restarted, OK, boot="again", attempt=2)
+    site.report(0, boot="again")
+    site.report(2, boot="again")
     assert list(map(site.state_of, jobs)) == ["cancelled"] * 3

@@ -91,6 +91,8 @@ class Host:
         self.agent: AgentState | None = None
         self.processes: dict[RankId, Process] = {}
         self.disk: dict[RankId, Survivor] = {}
+        self._table: dict[RankId, Survivor] = {}  # the ranks that have begun since the power came
+        self._power_cuts = 0
         self._checks = checks
         self._random = network.timeline.random
         self._link: Link | None = None
@@ -101,11 +103,12 @@ class Host:
     def boot(self) -> None:
         if self.agent is not None:
             return
-        self.agent = AgentState(f"{self._random.getrandbits(64):x}", self.name, 29_500)
+        boot = f"{self._random.getrandbits(64):x}"
+        self.agent = AgentState(boot, self.name, 29_500, f"table {self._power_cuts}")
         self._checks.agents[self.number] = self.agent.incarnation
         found = {
             name: Survivor(name, record.slots, record.version, record.exit or Exit("lost"))
-            for name, record in self.disk.items()
+            for name, record in (self._table | self.disk).items()
         }
         for name, process in self.processes.items():
             found[name] = Survivor(name, process.launch.slots, process.version)
@@ -120,6 +123,8 @@ class Host:
     def power_off(self) -> None:
         self.agent = self._link = None
         self._checks.agents.pop(self.number, None)
+        self._table.clear()
+        self._power_cuts += 1
         for name in list(self.processes):
             self._checks.exited(self.number, self.processes.pop(name).launch, failed=True)
 
@@ -176,6 +181,7 @@ class Host:
                     self.loop.call_later(self._random.expovariate(1.0), self._end, name, 143)
                 case events.ForgetRank(name):
                     self.disk.pop(name, None)
+                    self._table.pop(name, None)
         agent.validate()
 
     def _spawn(self, agent: AgentState, launch: Launch) -> None:
@@ -183,7 +189,7 @@ class Host:
             return
         name = RankId(launch.job, launch.attempt)
         self._checks.started(self.number, launch)
-        self.disk[name] = Survivor(name, launch.slots, launch.version)
+        self.disk[name] = self._table[name] = Survivor(name, launch.slots, launch.version)
         self.processes[name] = Process(launch, launch.version)
         self._apply(launch)
         code = int(self.network.timeline.chance(0.1))

@@ -18,7 +18,7 @@ async def servers(state: State) -> api.ServerList:
             name=cluster.server_name(number),
             rack=cluster.rack_of[number],
             state=server.state,
-            reason=server.fenced or server.drained or "",
+            reason=server.fenced or server.drained or server.problem,
             busy_slots=server.busy_slots,
             jobs=[rank.job for rank in server.ranks],
             strays=len(server.strays),

@@ -92,6 +92,8 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
         job = replace(job, exit_code=end.code, failed_uptime_s=state.ledger.uptime_s)
         cause: StopCause = "time_limit" if end.cause == "time_limit" else "failure"
         job = stop(state, job, cause, _failure(rank, state.server_name(number), end))
+    elif job.stop_cause == "withdrawal" and end.cause != "unstarted":
+        job = stop(state, job, "failure", f"{job.reason}, and rank {rank.rank} may have run")
     if job.gone_ranks < len(job.placement.servers):
         state.put_job(job)
     else:
@@ -106,19 +108,22 @@ def _may_have_died_of_its_limit(job: Job) -> bool:
 
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
-    if job and job.attempt == command.attempt and (missing := missing_server(state, job)):
-        reason = f"{missing} went silent before its rank was seen to start"
-        stop(state, job, "failure", reason)
+    if job and job.attempt == command.attempt and (reason := launch_obstacle(state, job)):
+        stop(state, job, "failure" if job.started_ranks else "withdrawal", reason)
 
 
-def missing_server(state: State, job: Job) -> str | None:
-    """A silent server that keeps the started ranks of a gang waiting."""
-    if job.state != "starting" or not job.started_ranks:
-        return None
-    for number in job.placement.servers:
+def launch_obstacle(state: State, job: Job) -> str | None:
+    """A server that cannot start its rank, or a silent one that keeps started ranks waiting."""
+    for number in job.placement.servers if job.state == "starting" else ():
         server = state.servers[number]
-        if server.replica is None and (rank := server.rank_of(job.id)) and not rank.started:
-            return state.server_name(number)
+        if server.replica is not None and not server.problem:
+            continue
+        if (rank := server.rank_of(job.id)) is None or rank.started:
+            continue
+        if server.replica is not None:
+            return f"{state.server_name(number)} could not start its rank ({server.problem})"
+        if job.started_ranks:
+            return f"{state.server_name(number)} went silent before its rank was seen to start"
     return None
 
 

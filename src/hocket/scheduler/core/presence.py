@@ -44,10 +44,11 @@ def _launch(state: State, rank: Rank) -> Launch:
 def has_news(server: Server, replica: int, status: Status) -> bool:
     """Whether reporting this status would change the state."""
     if status.incarnation != server.incarnation:
-        return status.replaces == server.incarnation and not server.removed
+        is_current = status.replaces == server.incarnation and not server.removed
+        return is_current and (not status.incomplete or status.problem != server.problem)
     progress = any(seen and (seen.exit or not rank.started) for rank, seen in _pair(server, status))
     strays_gone = bool(server.strays) and not _strays(server, status).issuperset(server.strays)
-    return server.replica != replica or progress or strays_gone
+    return server.replica != replica or progress or strays_gone or status.problem != server.problem
 
 
 def report(state: State, command: Reported) -> None:
@@ -55,7 +56,14 @@ def report(state: State, command: Reported) -> None:
     server = state.servers[number]
     if not has_news(server, command.replica, status):
         return
+    if status.problem and status.problem != server.problem:
+        state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
+    server = replace(server, problem=status.problem)
+    if status.incomplete:
+        state.put_server(number, server)
+        return
     booted = status.incarnation != server.incarnation
+    lists_all_begun = status.launch_table == server.launch_table != ""
     if booted:
         server = _register(state, number, status)
     strays = tuple(filter(_strays(server, status).__contains__, server.strays))
@@ -65,7 +73,7 @@ def report(state: State, command: Reported) -> None:
     )
     for rank, seen in _pair(server, status):
         if seen is None:
-            if booted:
+            if booted and (rank.started or not lists_all_begun):
                 lifecycle.rank_gone(state, number, rank, _NOT_FOUND)
             continue
         if not rank.started and (seen.exit is None or seen.exit.cause == "exited"):
@@ -94,6 +102,8 @@ def _register(state: State, number: int, status: Status) -> Server:
         incarnation=status.incarnation,
         address=status.address,
         first_port=status.first_port,
+        launch_table=status.launch_table,
+        problem=status.problem,
         strays=tuple(sorted(strays)),
         fenced=None,
     )
@@ -105,8 +115,9 @@ def _pair(server: Server, status: Status) -> list[tuple[Rank, RankStatus | None]
 
 
 def _strays(server: Server, status: Status) -> set[str]:
-    alive = {(rank.job, rank.attempt) for rank in status.ranks if rank.exit is None}
-    return {job for job, _ in alive - {(rank.job, rank.attempt) for rank in server.ranks}}
+    """Ended ones count too: another site's job 1 must not pass for the job 1 placed next."""
+    listed = {(rank.job, rank.attempt) for rank in status.ranks}
+    return {job for job, _ in listed - {(rank.job, rank.attempt) for rank in server.ranks}}
 
 
 def detach(state: State, command: Detached) -> None:
@@ -135,4 +146,6 @@ def fence(state: State, command: Fence) -> Done:
 def disowned(state: State, server: Server) -> Server:
     """The server under an incarnation that no agent has, so that all earlier reports are void."""
     void = f"void {state.ledger.epoch} {state.ledger.position}"
-    return replace(server, incarnation=void, replica=None, strays=(), restored=False)
+    return replace(
+        server, incarnation=void, launch_table="", replica=None, strays=(), restored=False
+    )

@@ -17,7 +17,9 @@ from hocket.model.spec import JobSpec
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
-StopCause = Literal["cancellation", "time_limit", "failure"]  # `transitions` says what follows each
+StopCause = Literal[
+    "cancellation", "time_limit", "withdrawal", "failure"
+]  # `transitions` says what follows each
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
@@ -114,6 +116,8 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     incarnation: str = ""
     address: str = ""
     first_port: int = 0
+    launch_table: str = ""  # the id of its agent's record of the ranks that have begun
+    problem: str = ""  # why its agent wants no new jobs
     replica: int | None = None  # the one its agent is connected to
     ranks: tuple[Rank, ...] = ()
     strays: tuple[str, ...] = ()  # jobs that run here, though the log has no such rank
@@ -130,7 +134,9 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
             return "fenced"
         if self.replica is None:
             return "silent" if self.address else "unregistered"
-        return "up" if self.drained is None else "drained"
+        if self.drained is not None:
+            return "drained"
+        return "unready" if self.problem else "up"
 
     @property
     def usable(self) -> bool:

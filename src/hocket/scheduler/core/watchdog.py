@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterator
 
 from hocket.scheduler.core.commands import AbortGang, Command, Detached, Disband
-from hocket.scheduler.core.lifecycle import missing_server
+from hocket.scheduler.core.lifecycle import launch_obstacle
 from hocket.scheduler.core.state import State
 
 SWEEP_S = 1.0  # how often a leader that is in touch looks
@@ -38,5 +38,5 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
     for job_id in sorted(state.partly_gone):
         yield Disband(job_id, state.jobs[job_id].attempt)
     for job in state.by_state["starting"].values():
-        if missing_server(state, job):
+        if launch_obstacle(state, job):
             yield AbortGang(job.id, job.attempt)

@@ -1,0 +1,122 @@
+"""The launch table: which rank last began on each slot, since this machine booted.
+
+A keeper writes its entry before it forks. So a launch that is not in the table has never begun,
+and a new agent may start it. One entry a slot is enough, because the log gives a slot to the next
+launch only when it is done with the last.
+
+The table is one file under /run, which cannot come back old as a disk can. It is there whole or
+not at all. A new one gets a new random id, and the log believes the table only if it has the id
+that the server last registered with. Standard library only, for the keeper.
+"""
+
+import fcntl
+import json
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+_CELL_BYTES = 4096  # a page, so that a kill cannot leave half of one. The first is the header.
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+
+
+class Entry(NamedTuple):
+    """A rank, and how its processes are recognised."""
+
+    job: str
+    attempt: int
+    slots: list[int]
+    mark: int
+    cgroup: str | None
+
+
+class _Header(NamedTuple):
+    boot: str
+    owner: str
+    id: str
+
+
+class LaunchTable:
+    """Its file is also the lock against a second agent, and is never closed."""
+
+    def __init__(self, path: Path, owner: str) -> None:
+        """A new `owner` means another site or server, whose log knows nothing of this table."""
+        self.path = path
+        self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        fcntl.lockf(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        old = _read_header(self.descriptor)
+        self.is_complete = old is not None
+        if old and old.owner == owner:
+            self._header = old
+        else:
+            self._header = _Header(_BOOT_ID.read_text(), owner, os.urandom(8).hex())
+        if old is None:
+            os.ftruncate(self.descriptor, 0)
+        _write_cell(self.descriptor, 0, old and self._header)
+
+    @property
+    def id(self) -> str:
+        return self._header.id
+
+    def is_settled(self) -> bool:
+        """False while an earlier agent's keeper has yet to write its entry.
+
+        A keeper inherits this second lock from its agent, and lets go of it after the write.
+        """
+        with suppress(BlockingIOError):
+            fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        return False
+
+    def declare_complete(self) -> None:
+        """Once it is known that no rank from before the table runs without an entry."""
+        _write_cell(self.descriptor, 0, self._header)
+        self.is_complete = True
+
+    def entries(self) -> list[Entry]:
+        return _read_entries(self.descriptor)
+
+    def reserve(self, entry: Entry) -> None:
+        """Makes sure that the keeper's write will find room."""
+        _write_cell(self.descriptor, _cell_of(entry), None)
+
+    def forget(self, entry: Entry) -> None:
+        if _read_cell(self.descriptor, _cell_of(entry)) == list(entry):
+            self.reserve(entry)
+
+    def abandoned_entries(self) -> list[Entry]:
+        """Those of the other tables in this folder that no running agent holds."""
+        found = []
+        for path in set(self.path.parent.glob(f"*{self.path.suffix}")) - {self.path}:
+            with suppress(FileNotFoundError, BlockingIOError, PermissionError), path.open() as file:
+                os.lockf(file.fileno(), os.F_TEST, 0)
+                found += _read_entries(file.fileno()) if _read_header(file.fileno()) else []
+        return found
+
+
+def write_entry(table: int, entry: Entry) -> None:
+    _write_cell(table, _cell_of(entry), entry)
+
+
+def _cell_of(entry: Entry) -> int:
+    return 1 + min(entry.slots)
+
+
+def _read_header(table: int) -> _Header | None:
+    header = _Header(*fields) if (fields := _read_cell(table, 0)) else None
+    return header if header and header.boot == _BOOT_ID.read_text() else None
+
+
+def _read_entries(table: int) -> list[Entry]:
+    cells = (_read_cell(table, cell) for cell in range(1, os.fstat(table).st_size // _CELL_BYTES))
+    return [Entry(*fields) for fields in cells if fields]
+
+
+def _read_cell(table: int, cell: int) -> Any:
+    return json.loads(os.pread(table, _CELL_BYTES, cell * _CELL_BYTES).rstrip(b"\0") or "null")
+
+
+def _write_cell(table: int, cell: int, fields: Entry | _Header | None) -> None:
+    text = json.dumps(fields).encode()
+    assert len(text) <= _CELL_BYTES
+    os.pwrite(table, text.ljust(_CELL_BYTES, b"\0"), cell * _CELL_BYTES)
