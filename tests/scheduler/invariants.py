@@ -49,7 +49,7 @@ def contents(state: State) -> object:
     settings = ledger.cluster, ledger.link_gbps, ledger.timing
     tenants = ledger.quotas, ledger.priority_limits, ledger.members
     return (
-        deepcopy((settings, tenants, ledger.accounts, ledger.answers)),
+        deepcopy((settings, tenants, ledger.accounts, ledger.answers, ledger.recipes)),
         dict(state.jobs),
         [*state.servers, *state.finished],
     )

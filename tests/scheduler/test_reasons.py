@@ -96,3 +96,17 @@ def test_a_job_is_said_to_be_alone_only_by_a_planner_that_would_know() -> None:
 def test_a_gang_that_has_broken_up_is_not_told_to_ask_again() -> None:
     words = told("running", None, Plan(), ranks=(RANKS[0], replace(RANKS[1], state="gone")))
     assert "ranks have ended" in words and "ask again" not in words
+
+
+def test_a_job_of_which_nothing_is_known_is_told_no_losses() -> None:
+    words = told("running", Running({2: ("9",)}, own_loss=0.3, planned_loss=0.2), Plan())
+    assert "how much it sends, are not known yet" in words
+    assert "%" not in words
+
+
+def test_what_is_known_is_told_with_its_source() -> None:
+    known = Running({}, 0.3, profile_source="measured", pattern_source="remembered", pattern="grid")
+    words = told("running", known, Plan())
+    assert "a loop of 400 ms, as measured" in words and "in a grid, as remembered" in words
+    assert "more than its links carry, which costs it 30.0%" in words
+    assert "If the guess" in told("running", replace(known, pattern_source="guess"), Plan())

@@ -184,6 +184,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",
         "Command": _printable(shlex.join(spec.command)),
         "Folder": _printable(spec.workdir or ""),
+        "Recipe": job.recipe,
         "Accelerators": f"{job.accelerators}, with one process for each {spec.process_per}",
         "Time limit": spec.time_limit_s and words.duration(spec.time_limit_s),
         "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),

@@ -68,7 +68,10 @@ def submit(
         str | None, _option(STOP, "The warning before a stop: TERM, INT, HUP, USR1 or USR2.")
     ] = None,
     grace: Annotated[float | None, _duration("From the warning to SIGKILL.")] = None,
-    pattern: Annotated[Pattern | None, _option(TRAFFIC, "By default ring.")] = None,
+    recipe: Annotated[
+        str | None, _option(TRAFFIC, "A name for your jobs that run alike. By default, by command.")
+    ] = None,
+    pattern: Annotated[Pattern | None, _option(TRAFFIC, "Who sends to whom.")] = None,
     stages: Annotated[int | None, _option(TRAFFIC, "The rows of a grid.")] = None,
     iteration_ms: Annotated[float | None, _option(TRAFFIC, "One unhindered loop.")] = None,
     comm_fraction: Annotated[float | None, _option(TRAFFIC, "The burst's share of it.")] = None,
@@ -96,6 +99,7 @@ def submit(
         restarts=restarts,
         warning_signal=signal and "SIG" + signal.upper().removeprefix("SIG"),
         grace_s=grace,
+        recipe=recipe,
         pattern=pattern,
         stages=stages,
         declared=_given(iteration_ms=iteration_ms, comm_fraction=comm_fraction, gbps=gbps) or None,

@@ -191,6 +191,7 @@ class JobDetail(JobSummary, frozen=True):
     measured: Report | None
     history: list[JobEvent]  # oldest first
     restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
+    recipe: str = ""  # its user's jobs with this recipe are expected to run and send alike
 
 
 class SharedLink(Struct, frozen=True):

@@ -14,12 +14,12 @@ _EXPLAINED = 0.85  # of the bytes; the rest may be control traffic
 _EVEN = 0.7  # just above a grid of four, whose ranks send to two of their three peers
 
 
-def flows(pattern: Pattern, ranks: int, stages: int = 1) -> Iterator[tuple[int, int, float]]:
+def flows(pattern: Pattern | None, ranks: int, stages: int = 1) -> Iterator[tuple[int, int, float]]:
     """Each flow's source rank, destination rank, and share of what its source sends."""
     width = ranks // stages
     for rank in range(ranks):
         match pattern:
-            case "ring":
+            case "ring" | None:  # the commonest stands in for one that is not known
                 peers = [((rank + 1) % ranks, 1.0)]
             case "grid":
                 along_row = rank - rank % width + (rank + 1) % width
@@ -75,7 +75,7 @@ def _are_adjacent(one: int, other: int, ranks: int, width: int) -> bool:
 def link_shares(
     cluster: Cluster,
     servers: Sequence[int],
-    pattern: Pattern,
+    pattern: Pattern | None,
     stages: int = 1,
     pins: Iterable[Pin] = (),
 ) -> dict[int, float]:

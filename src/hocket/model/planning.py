@@ -29,6 +29,7 @@ class JobGone(Struct, frozen=True, tag=True):
 
     job: str
     at_s: float
+    finished: bool = True  # it ran to its end, and was not cancelled, stopped or cut short
 
 
 class JobStopping(Struct, frozen=True, tag=True):

@@ -50,7 +50,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     process_per: ProcessPer = "accelerator"
     env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}
     workdir: Text | None = None  # none: a folder that the agent makes
-    pattern: Pattern = "ring"
+    pattern: Pattern | None = None  # none: it is learned
     stages: Count = 1  # the rows of a grid
     declared: Profile | None = None
     timing: bool = True
@@ -60,6 +60,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure
     warning_signal: WarningSignal = "SIGTERM"
     grace_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0
+    recipe: Name | None = None  # shared by jobs that run alike; none: judged from the command
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):

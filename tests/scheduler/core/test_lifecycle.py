@@ -127,7 +127,7 @@ def test_a_silent_server_keeps_its_slots_until_it_is_fenced(site: Driver) -> Non
     watchdog = Watchdog()
     assert not watchdog.overdue(site.state, [], 0.0)
     site.do(*watchdog.overdue(site.state, [], 1.0))
-    assert JobGone(job, START_S) in site.state.changes.facts
+    assert JobGone(job, START_S, finished=False) in site.state.changes.facts
     assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
     assert site.refusal(commands.Fence(1, "earlier", "off")) == "conflict"
     site.do(commands.Fence(1, "boot", "off"))

@@ -190,6 +190,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         measured=track.latest.report if track else None,
         history=[api.JobEvent(job.submitted_s, f"was submitted by {job.user}"), *job.history],
         restarts_used=job.restarts_used,
+        recipe=job.recipe,
     )
 
 

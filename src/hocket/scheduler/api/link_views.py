@@ -76,7 +76,11 @@ class LinkLoads:
             shares = self._shares[job.id, job.version] = known.get(
                 (job.id, job.version)
             ) or link_shares(
-                cluster, job.placement.servers, job.spec.pattern, job.spec.stages, job.plan.pins
+                cluster,
+                job.placement.servers,
+                job.spec.pattern,
+                job.spec.stages,
+                job.plan.pins,
             )
             for number, share in shares.items():
                 loads[number].append(Load(job, share * job.profile.gbps if job.profile else 0.0))

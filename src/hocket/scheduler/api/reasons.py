@@ -6,10 +6,18 @@ from typing import NamedTuple
 
 from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, Why
-from hocket.model.planning import Policy, Running, Waiting
+from hocket.model.planning import Policy, Running, Source, Waiting
 
 TOO_SMALL_TO_TELL = 0.0005
 LINKS_NAMED = 4
+
+_SOURCES: dict[Source, str] = {
+    "measured": "as measured while it runs",
+    "remembered": "as remembered from earlier jobs of its recipe",
+    "declared": "as declared by its user",
+    "guess": "which is only a guess",
+}
+_PATTERNS = {"ring": "in a ring", "grid": "in a grid", "all_to_all": "all to all"}
 
 
 class Circumstances(NamedTuple):
@@ -106,8 +114,25 @@ def _network(why: Why, cluster: Circumstances) -> Iterator[str]:
     elif not isinstance(why.explanation, Running):
         yield "The planner did not answer in time, so ask again for whom it shares links with."
     else:
+        yield _knowledge(why.job, why.explanation)
         yield _company(why)
         yield _timing(why, why.explanation, cluster)
+
+
+def _knowledge(job: JobDetail, expected: Running) -> str:
+    """What the planner knows of a job, and how."""
+    if expected.profile_source == "guess":
+        loop = "Its loop, and how much it sends, are not known yet."
+    else:
+        length = f" of {words.ms(job.profile.iteration_ms)}" if job.profile else ""
+        loop = f"It is planned for a loop{length}, {_SOURCES[expected.profile_source]}."
+    if expected.pattern:
+        source = _SOURCES[expected.pattern_source]
+        pattern = f"Its servers send {_PATTERNS[expected.pattern]}, {source}."
+    else:
+        pattern = "Who sends to whom is not known yet."
+    spines = f"The spines that its flows take are {'' if expected.spines_known else 'not '}known."
+    return f"{loop} {pattern} {spines}"
 
 
 def _company(why: Why) -> str:
@@ -122,12 +147,16 @@ def _company(why: Why) -> str:
 def _timing(why: Why, expected: Running, cluster: Circumstances) -> str:
     job = why.job
     sentences = [_taking_turns(job, expected) if job.plan.turns else _running_free(why, cluster)]
+    if expected.profile_source == "guess":  # for all that is known, it sends nothing
+        return sentences[0]
     if not job.plan.turns and expected.planned_loss > TOO_SMALL_TO_TELL:
         sentences.append(f"Collisions should cost it {words.percent(expected.planned_loss)}.")
     if expected.own_loss > TOO_SMALL_TO_TELL:
+        cost = words.percent(expected.own_loss)
         sentences.append(
-            f"Even alone it sends more than its links carry, which costs it "
-            f"{words.percent(expected.own_loss)}."
+            f"If the guess at its flows is right, even alone they cost it {cost}."
+            if expected.pattern_source == "guess"
+            else f"Even alone it sends more than its links carry, which costs it {cost}."
         )
     return " ".join(sentences)
 

@@ -12,6 +12,7 @@ from hocket.model.api import Acknowledgement
 from hocket.model.planning import JobQueued
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core.commands import Refused, Submit
+from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Account, Job, Spent
 from hocket.scheduler.core.state import State
 
@@ -58,7 +59,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     job_id = str(ledger.next_job)
     ledger.next_job += 1
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
-    state.put_job(job)
+    job = state.put_job(replace(job, recipe=recipe_of(spec)))
     state.changes.facts.append(JobQueued(job.request))
     return Acknowledgement(job_id, duplicate=False)
 

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobGone, JobQueued, Replan, Start
+from hocket.model.planning import JobGone, JobQueued, RecipeLearned, Replan, Start
+from hocket.scheduler.core import recipes
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.records import Job, Rank
 from hocket.scheduler.core.state import State
@@ -19,7 +20,8 @@ SERVERS_NAMED = 4
 def carry_out(state: State, command: Decided) -> None:
     if command.generation != state.ledger.generation:
         return
-    if not isinstance(command.decision, Start | Replan):
+    if isinstance(command.decision, RecipeLearned):
+        recipes.remember(state, command.decision)
         return
     match command.decision, state.jobs.get(command.decision.job):
         case Start() as start, Job(state="queued") as job:
@@ -57,7 +59,10 @@ def _start(state: State, job: Job, start: Start) -> None:
     ledger, placement = state.ledger, start.placement
     if reason := objection(state, job.spec.accelerators, placement) or _over_quota(state, job):
         state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
-        state.changes.facts += [JobGone(job.id, ledger.at_s), JobQueued(job.request)]
+        state.changes.facts += [
+            JobGone(job.id, ledger.at_s, finished=False),
+            JobQueued(job.request),
+        ]
         return
     attempt = job.attempt + 1
     peers = []

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from hocket.model import planning
 from hocket.scheduler.core.lifecycle import lingering
+from hocket.scheduler.core.recipes import remembered
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
@@ -12,6 +13,7 @@ def briefing(state: State) -> Iterator[planning.Fact]:
     """The facts as of this call, however much later they are read."""
     ledger = state.ledger
     site: list[planning.Fact] = [
+        *remembered(state),
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
         *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
         *(fact for job in state.placed() if job.disbanded for fact in lingering(state, job)),

@@ -35,7 +35,7 @@ def cancel(state: State, command: Cancel) -> None:
     elif job.state == "held" and (doubt := _doubt(state, job)):
         _hold_cancelled(state, job, doubt)
     else:
-        state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
+        state.changes.facts.append(JobGone(job.id, state.ledger.at_s, finished=False))
         _finish(state, job, "cancel")
 
 
@@ -134,7 +134,11 @@ def disband(state: State, command: Disband) -> None:
     job = state.put_job(_stop_billing(state, job, job.gone_ranks))
     if job.plan.turns:  # which no planner would keep up, or take away
         put_plan(state, job, Plan(pins=job.plan.pins))
-    state.changes.facts += [JobGone(job.id, state.ledger.at_s), *lingering(state, job)]
+    state.changes.facts += [_gone(state, job), *lingering(state, job)]
+
+
+def _gone(state: State, job: Job) -> JobGone:
+    return JobGone(job.id, state.ledger.at_s, finished=job.state != "stopping")
 
 
 def lingering(state: State, job: Job) -> list[RankLingers]:
@@ -173,7 +177,7 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
     job = replace(job, peers=())
-    state.changes.facts.append(JobGone(job.id, state.ledger.at_s))
+    state.changes.facts.append(_gone(state, job))
     state.changes.ended.append(job.id)
     sequel = job.stop_cause and SEQUELS[job.stop_cause]
     if sequel is None:

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from hocket.model.api import FINISHED, JobEvent, JobState, ServerState
 from hocket.model.cluster import Cluster
-from hocket.model.job import Profile, Request
+from hocket.model.job import Profile, RecipeStats, Request
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement, Plan
 from hocket.model.spec import JobSpec
@@ -32,6 +32,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     size_bytes: int  # roughly what it costs a replica to remember
     submitted_s: float
     timing: bool
+    recipe: str = ""
     state: JobState = "queued"
     reason: str = ""
     cancelled: bool = False
@@ -99,6 +100,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             priority=self.spec.priority,
             tenant=self.spec.tenant,
             timing=self.timing,
+            user=self.user,
+            recipe=self.recipe or None,
         )
 
 
@@ -188,4 +191,5 @@ class Ledger(Struct):
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}
+    recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     answers: dict[str, dict[bytes, str]] = {}  # by role, to its latest changes, oldest first

@@ -20,7 +20,9 @@ def thrifty(job: Job) -> Job:
         tenant=_shared(job.spec.tenant),
     )
     profile = spec.declared if job.profile == spec.declared else job.profile
-    return replace(job, user=_shared(job.user), spec=spec, profile=profile)
+    return replace(
+        job, user=_shared(job.user), spec=spec, recipe=_shared(job.recipe), profile=profile
+    )
 
 
 def _shared(word: str) -> str:
