@@ -58,7 +58,7 @@ class _Rank:
 
     def _loop_after(self, number: int, ended_ms: float) -> Loop:
         profile = self.truth.profile
-        version, period_ms, shift_ms, slip_ms = self._timing
+        version, period_ms, shift_ms, slip_ms, _ = self._timing
         burst_ms = profile.burst_ms
         compute_ms = random.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)
         arrived_ms = began_ms = ended_ms + compute_ms
@@ -69,9 +69,8 @@ class _Rank:
             skips = 0 if self._turn == NO_TURN else turn - self._turn - 1
             self._turn = turn
         hold_ms, sent_bytes = began_ms - arrived_ms, profile.gbps * burst_ms * BYTES_PER_GBIT_MS
-        return Loop(
-            number, version, began_ms, compute_ms, hold_ms, burst_ms, drift_ms, skips, sent_bytes
-        )
+        times_ms = began_ms, compute_ms, hold_ms, burst_ms, drift_ms
+        return Loop(number, version, *times_ms, skips, sent_bytes, took_turn=period_ms > 0)
 
 
 class PretendRunner:

@@ -40,6 +40,8 @@ class Probe:
             self._linger()
         signal.signal(signal.SIGTERM, lambda number, _: self._exit(128 + number))
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+        if self._order.get("claims_ms"):
+            os.environ["LOCAL_RANK"] = "1"  # so that its gate leaves reporting to another process
         if self._rank or not self._order.get("uneven"):
             self._loop()
         self._exit(int(self._attempt <= self._order.get("failures", 0)))
@@ -94,7 +96,8 @@ class Probe:
                 at_s=arrived_s,
                 version=turns.pop("version"),
                 turns=turns if turns["period_ms"] else None,
-                turn_ms=loop.began_ms - loop.drift_ms,
+                turn_ms=loop.began_ms - loop.drift_ms if loop.took_turn else None,
+                hold_ms=loop.hold_ms,
             )
 
     def _linger(self) -> NoReturn:

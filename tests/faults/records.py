@@ -43,6 +43,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     orphan: bool = False  # it leaves behind a child that ignores the warning signal
     uneven: bool = False  # its first rank ends at once, and well
     changed: bool = False  # it is sent under a key that has already made another job
+    claims_ms: float | None = None  # it declares this loop, and never reports its real one
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):
@@ -133,7 +134,8 @@ class Looped(Record, frozen=True):
     at_s: float  # when it came to the gate
     version: int
     turns: Turns | None = None
-    turn_ms: float = 0.0  # the turn that it took, on its server's wall clock
+    turn_ms: float | None = None  # the turn that it took, if any, on its server's wall clock
+    hold_ms: float = 0.0
 
 
 class Lingered(Record, frozen=True):
@@ -196,6 +198,7 @@ WindowKind = Literal[
     "full store",  # etcd refuses every write, and nothing else is wrong
     "calm",  # no job of several servers arrives, leaves or is switched
     "storm",  # some gangs that take turns with each other stay throughout
+    "lied to",  # gangs stay throughout, and some of them lie about their loops
     "forgettable",  # a restore or a recovery at its end may take back what was acknowledged in it
     "ending",  # all is healed, the jobs have had time to end, and each is asked for once more
 ]

@@ -114,6 +114,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P5", "version 1 of job 1", [], [accept(3.0, turns=None)]),
     ("P5", "version 1 of job 1", [], [shown(4.0, "running", version=1)]),
     ("P5", "another origin", [], [replace(loop(4.6), turn_ms=1060.0)]),
+    ("holds", "held for 3.0 s", [], [Window("lied to", 2, 5), replace(loop(4.6), hold_ms=3000)]),
     ("P6", "from version 2 to 1", [], [loop(4.6, 2), loop(4.7, 1)]),
     ("P6", "back to version 1", [], [accept(3.0, version=2), accept(3.1)]),
     ("P7", "while it was cut off", [EXIT], [CUT_OFF, Exited("a", 20.0, 0)]),

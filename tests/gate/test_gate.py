@@ -1,6 +1,7 @@
 import math
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ from hocket.gate.channel import (
     unpack_loop,
     write_loop,
 )
+from hocket.gate.rule import FORGET_EVERY_TURNS
 
 GRID = Timing(version=1, period_ms=100, shift_ms=20, slip_ms=15)
 
@@ -26,6 +28,7 @@ class Host:
     def __init__(self, step_ms: float = 0) -> None:
         self.now_ms = 1_000_000.0
         self.step_ms = step_ms
+        self.on_wake: Callable[[], object] = lambda: None
         self.gate = Gate(self)
 
     def time(self) -> float:
@@ -36,6 +39,7 @@ class Host:
 
     def sleep(self, seconds: float) -> None:
         self.now_ms += seconds * 1000
+        self.on_wake()
 
     def loop(self, compute_ms: float = 50, burst_ms: float = 40) -> Loop:
         self.now_ms += compute_ms
@@ -106,6 +110,67 @@ def test_a_plan_without_a_period_sets_it_free(channel: Path) -> None:
     publish(channel, pack_timing(Timing(version=2)))
     free = host.loop()
     assert (free.hold_ms, free.drift_ms, free.skips) == (0, 0, 0)
+
+
+def test_it_never_holds_for_more_than_three_of_its_own_loops(channel: Path) -> None:
+    publish(channel, pack_timing(Timing(2, period_ms=167 * 86_400_000)))
+    host = Host()
+    assert [host.loop().hold_ms for _ in range(3)] == [0, 0, 0]
+
+
+def test_a_stream_of_new_plans_cannot_renew_a_hold(channel: Path) -> None:
+    host = Host()
+    host.loop()
+
+    def put_off() -> None:
+        version = host.gate.timing.version + 1
+        publish(channel, pack_timing(Timing(version, 1000, shift_ms=(host.now_ms + 120) % 1000)))
+
+    host.on_wake = put_off
+    put_off()
+    assert 0 < host.loop().hold_ms <= 3 * 90
+
+
+def test_a_held_gate_obeys_a_new_plan_within_100_ms(channel: Path) -> None:
+    publish(channel, pack_timing(Timing(2, period_ms=20_000)))
+    host = Host()
+    host.on_wake = lambda: publish(channel, pack_timing(Timing(3)))
+    loop = host.loop(compute_ms=10_000)
+    assert 0 < loop.hold_ms <= 100
+    assert (loop.version, loop.took_turn) == (3, False)
+
+
+@pytest.mark.parametrize("period_ms", [94, 95, 100, 125, 200, 89, 61])
+@pytest.mark.parametrize("loops_a_plan", [3, 10_000])
+def test_no_plan_costs_a_job_that_meets_nobody_over_5_points(
+    channel: Path, period_ms: float, loops_a_plan: int
+) -> None:
+    host = Host()
+    began_ms = host.now_ms
+    for number in range(1500):
+        if number % loops_a_plan == 0:
+            publish(channel, pack_timing(Timing(2 + number, period_ms, 37 * number, 5, loop_ms=90)))
+        host.loop()
+    assert 1 - 1500 * 90 / (host.now_ms - began_ms) < 0.05
+
+
+def test_it_bears_more_only_while_running_free_is_seen_to_cost_more(channel: Path) -> None:
+    publish(channel, pack_timing(Timing(2, 100, 20, 15, loop_ms=90)))
+    host = Host()
+
+    def turns_taken(loops: int, free_burst_ms: float) -> int:
+        taken = 0
+        for _ in range(loops):
+            host.now_ms += 50
+            with host.gate.burst():
+                on_grid = abs(math.remainder(host.now_ms - 20, 100)) < 1e-3
+                host.now_ms += 40 if on_grid else free_burst_ms
+            taken += bool(host.gate.last_loop and host.gate.last_loop.took_turn)
+        return taken
+
+    assert turns_taken(200, free_burst_ms=63) > 180
+    turns_taken(FORGET_EVERY_TURNS, free_burst_ms=40)
+    assert turns_taken(200, free_burst_ms=40) == 0
 
 
 def test_a_loop_that_is_half_written_or_not_finite_is_ignored() -> None:

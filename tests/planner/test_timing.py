@@ -60,6 +60,25 @@ def test_jobs_run_free_when_padding_would_cost_more_than_collisions() -> None:
     assert not any(plan.turns for plan in driver.plans.values())
 
 
+@pytest.mark.parametrize(
+    "claim", [Profile(3_600_000, 0.999, 1_000_000, 0), loop(1150, 0.9), loop(560, 0.6, 0.0)]
+)
+def test_a_small_job_is_not_given_up_for_a_large_one(claim: Profile) -> None:
+    driver = Driver(one_spine(2, 33))
+    driver.adopt("small", (0, 33), loop(447))
+    driver.adopt("large", (*range(1, 33), *range(34, 66)), claim)
+    driver.tell(TimingSwitched(None, on=True))
+    why = driver.planner.explain("small")
+    assert isinstance(why, Running)
+    assert why.planned_loss <= why.free_loss + 0.05
+
+
+def test_a_neighbour_that_never_sends_what_it_claims_costs_under_5_points() -> None:
+    driver = chain(loop(400), loop(460))
+    assert driver.turns("0").period_ms > 460
+    assert simulated_losses(driver, (loop(400), Profile(460, 0.45, gbps=1e-6)))[0] < 0.05
+
+
 def test_the_untimed_policy_times_nothing() -> None:
     driver = chain(loop(500), loop(500), policy="hocket-untimed")
     assert not any(plan.turns for plan in driver.plans.values())

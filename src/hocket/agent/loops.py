@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from statistics import fmean
 
+from msgspec.structs import astuple
+
 from hocket.agent.events import RankId
 from hocket.gate.channel import (
     CHANNEL_BYTES,
@@ -28,7 +30,7 @@ _LARGEST = 1e15
 
 def timing_of(launch: Launch) -> Timing:
     if turns := launch.plan.turns:
-        return Timing(launch.version, turns.period_ms, turns.shift_ms, turns.slip_ms)
+        return Timing(launch.version, *astuple(turns))
     return Timing(launch.version)
 
 
@@ -76,5 +78,6 @@ def summarise(rank: RankId, loops: Sequence[Loop]) -> Measurement:
         hold_ms=fmean(loop.hold_ms for loop in loops),
         drift_ms=fmean(loop.drift_ms for loop in loops),
         skips=sum(loop.skips for loop in loops),
+        free_loops=sum(not loop.took_turn for loop in loops),
     )
     return Measurement(rank.job, rank.attempt, last.version, report, last.began_ms / 1000)

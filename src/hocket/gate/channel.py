@@ -23,6 +23,7 @@ class Timing(NamedTuple):
     period_ms: float = 0.0
     shift_ms: float = 0.0
     slip_ms: float = 0.0
+    loop_ms: float = 0.0
 
 
 class Loop(NamedTuple):
@@ -37,11 +38,12 @@ class Loop(NamedTuple):
     drift_ms: float  # how long after its turn the burst began
     skips: int  # turns that passed unused since the loop before
     sent_bytes: float
+    took_turn: bool = True  # false if it ran free, with or without a plan
 
 
-LoopFields = tuple[int, int, float, float, float, float, float, int, float]
+LoopFields = tuple[int, int, float, float, float, float, float, int, float, bool]
 
-_TIMING = struct.Struct("<q3d")
+_TIMING = struct.Struct("<q4d")
 _CHECKSUM_BYTES = 4
 _LOOP_WORDS = len(Loop._fields) + 1
 _WORD_BYTES = 8
@@ -84,8 +86,9 @@ def unpack_loop(record: bytes) -> Loop | None:
     expected = reduce(add, words, _FIRST_SUM)  # from Python 3.12, `sum` rounds differently
     if total != expected or not math.isfinite(total):
         return None
-    number, version, began, compute, hold, burst, drift, skips, sent = words
-    return Loop(int(number), int(version), began, compute, hold, burst, drift, int(skips), sent)
+    number, version, began, compute, hold, burst, drift, skips, sent, took_turn = words
+    times_ms = began, compute, hold, burst, drift
+    return Loop(int(number), int(version), *times_ms, int(skips), sent, bool(took_turn))
 
 
 def _sealed(body: bytes) -> bytes:

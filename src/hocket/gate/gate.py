@@ -29,7 +29,10 @@ from hocket.gate.channel import (
     unpack_timing,
     write_loop,
 )
-from hocket.gate.rule import NO_TURN, next_turn
+from hocket.gate.rule import MOST_HOLD_LOOPS, NO_TURN, Pacing, count_loop, release_ms
+
+LOOK_EVERY_S = 0.05  # for a new plan, during a hold
+_BURST_FIELD = Loop._fields.index("burst_ms")
 
 
 class Clock(Protocol):
@@ -52,7 +55,7 @@ class Gate:
         speaks_for_server = os.environ.get("LOCAL_RANK", "0") == "0"
         self._ring = ring_of(self._channel) if self._channel and speaks_for_server else None
         self._timing_record = b""
-        self._turn = NO_TURN
+        self._pacing = Pacing()
         self._finished: LoopFields | None = None
         self._loops = self._skips = 0
         self._drift_ms = self._began_ms = self._sent_bytes = 0.0
@@ -73,10 +76,9 @@ class Gate:
         self._began_ms = self._clock.time() * 1000.0
         if self._ring is not None and self._finished:
             write_loop(self._ring, self._finished)
-        if self._channel is not None and self._channel[:TIMING_BYTES] != self._timing_record:
-            self._read_timing(self._channel[:TIMING_BYTES])
-        if self.timing.period_ms:
-            self._hold(self._began_ms)
+        self._has_new_plan()
+        while self.timing.period_ms and not self._hold():
+            pass
 
     __enter__ = begin_burst
 
@@ -95,36 +97,60 @@ class Gate:
             self._drift_ms,
             self._skips,
             sent_bytes,
+            self._pacing.last_turn != NO_TURN,
         )
+        if self._loops:  # the first includes the job's start-up
+            ended_ms = self._began_ms + (ended_s - self._released_s) * 1000.0
+            count_loop(self._pacing, ended_ms, (ended_s - self._ended_s) * 1000.0)
         self._loops += 1
         self._ended_s = ended_s
 
-    def _read_timing(self, record: bytes) -> None:
+    def _has_new_plan(self) -> bool:
+        """Takes it up, if there is one."""
+        if self._channel is None or (record := self._channel[:TIMING_BYTES]) == self._timing_record:
+            return False
         self._timing_record = record
         timing = unpack_timing(record)
-        if timing is not None and timing.version > self.timing.version:
-            self.timing, self._turn = timing, NO_TURN
-            self._skips, self._drift_ms = 0, 0.0
+        if timing is None or timing.version <= self.timing.version:
+            return False
+        self.timing, pacing = timing, self._pacing
+        _, pacing.period_ms, pacing.shift_ms, pacing.slip_ms, pacing.loop_ms = timing
+        pacing.last_turn, self._skips, self._drift_ms = NO_TURN, 0, 0.0
+        return True
 
-    def _hold(self, now_ms: float) -> None:
-        self._skips, turn_ms = self._take_turn(now_ms)
-        if turn_ms > now_ms:
-            release_s = self._arrived_s + (turn_ms - now_ms) / 1000
-            self._clock.sleep(max(0.0, release_s - self._clock.monotonic()))
-            self._released_s = self._clock.monotonic()
-        self._began_ms = now_ms + (self._released_s - self._arrived_s) * 1000
-        self._drift_ms = self._began_ms - turn_ms if self._began_ms > turn_ms else 0.0
-
-    def _take_turn(self, now_ms: float) -> tuple[int, float]:
-        """How many turns were skipped, and the moment of the one taken."""
-        _, period_ms, shift_ms, slip_ms = self.timing
-        last_turn = self._turn
-        clock_stepped_back = now_ms < shift_ms + last_turn * period_ms - 1
+    def _hold(self) -> bool:
+        """Waits for a turn of the plan in force. Returns false if a new plan cuts that short."""
+        pacing, now_ms = self._pacing, self._began_ms
+        clock_stepped_back = now_ms < pacing.shift_ms + pacing.last_turn * pacing.period_ms - 1
         if clock_stepped_back:
-            last_turn = NO_TURN
-        self._turn, _ = next_turn(now_ms, last_turn, period_ms, shift_ms, slip_ms)
-        skips = 0 if last_turn == NO_TURN else self._turn - last_turn - 1
-        return skips, shift_ms + self._turn * period_ms
+            pacing.last_turn = NO_TURN
+        last_turn, from_s = pacing.last_turn, self._released_s
+        go_ms = release_ms(pacing, now_ms, self._own_loop_ms())
+        undisturbed = go_ms <= now_ms or self._sleep_until(from_s + (go_ms - now_ms) / 1000)
+        self._began_ms = now_ms + (self._released_s - from_s) * 1000
+        self._skips, self._drift_ms = 0, 0.0
+        if pacing.last_turn != NO_TURN:
+            turn_ms = pacing.shift_ms + pacing.last_turn * pacing.period_ms
+            self._drift_ms = max(0.0, self._began_ms - turn_ms)
+            self._skips = 0 if last_turn == NO_TURN else pacing.last_turn - last_turn - 1
+        return undisturbed
+
+    def _own_loop_ms(self) -> float:
+        """Less what has been held already, so that a stream of new plans cannot renew a hold."""
+        burst_ms = self._finished[_BURST_FIELD] if self._finished else 0.0
+        held_s = self._released_s - self._arrived_s
+        return burst_ms + (self._arrived_s - self._ended_s - held_s / MOST_HOLD_LOOPS) * 1000
+
+    def _sleep_until(self, release_s: float) -> bool:
+        """Returns false if it woke early, for a new plan."""
+        while (left_s := release_s - self._clock.monotonic()) > LOOK_EVERY_S:
+            self._clock.sleep(LOOK_EVERY_S)
+            if self._has_new_plan():
+                self._released_s = self._clock.monotonic()
+                return False
+        self._clock.sleep(max(0.0, left_s))
+        self._released_s = self._clock.monotonic()
+        return True
 
 
 def _open_channel() -> mmap.mmap | None:

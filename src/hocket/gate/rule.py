@@ -5,12 +5,43 @@ sends no message to anyone. A job that is early waits for its turn. One that is 
 at once, and the padding in its period wins the time back. One that is later than that would
 collide and grow later still, so it skips to the next turn.
 
-The function uses plain numbers only, so that the simulator can compile this very code.
+A plan is made from what other jobs say of themselves, which may be false. So the gate keeps a
+budget, from nothing but its own job's loops. A timed loop may take a little longer than an
+unhindered one, or than the job's loops took when it last ran free. A plan that needs more is not
+followed, and one that overdraws the budget is set aside for a *free spell*, which also measures
+what running free costs now. A job's hosts finish each burst together, so their budgets agree.
+
+The functions use plain numbers only, so that the simulator can compile this very code.
 """
 
 import math
+from dataclasses import dataclass
 
 NO_TURN = -(2**62)
+
+MOST_COST = 0.045  # the share of its time that a job may lose to a plan on trust
+MOST_COST_OVER_FREE = 0.02  # less, since the cost of running free is known only roughly
+MOST_HOLD_LOOPS = 3.0  # of the job's own
+OVERDRAFT_PERIODS, MOST_CREDIT_PERIODS = 2.5, 6.0
+SHORTEST_SPELL_TURNS, LONGEST_SPELL_TURNS, SPELL_GROWTH = 16, 1024, 8
+FREE_LOOPS_REMEMBERED = 48
+FORGET_EVERY_TURNS = 2048  # what running free cost; the neighbours may have gone quiet since
+
+
+@dataclass(slots=True)
+class Pacing:
+    """All that the rule knows of one job. The simulator has a record with the same fields."""
+
+    period_ms: float = 0.0  # 0 runs free
+    shift_ms: float = 0.0
+    slip_ms: float = 0.0
+    loop_ms: float = 0.0  # the job's own, unhindered; 0 follows the grid whatever it costs
+    last_turn: int = NO_TURN  # that the latest burst took; none if it went free
+    free_ms: float = 0.0  # the mean of the latest free loops
+    free_loops: int = 0
+    credit_periods: float = 0.0
+    spell_turns: int = 0  # the length of the latest free spell; 0 once timing has paid again
+    free_until_ms: float = 0.0
 
 
 def next_turn(
@@ -19,3 +50,57 @@ def next_turn(
     """The turn for a job that reaches its gate now, and the moment when its burst may begin."""
     turn = max(last_turn + 1, math.ceil((now_ms - slip_ms - shift_ms) / period_ms))
     return turn, max(now_ms, shift_ms + turn * period_ms)
+
+
+def release_ms(job: Pacing, now_ms: float, own_loop_ms: float) -> float:
+    """When a burst that is ready now may begin. `own_loop_ms` is the latest loop less its hold."""
+    last_turn, job.last_turn = job.last_turn, NO_TURN
+    if job.period_ms == 0 or job.free_until_ms > 0:
+        return now_ms
+    if job.loop_ms > 0 and job.period_ms > allowed_loop_ms(job):
+        return now_ms
+    turn, go_ms = next_turn(now_ms, last_turn, job.period_ms, job.shift_ms, job.slip_ms)
+    if go_ms - now_ms > MOST_HOLD_LOOPS * own_loop_ms:
+        return now_ms
+    job.last_turn = turn
+    return go_ms
+
+
+def count_loop(job: Pacing, ended_ms: float, took_ms: float) -> None:
+    """Charge a whole loop, from the end of the burst before it, to the budget."""
+    if job.last_turn == NO_TURN:
+        usual_ms = job.loop_ms or job.free_ms or took_ms
+        job.free_loops = min(job.free_loops + 1, FREE_LOOPS_REMEMBERED)
+        job.free_ms += (min(took_ms, 3 * usual_ms) - job.free_ms) / job.free_loops  # not a stall
+        if not 0 < job.free_until_ms - ended_ms < 2 * LONGEST_SPELL_TURNS * job.period_ms:
+            job.free_until_ms = 0.0
+    elif job.loop_ms > 0:
+        saved_periods = max(-1.0, (allowed_loop_ms(job) - took_ms) / job.period_ms)
+        job.credit_periods = min(job.credit_periods + saved_periods, MOST_CREDIT_PERIODS)
+        if job.credit_periods == MOST_CREDIT_PERIODS:
+            job.spell_turns = 0
+        elif job.credit_periods < -OVERDRAFT_PERIODS:
+            begin_free_spell(job, ended_ms)
+        era_ms = FORGET_EVERY_TURNS * job.period_ms
+        if ended_ms // era_ms != (ended_ms - took_ms) // era_ms:
+            job.free_ms, job.free_loops = 0.0, 0
+
+
+def allowed_loop_ms(job: Pacing) -> float:
+    """The longest mean loop that the job may be given."""
+    free_ms = job.free_ms if job.free_loops >= SHORTEST_SPELL_TURNS else 0.0
+    return max(trusted_loop_ms(job.loop_ms), free_ms / (1 - MOST_COST_OVER_FREE))
+
+
+def trusted_loop_ms(unhindered_ms: float) -> float:
+    """The same, with no evidence that running free costs anything."""
+    return unhindered_ms / (1 - MOST_COST)
+
+
+def begin_free_spell(job: Pacing, now_ms: float) -> None:
+    """It ends at a round number of turns, so that neighbours come back to the grid together."""
+    job.spell_turns = min(job.spell_turns * SPELL_GROWTH, LONGEST_SPELL_TURNS)
+    job.spell_turns = max(job.spell_turns, SHORTEST_SPELL_TURNS)
+    spell_ms = job.spell_turns * job.period_ms
+    job.free_until_ms = math.ceil(now_ms / spell_ms + 0.5) * spell_ms
+    job.credit_periods = 0.0

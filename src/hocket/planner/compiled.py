@@ -42,7 +42,7 @@ def entry_point(function: _Function) -> _Function:
 
 
 def inlined(function: _Function) -> _Function:
-    """For what only an entry point calls."""
+    """For what only compiled code calls."""
     return cast(_Function, numba.njit(function, error_model="numpy", _nrt=False, forceinline=True))
 
 

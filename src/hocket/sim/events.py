@@ -2,7 +2,7 @@
 
 from typing import Annotated, Self
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from hocket.model.plan import Pin, Plan, Turns
 
@@ -23,13 +23,14 @@ class Planned(_Event, frozen=True, tag="plan"):
     period_ms: Annotated[float, Meta(gt=0)] | None = None
     shift_ms: float | None = None
     slip_ms: Annotated[float, Meta(ge=0)] | None = None
+    loop_ms: Annotated[float, Meta(ge=0)] = 0.0
 
     @classmethod
     def of(cls, t: float, job: str, plan: Plan) -> Self:
         spines = {f"{pin.source}>{pin.destination}": int(pin.spine) for pin in plan.pins}
         if (turns := plan.turns) is None:
             return cls(t, job, spines)
-        return cls(t, job, spines, *map(float, [turns.period_ms, turns.shift_ms, turns.slip_ms]))
+        return cls(t, job, spines, *map(float, structs.astuple(turns)))
 
     @property
     def plan(self) -> Plan:
@@ -37,7 +38,8 @@ class Planned(_Event, frozen=True, tag="plan"):
         pins = tuple(Pin(int(ends[0]), int(ends[1]), spine) for ends, spine in named)
         if self.period_ms is None:
             return Plan(None, pins)
-        return Plan(Turns(self.period_ms, self.shift_ms or 0.0, self.slip_ms or 0.0), pins)
+        turns = Turns(self.period_ms, self.shift_ms or 0.0, self.slip_ms or 0.0, self.loop_ms)
+        return Plan(turns, pins)
 
 
 class Stopped(_Event, frozen=True, tag="stop"):

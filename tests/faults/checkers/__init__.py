@@ -18,6 +18,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "P10": answers.caught_up_first,
     "P11": progress.work_proceeds,
     "P12": progress.others_undisturbed,
+    "holds": plans.holds_are_bounded,
     "permissions": fine_print.permissions_hold,
     "keys": fine_print.keys_stay_expired,
     "fences": fine_print.live_servers_are_not_fenced,

@@ -3,16 +3,18 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, product
 
 from hocket.model.plan import Turns
 from tests.faults.checkers.deadlines import STALL_S
 from tests.faults.checkers.jobs import DESTROYING
 from tests.faults.history import History, Process
-from tests.faults.records import Verdict
+from tests.faults.records import Looped, Verdict
 
 OFF_GRID_MS = 0.5
 TAKING_UP_S = 2.0  # from an agent's accepting a plan until the job's gate has it
+MOST_HELD = 0.05  # of the time
+HOLD_CREDIT_S = 2.0  # ten loops, which a gate may have saved up or may owe
 
 
 def accepts_on(history: History, server: int) -> list[Verdict]:
@@ -80,7 +82,7 @@ def one_plan_a_version(history: History) -> Iterator[str]:
     for process in history.processes:
         for loop in process.loops:
             contents[process.started.job, loop.version].add(loop.turns)
-        if any(loop.turns and _is_off_grid(loop.turn_ms, loop.turns) for loop in process.loops):
+        if any(map(_is_off_grid, process.loops)):
             yield f"{process} counted its turns from another origin"
     for verdicts in history.verdicts_on.values():
         for launch in (launch for verdict in verdicts for launch in verdict.launches):
@@ -93,8 +95,11 @@ def one_plan_a_version(history: History) -> Iterator[str]:
             yield f"version {version} of job {job} was known as each of {plans}"
 
 
-def _is_off_grid(turn_ms: float, turns: Turns) -> bool:
-    return abs(math.remainder(turn_ms - turns.shift_ms, turns.period_ms)) > OFF_GRID_MS
+def _is_off_grid(loop: Looped) -> bool:
+    if loop.turns is None or loop.turn_ms is None:
+        return False
+    off_ms = math.remainder(loop.turn_ms - loop.turns.shift_ms, loop.turns.period_ms)
+    return abs(off_ms) > OFF_GRID_MS
 
 
 def versions_in_order(history: History) -> Iterator[str]:
@@ -126,6 +131,15 @@ def cut_off_jobs_loop_on(history: History) -> Iterator[str]:
                 yield f"{process} looped on an older plan after version {version} was accepted"
         if history.windows("ending") and _was_cut_short(history, accepted, process):
             yield f"{process} was ended, though nobody had told its agent to end it"
+
+
+def holds_are_bounded(history: History) -> Iterator[str]:
+    """These jobs send nothing, so all that they are held for is lost beyond running free."""
+    for window, process in product(history.windows("lied to"), history.processes):
+        loops = [loop for loop in process.loops if window.began_s < loop.at_s < window.ended_s]
+        held_s = sum(loop.hold_ms for loop in loops) / 1000
+        if held_s > MOST_HELD * (window.ended_s - window.began_s) + HOLD_CREDIT_S:
+            yield f"{process} was held for {held_s:.1f} s beside neighbours that send nothing"
 
 
 def stalls(history: History, process: Process) -> Iterator[tuple[float, float]]:

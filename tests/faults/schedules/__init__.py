@@ -13,6 +13,7 @@ from tests.faults.schedules import (
     fine_print,
     leaders,
     mayhem,
+    neighbours,
     operators,
     settings,
     stores,
@@ -61,6 +62,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "expired-keys": fine_print.expired_keys,
     "slow-read": fine_print.slow_read_lost_write,
     "reads-when-full": fine_print.reads_when_full,
+    "lying-neighbour": neighbours.lying_neighbour,
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }

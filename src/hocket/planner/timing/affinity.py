@@ -17,7 +17,7 @@ import numpy as np
 from hocket.model.plan import Turns
 from hocket.planner.compiled import Floats
 from hocket.planner.timing.circle import in_step
-from hocket.planner.timing.drift import Part, lost_servers, outlook
+from hocket.planner.timing.drift import Part, longest_fair_loop_ms, lost_servers, outlook
 from hocket.planner.timing.timetable import best_timetable, join
 
 MOST_IN_GROUP = 10
@@ -26,6 +26,7 @@ MOST_MERGERS = 60  # tried in one part
 ALIKE = 0.4  # loops whose logarithms differ by more are not tried in one run
 WORTH_TIMING = 0.003  # the share of a group's time that timing must save
 WORTH_MOVING = 0.002  # the share that a new timetable must save over the one in force
+LEEWAY = 0.002  # the search may stop this far beyond what is fair
 
 
 @dataclass(eq=False, slots=True)
@@ -86,16 +87,25 @@ class Timetable(NamedTuple):
     shift_ms: Floats
 
     def turns(self) -> Iterable[tuple[Node, Turns | None]]:
-        part = _part(self.nodes) if self.period_ms.any() else None
+        """Every plan comes out through here. If one would be unfair, the whole group runs free."""
+        if not (self.period_ms.any() and self._is_fair(part := _part(self.nodes))):
+            yield from ((node, None) for node in self.nodes)
+            return
         for index, node in enumerate(self.nodes):
-            period_ms = float(self.period_ms[index])
-            if part is None or period_ms == 0:
+            if (period_ms := float(self.period_ms[index])) == 0:
                 yield node, None
                 continue
             shift_ms = float(self.shift_ms[index]) % period_ms
             *_, slip_ms = outlook(part, self.period_ms, self.shift_ms, index)
-            turns = Turns(period_ms, round(shift_ms, 3), round(slip_ms, 1))
+            turns = Turns(period_ms, round(shift_ms, 3), round(slip_ms, 1), round(node.loop_ms, 3))
             yield node, node.turns if _much_the_same(node.turns, turns) else turns
+
+    def _is_fair(self, part: Part) -> bool:
+        return all(
+            outlook(part, self.period_ms, self.shift_ms, job)[0]
+            <= longest_fair_loop_ms(part, job) * (1 + LEEWAY)
+            for job in np.flatnonzero(self.period_ms).tolist()
+        )
 
 
 def affected(changed: Iterable[Node]) -> list[Node]:
@@ -207,6 +217,7 @@ def _much_the_same(old: Turns | None, new: Turns) -> bool:
         old is not None
         and (old.period_ms, old.shift_ms) == (new.period_ms, new.shift_ms)
         and abs(old.slip_ms - new.slip_ms) < 0.05 * new.period_ms
+        and abs(old.loop_ms - new.loop_ms) < 0.005 * new.loop_ms
     )
 
 

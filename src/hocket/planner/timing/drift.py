@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hocket.planner.compiled import Floats, compiled
+from hocket.gate import rule
+from hocket.planner.compiled import Floats, compiled, inlined
 from hocket.planner.timing.circle import in_step, overlap_ms, small_circle_ms
 
 COLLISION_SPREAD = 1.5  # jitter from a free rival per ms of mean delay; it comes in runs of loops
@@ -21,6 +22,9 @@ TAIL_COST = 1.5  # periods, on top of the one that a skip loses: it also shows i
 RARE = 0.015  # skips a loop, beyond which the tail is no worse
 SLIP_DEVIATIONS = 2.0
 LEAST_SLIP, MOST_SLIP = 0.02, 0.4  # of the period
+UNFAIR_COST = 100.0  # steers the search away from timetables that `affinity` would refuse
+
+_trusted_loop_ms = inlined(rule.trusted_loop_ms)
 
 
 class Part(NamedTuple):
@@ -37,11 +41,24 @@ class Part(NamedTuple):
 @compiled
 def lost_servers(part: Part, period_ms: Floats, shift_ms: Floats) -> float:
     """The servers' worth of time that these jobs lose. A period of 0 runs free."""
-    lost = 0.0
+    lost = excess = 0.0
     for job in range(len(period_ms)):
         mean_ms, skips, _ = outlook(part, period_ms, shift_ms, job)
         lost += part.servers[job] * (1 - part.loop_ms[job] / mean_ms + TAIL_COST * min(skips, RARE))
-    return lost
+        if period_ms[job] > 0:
+            excess += max(0.0, mean_ms / longest_fair_loop_ms(part, job) - 1)
+    return lost + UNFAIR_COST * excess * float(part.servers.sum())
+
+
+@compiled
+def longest_fair_loop_ms(part: Part, job: int) -> float:
+    """What a gate will bear. Whatever rivals claim, they are taken to double its burst at most."""
+    delay_ms = part.outside_ms[job]
+    for rival in range(len(part.loop_ms)):
+        duty = part.burst_ms[rival] / part.loop_ms[rival]
+        delay_ms += part.clash[job, rival] * part.burst_ms[job] * duty
+    free_ms = part.loop_ms[job] + min(delay_ms, part.burst_ms[job])
+    return float(max(_trusted_loop_ms(part.loop_ms[job]), free_ms))
 
 
 @compiled

@@ -2,6 +2,8 @@
 
 import math
 
+from numba.extending import register_jitable
+
 from hocket.gate import rule
 from hocket.planner.compiled import entry_point, inlined
 from hocket.sim.network.agenda import ROOT, schedule
@@ -12,7 +14,9 @@ NOBODY = -1
 NORMALS = 1 << 16  # evenly spaced quantiles, of which each loop draws one
 _MULTIPLIER, _INCREMENT = 6364136223846793005, 1442695040888963407  # Knuth's, modulo 2^64
 
-_next_turn = inlined(rule.next_turn)
+for _callee in rule.next_turn, rule.allowed_loop_ms, rule.trusted_loop_ms, rule.begin_free_spell:
+    register_jitable(_callee)
+_release_ms, _count_loop = inlined(rule.release_ms), inlined(rule.count_loop)
 
 
 @entry_point
@@ -28,7 +32,10 @@ def advance(state: State, until_ms: float) -> tuple[int, float]:
             end_burst(state, job, now_ms)
             _account_loop(state, job, now_ms)
             _begin_loop(state, job, now_ms)
-        elif phase == HOLDING or _pass_gate(state, job, now_ms):
+            continue
+        if phase == COMPUTING:
+            state.loops[job].at_gate_ms = now_ms
+        if phase == HOLDING or _pass_gate(state, job, now_ms):
             state.loops[job].burst_began_ms = now_ms
             begin_burst(state, job, state.loops[job].burst_ms, now_ms)
     return NOBODY, until_ms
@@ -38,6 +45,16 @@ def advance(state: State, until_ms: float) -> tuple[int, float]:
 def launch(state: State, job: int, at_ms: float) -> None:
     """The job goes on from the loops that it has done, at a moment that may lie ahead."""
     _begin_loop(state, job, at_ms)
+
+
+@entry_point
+def follow(state: State, job: int, turns: tuple[float, ...], now_ms: float) -> None:
+    """Take up new turns, given as the fields of `Turns`. A job that is held obeys them at once."""
+    pacing = state.pacings[job]
+    pacing.period_ms, pacing.shift_ms, pacing.slip_ms, pacing.loop_ms = turns
+    pacing.last_turn = rule.NO_TURN
+    if state.bursts[job].phase == HOLDING and _pass_gate(state, job, now_ms):
+        schedule(state, job, now_ms)
 
 
 @entry_point
@@ -72,14 +89,11 @@ def _begin_loop(state: State, job: int, now_ms: float) -> None:
 
 @inlined
 def _pass_gate(state: State, job: int, now_ms: float) -> bool:
-    loop = state.loops[job]
-    loop.at_gate_ms, loop.skipped = now_ms, 0
-    if loop.period_ms == 0:
-        return True
-    turn, go_ms = _next_turn(now_ms, loop.last_turn, loop.period_ms, loop.shift_ms, loop.slip_ms)
-    if loop.last_turn != rule.NO_TURN:
-        loop.skipped = turn - loop.last_turn - 1
-    loop.last_turn = turn
+    loop, pacing = state.loops[job], state.pacings[job]
+    last_turn = pacing.last_turn
+    go_ms = _release_ms(pacing, now_ms, loop.compute_ms + loop.burst_ms)
+    both_timed = min(last_turn, pacing.last_turn) != rule.NO_TURN
+    loop.skipped = pacing.last_turn - last_turn - 1 if both_timed else 0
     if go_ms <= now_ms:
         return True
     state.bursts[job].phase = HOLDING
@@ -112,8 +126,13 @@ def _account_loop(state: State, job: int, now_ms: float) -> None:
     tally.work_ms += loop.burst_ms
     tally.hold_ms += hold_ms
     tally.skips += loop.skipped
-    if loop.last_turn != rule.NO_TURN:
-        tally.drift_ms += loop.burst_began_ms - loop.shift_ms - loop.last_turn * loop.period_ms
+    pacing = state.pacings[job]
+    if pacing.last_turn == rule.NO_TURN:
+        tally.free_loops += 1
+    else:
+        turn_ms = pacing.shift_ms + pacing.last_turn * pacing.period_ms
+        tally.drift_ms += loop.burst_began_ms - turn_ms
+    _count_loop(pacing, now_ms, now_ms - loop.began_ms)
 
 
 @inlined

@@ -11,14 +11,14 @@ from collections.abc import Iterator, Sequence
 from statistics import NormalDist
 
 import numpy as np
+from msgspec.structs import astuple
 
-from hocket.gate.rule import NO_TURN
 from hocket.model.cluster import Cluster
 from hocket.model.job import BYTES_PER_GBIT_MS, Outflows, Report
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.planner.compiled import Records
 from hocket.sim.network import state as arrays
-from hocket.sim.network.loops import NOBODY, NORMALS, advance, halt, launch
+from hocket.sim.network.loops import NOBODY, NORMALS, advance, follow, halt, launch
 from hocket.sim.network.routing import Flows, Router
 from hocket.sim.network.state import State
 from hocket.sim.network.wiring import rewire
@@ -66,6 +66,7 @@ class Network:
         self._servers[job], self._plans[job] = servers, Plan()
         self._describe(job)
         self._route(job, ())
+        self._state.pacings[job] = 0
         self._time(job, None)
         launch(self._state, job, self._clock_ms(self.now_s + load_s))
 
@@ -134,9 +135,8 @@ class Network:
             loop["stall_every"], loop["stall_ms"] = spec.checkpoint.every, spec.checkpoint.stall_ms
 
     def _time(self, job: int, turns: Turns | None) -> None:
-        loop, turns = self._state.loops[job], turns or Turns(0.0, 0.0, 0.0)
-        loop["period_ms"], loop["shift_ms"] = turns.period_ms, turns.shift_ms
-        loop["slip_ms"], loop["last_turn"] = turns.slip_ms, NO_TURN
+        grid = tuple(map(float, astuple(turns or Turns(0.0, 0.0, 0.0))))
+        follow(self._state, job, grid, self._clock_ms(self.now_s))
 
     def _route(self, job: int, pins: Sequence[Pin]) -> None:
         spec, servers = self._jobs[job], self._servers[job]
@@ -158,6 +158,7 @@ def _empty_state(jobs: int, links: int) -> State:
     nodes = 2 << jobs.bit_length()
     return State(
         loops=np.zeros(jobs, arrays.LOOP),
+        pacings=np.zeros(jobs, arrays.PACING),
         bursts=np.zeros(jobs, arrays.BURST),
         links=np.zeros(links, arrays.LINK),
         by_job=np.zeros(0, arrays.EDGE),
@@ -172,7 +173,8 @@ def _empty_state(jobs: int, links: int) -> State:
 
 
 def _report(tally: Sequence[float], gbps: float) -> Report:
-    compute_ms, squares, burst_ms, fastest_ms, work_ms, hold_ms, drift_ms, loops, skips = tally
+    compute_ms, squares, burst_ms, fastest_ms, work_ms, hold_ms, drift_ms, *counts = tally
+    loops, skips, free_loops = counts
     variance = (squares - compute_ms**2 / loops) / (loops - 1)
     return Report(
         loops=int(loops),
@@ -184,4 +186,5 @@ def _report(tally: Sequence[float], gbps: float) -> Report:
         hold_ms=hold_ms / loops,
         drift_ms=drift_ms / loops,
         skips=int(skips),
+        free_loops=int(free_loops),
     )

@@ -1,9 +1,11 @@
 """The arrays that the compiled parts share. A job is its row in each of them."""
 
+from dataclasses import fields
 from typing import NamedTuple
 
 import numpy as np
 
+from hocket.gate.rule import Pacing
 from hocket.planner.compiled import Floats, Ints, Records
 
 ABSENT, COMPUTING, HOLDING, BURSTING, ENDING = range(5)
@@ -11,16 +13,19 @@ NO_LINK = -1
 
 
 def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
-    fields = [(name, "f8") for name in floats.split()] + [(name, "i8") for name in integers.split()]
-    return np.dtype(fields)
+    named = [(name, "f8") for name in floats.split()] + [(name, "i8") for name in integers.split()]
+    return np.dtype(named)
 
 
-# A job's loop, its turns (none while period_ms is 0), and how far it has got.
+# A job's loop, and how far it has got.
 LOOP = _record(
     "compute_ms burst_ms jitter correlation stall_ms later_compute_ms later_burst_ms last_share"
-    " period_ms shift_ms slip_ms noise began_ms at_gate_ms burst_began_ms",
-    "stall_every change_at loops done random last_turn skipped",
+    " noise began_ms at_gate_ms burst_began_ms",
+    "stall_every change_at loops done random skipped",
 )
+
+# A job's turns, and its gate's budget.
+PACING = np.dtype([(field.name, field.type) for field in fields(Pacing)])
 
 # A job's burst. Its edges are by_job[first:stop], and top_speed is the most it can reach alone.
 BURST = _record(
@@ -43,12 +48,13 @@ TOTAL = _record("elapsed_ms worth_ms own_ms collision_ms padding_ms skip_ms")
 # What a job's hosts have measured since they last reported.
 TALLY = _record(
     "compute_ms compute_squares burst_ms fastest_burst_ms work_ms hold_ms drift_ms",
-    "loops skips",
+    "loops skips free_loops",
 )
 
 
 class State(NamedTuple):
     loops: Records
+    pacings: Records
     bursts: Records
     links: Records
     by_job: Records
