@@ -94,7 +94,7 @@ class Clients:
     def _spec(self, order: Order) -> JobSpec:
         arguments = (str(self._records), msgspec.json.encode(order).decode())
         gang = order.servers > 1
-        profile = Profile(order.claims_ms or order.loop_ms, probe.BURST_SHARE, probe.GBPS)
+        profile = order.claims or Profile(order.loop_ms, probe.BURST_SHARE, probe.GBPS)
         return JobSpec(
             (sys.executable, "-S", "-m", probe.__name__, *arguments),
             accelerators=order.servers * self._slots if gang else order.processes,

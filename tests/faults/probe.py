@@ -40,7 +40,7 @@ class Probe:
             self._linger()
         signal.signal(signal.SIGTERM, lambda number, _: self._exit(128 + number))
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-        if self._order.get("claims_ms"):
+        if self._order.get("claims"):
             os.environ["LOCAL_RANK"] = "1"  # so that its gate leaves reporting to another process
         if self._rank or not self._order.get("uneven"):
             self._loop()

@@ -43,7 +43,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     orphan: bool = False  # it leaves behind a child that ignores the warning signal
     uneven: bool = False  # its first rank ends at once, and well
     changed: bool = False  # it is sent under a key that has already made another job
-    claims_ms: float | None = None  # it declares this loop, and never reports its real one
+    claims: Profile | None = None  # it declares this, and never reports its real loops
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):
