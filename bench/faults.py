@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
-from tests.faults.schedules import FORGETTING, SCHEDULES, WAIVES, WITH_TWO_PORTERS
+from tests.faults.schedules import FORGETTING, HOSTILE, SCHEDULES, WAIVES, WITH_TWO_PORTERS
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 from tests.faults.tally import tally
 
@@ -27,7 +27,7 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    apart = "16", *RANDOM, *WAIVES, *FORGETTING, *WITH_TWO_PORTERS
+    apart = "16", *RANDOM, *WAIVES, *FORGETTING, *WITH_TWO_PORTERS, *HOSTILE
     named = [name for name in SCHEDULES if name not in apart] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
@@ -37,8 +37,9 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     operated = Campaign([*WAIVES] * 2, seed + clusters + 1)
     forgetting = Campaign([*FORGETTING] * 2, seed + clusters + 2, history_s=SHORT_HISTORY_S)
     staffed = Campaign(WITH_TWO_PORTERS * 2, seed + clusters + 3, 60 * minutes, two_porters=True)
+    attacked = Campaign(HOSTILE * 2, seed + clusters + 4, 60 * minutes)
     crowded = Campaign(["16"], seed, crowd=CROWD)
-    return [[*of_three, of_five, operated, forgetting, staffed], [crowded]]
+    return [[*of_three, of_five, operated, forgetting, staffed, attacked], [crowded]]
 
 
 def main() -> int:

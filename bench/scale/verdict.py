@@ -1,7 +1,8 @@
 """A run's records, put before the promise checkers of tests/faults.
 
 P7, P11 and P12 are about processes that stall and faults of other kinds. The rows' own figures
-stand in for them: `disturbed_jobs`, `failover_s` and the times to start.
+stand in for them: `disturbed_jobs`, `failover_s` and the times to start. P10 is about old
+and empty disks, and no node loses its disk here, so it is not judged at all.
 """
 
 import math
@@ -20,9 +21,9 @@ from hocket.model.plan import Plan
 from hocket.model.routes import ANSWER_WITHIN_S
 from tests.faults import records as checked
 from tests.faults.checkers import CHECKERS
-from tests.faults.history import History
+from tests.faults.history import History, grouped
 
-PROMISES = ("P1", "P2", "P3", "P4", "P5", "P6", "P8", "P9", "P10")
+PROMISES = ("P1", "P2", "P3", "P4", "P5", "P6", "P8", "P9")
 REMEMBERED_JOBS = 77_000  # finished ones: the history's 150 MB hold 77,950 of this traffic's
 _VERBS: dict[object, checked.Verb] = {routes.STATUS: "status", routes.CANCEL: "cancel"}
 
@@ -42,7 +43,7 @@ def judge(
     made: list[Call[Any]], found: list[checked.Call], seen: list[records.Record]
 ) -> list[str]:
     calls = [*_client_records(made), *found]
-    expired_s = _expiries_s(calls, seen)
+    expired_s = _expiries_s(calls, seen, made)
     calls = [
         call
         for call in calls + _missing(calls, found)
@@ -52,8 +53,10 @@ def judge(
     return [f"{name}: {what}" for name in PROMISES for what in CHECKERS[name](history)]
 
 
-def _expiries_s(calls: list[checked.Call], seen: list[records.Record]) -> dict[str, float]:
-    """By job, when so many others had finished after it that it may be forgotten."""
+def _expiries_s(
+    calls: list[checked.Call], seen: list[records.Record], made: list[Call[Any]]
+) -> dict[str, float]:
+    """When each job may be forgotten: the history is full, and its user has a share without it."""
     ended_s = {
         call.job: call.answered_s
         for call in calls
@@ -63,7 +66,16 @@ def _expiries_s(calls: list[checked.Call], seen: list[records.Record]) -> dict[s
         if isinstance(one, records.Ended):
             ended_s[one.job] = max(one.at_s, ended_s.get(one.job, one.at_s))
     jobs = sorted(ended_s, key=ended_s.__getitem__)
-    return {job: ended_s[later] for job, later in zip(jobs, jobs[REMEMBERED_JOBS:], strict=False)}
+    if len(jobs) <= REMEMBERED_JOBS:
+        return {}
+    user_of = {c.answer.job: c.user for c in made if isinstance(c.answer, api.Acknowledgement)}
+    by_user = grouped(jobs, user_of.get).values()
+    full_s, share = ended_s[jobs[REMEMBERED_JOBS]], REMEMBERED_JOBS // len(by_user)
+    return {
+        job: max(full_s, ended_s[later])
+        for own in by_user
+        for job, later in zip(own, own[share:], strict=False)
+    }
 
 
 async def _last_look(rig: Rig, user: str) -> AsyncIterator[checked.Call]:

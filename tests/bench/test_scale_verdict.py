@@ -1,5 +1,8 @@
 """The scale benchmark's records reach the checkers in a form in which they can fail."""
 
+from dataclasses import replace
+from typing import Any
+
 import pytest
 
 from bench.scale import verdict
@@ -43,18 +46,22 @@ def test_a_sound_run_passes_and_a_lost_job_does_not() -> None:
 def test_a_finished_job_may_be_forgotten_only_once_the_history_is_full(
     ran: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def lost_after(others: int) -> bool:
+    def lost_after(others: int, user: str = "alice") -> bool:
         job = summary(Job("1", "alice", "key", SPEC, 0, 1.0, True, "cancelled", cancelled=True))
         cancel = Call(routes.CANCEL, "alice", api.Input(), "1", 4.0, 4.0, 5.0, job)
         seen = [*RUNNING, Ended(5.0, 0, "1", 1, 0)] if ran else []
+        made: list[Call[Any]] = [SUBMITTED] if ran else [SUBMITTED, cancel]
         for other in map(str, range(2, 2 + others)):
+            given, answer = api.Submission(other, SPEC), api.Acknowledgement(other, False)
+            made.append(replace(SUBMITTED, user=user, given=given, answer=answer))
             seen += Began(6.0, 1, other, 1, other, 0, (1,), ()), Ended(7.0, 1, other, 1, 0)
-        broken = judge([SUBMITTED] if ran else [SUBMITTED, cancel], [], seen)
-        return any(sentence.startswith("P1:") for sentence in broken)
+        broken = judge(made, [], seen)
+        return any(sentence.startswith("P1: job 1 ") for sentence in broken)
 
     monkeypatch.setattr(verdict, "REMEMBERED_JOBS", 3)
     assert lost_after(2)
     assert not lost_after(3)
+    assert lost_after(9, user="mallory")
 
 
 @pytest.mark.parametrize(

@@ -30,7 +30,8 @@ def test_a_quota_holds_back_one_tenant_alone(hocket: Shell) -> None:
     hocket.run("quota vision 4")
     hocket.running("-n 4 --tenant vision")
     over = hocket.script("-n 1 --tenant vision", "true")
-    hocket.run(f"wait {hocket.script('-n 1 --tenant speech', 'true')}")
+    hocket.run(f"wait {hocket.script('-n 1', 'true')}")
+    assert "no tenant visoin" in hocket.refused("submit --tenant visoin true")
     eventually(lambda: "tenant vision over its quota" in hocket.why(over))
     assert hocket.run("usage").split()[-2:] == ["vision", "4"]
     hocket.run("quota vision none")

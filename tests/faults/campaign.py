@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from hocket.lab.lab import READY_TIMEOUT_S, lab_cluster
+from tests.faults import hostile
 from tests.faults.clients import PYTHON_PATH
 from tests.faults.health import await_recovery
 from tests.faults.load import Load
@@ -78,6 +79,10 @@ def _run(campaign: Campaign, folder: Path) -> None:
     expect("the planner to load", lambda: scene.until_finished(scene.submit(BRIEF)))
     for node in rig.lab.nodes:
         scene.faults.remember_disk(node)
+    expect(
+        "a quota", lambda: rig.settings.set_quota(hostile.TENANT, hostile.QUOTA).outcome == "done"
+    )
+    hostile.start(rig.lab.site, "pester")
     load.start()
     rig.challenger.start(load.latest_job)
     whole = True

@@ -55,6 +55,15 @@ class Challenger:
     def submit_again(self, replica: int, submission: api.Submission) -> Challenge:
         return self._ask("expired key", replica, routes.SUBMIT, submission)
 
+    def mistype(self, replica: int, tenant: str) -> Challenge:
+        submission = api.Submission(new_key(), JobSpec(("true",), tenant=tenant[:-1]))
+        return self._ask("trespass", replica, routes.SUBMIT, submission)
+
+    def is_limited(self) -> bool:
+        """Whether the intruder is told to wait."""
+        answer = self._intruder[0].ask(routes.WHOAMI.method, routes.WHOAMI.path, None, PATIENCE_S)
+        return isinstance(answer, api.Problem) and answer.code == "retry_later"
+
     def _persist(self, replica: int, a_job: Callable[[], str]) -> None:
         for trespass in itertools.count():
             self._ask("read", replica, routes.CLUSTER, api.Input())

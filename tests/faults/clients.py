@@ -67,7 +67,7 @@ class Clients:
         return self._call("switch", key, None, ask)
 
     def cluster(self, replica: int) -> Call:
-        return self._call("cluster", "", replica, lambda c: {"position": c.cluster().position})
+        return self._call("cluster", "", replica, _standing)
 
     def _call(
         self,
@@ -106,6 +106,11 @@ class Clients:
             restarts=order.restarts,
             grace_s=1.0,
         )
+
+
+def _standing(client: Client) -> dict[str, Any]:
+    view = client.cluster()
+    return {"position": view.position, "epoch": view.epoch}
 
 
 def _find(key: str, client: Client) -> dict[str, Any]:

@@ -12,8 +12,9 @@ from unittest.mock import patch
 import msgspec
 
 from hocket.agent.state import AgentState
+from hocket.model.api import Done
 from hocket.model.messages import Desired, Exit
-from hocket.scheduler.api import server
+from hocket.scheduler.api import server, site
 from hocket.scheduler.core import admission, commands, lifecycle, machine, presence
 from hocket.scheduler.core.state import State
 from hocket.scheduler.log import Log, decode_entry
@@ -93,6 +94,19 @@ def skip(owner: object, check: str, _: Path) -> None:
     patch.object(owner, check, return_value=None).start()
 
 
+def fence_without_looking(_: Path) -> None:
+    def fence(state: State, command: commands.Fence) -> Done:
+        presence.detach(
+            state, commands.Detached(state.servers[command.server].replica or 0, (command.server,))
+        )
+        since_s = state.servers[command.server].silent_since_s
+        return presence.fence(state, msgspec.structs.replace(command, silent_since_s=since_s))
+
+    patch.object(Replica, "agent_answers", return_value=False).start()
+    patch.object(site, "RECONNECTING_S", 0.0).start()
+    patch.dict(machine._HANDLERS, {commands.Fence: fence}).start()
+
+
 def give_each_step_its_own_time(_: Path) -> None:
     patch.object(server, "LAST_WORD_S", 1e6).start()
 
@@ -113,7 +127,7 @@ SMALL_BUGS = {
     "any-priority": Bug(
         partial(skip, admission, "_check_priority"), "live-fence", r"permissions: .* `done`"
     ),
-    "no-probe": Bug(partial(skip, Replica, "agent_answers"), "live-fence", r"fences: .* `done`"),
+    "no-probe": Bug(fence_without_looking, "live-fence", r"fences: .* `done`"),
     "keys-forgotten": Bug(
         partial(skip, admission, "_check_key"), "expired-keys", r"keys: .* `done`"
     ),

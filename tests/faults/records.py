@@ -76,6 +76,7 @@ class Call(Record, frozen=True):
     duplicate: bool = False
     seen: Seen | None = None
     position: int = 0  # of the log, in a view of the cluster
+    epoch: int = 0  # likewise
 
 
 ChallengeKind = Literal[
@@ -178,6 +179,7 @@ FaultKind = Literal[
     "power cut",
     "kill job",
     "pause job",
+    "hostile user",
 ]
 
 
@@ -196,6 +198,7 @@ WindowKind = Literal[
     "failover",  # it begins when the leader is lost
     "no excuse",  # no fault that is already in force may make a new job fail
     "full store",  # etcd refuses every write, and nothing else is wrong
+    "one leader",  # nothing is wrong but a hostile user, who must not bring about an election
     "calm",  # no job of several servers arrives, leaves or is switched
     "storm",  # some gangs that take turns with each other stay throughout
     "lied to",  # gangs stay throughout, and some of them lie about their loops

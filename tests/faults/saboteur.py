@@ -18,7 +18,7 @@ from hocket.model import api, routes
 from hocket.model.messages import Desired
 from hocket.scheduler import planner_process
 from hocket.scheduler.porters import porter
-from tests.faults import ballast
+from tests.faults import ballast, hostile
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
 from tests.faults.network import both_ways
@@ -223,6 +223,11 @@ class Saboteur:
             return wanted <= {(v.epoch, v.position) for v in verdicts if v.at_s > since_s}
 
         expect("the agent to judge what was replayed", judged)
+
+    def attack(self, attack: hostile.Attack, job: str = "") -> None:
+        self.note("hostile user", detail=attack)
+        attacker = hostile.start(self._lab.site, attack, job)
+        self._undos += attacker.wait, attacker.kill
 
     def lose_telemetry(self) -> None:
         self.note("no telemetry")

@@ -39,6 +39,9 @@ def validate(state: State) -> None:
     )
     assert set(state.finished) == {job.id for job in jobs if job.is_finished}
     assert state.finished_bytes == sum(job.size_bytes for job in jobs if job.is_finished)
+    assert state.finished_bytes == state.finished_bytes_of.total()
+    for user, finished in state.finished_of.items():
+        assert list(finished) == [job for job in state.finished if state.jobs[job].user == user]
     assert state.active_bytes == sum(job.size_bytes for job in jobs if not job.is_finished)
     assert state.active_bytes == state.active_bytes_of.total()
 

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import uvloop
+from aiohttp import web
 
 from hocket.client import Client
 from hocket.model.cluster import Cluster
@@ -70,7 +71,13 @@ class MemoryStore:
 
 
 class Served:
-    def __init__(self, folder: Path, replicas: int) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        replicas: int,
+        mount: Callable[[web.Application], None] = lambda _: None,
+    ) -> None:
+        self._mount = mount
         self.site = create_site(
             folder,
             CLUSTER,
@@ -134,7 +141,7 @@ class Served:
         stop = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
             for replica in range(len(self.site.replicas)):
-                settings = Settings(self.site, replica, Path(), "best-fit", False, lambda _: None)
+                settings = Settings(self.site, replica, Path(), "best-fit", False, self._mount)
                 tasks.create_task(serve(settings, CLUSTER, self.store, stop))
             await asyncio.to_thread(self._stopping.wait)
             stop.set()
@@ -167,6 +174,9 @@ class FakeAgent:
 
     def send(self, message: FromAgent) -> None:
         self._connection.sendall(frame(message))
+
+    def hang_up(self) -> None:
+        self._connection.close()
 
     def report(self, *ranks: RankStatus) -> None:
         self.send(Status(self._incarnation, self._replaces, "127.0.0.1", 9000, ranks))

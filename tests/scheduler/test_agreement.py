@@ -83,13 +83,14 @@ class Site:
             time_limit_s=choose([None, 86_400]),
         )
         link = random.randrange(len(self.cluster.link_gbps))
+        record = self.state.servers[server]
         options: list[Command] = [
             *[commands.Submit("alice", next(self._names), spec)] * 3,
             *[self.report(server, ENDS)] * 8,
             *(commands.Disband(job, self.state.jobs[job].attempt) for job in self._partly_gone()),
             commands.Cancel(choose([*self.state.jobs, "0"]), "alice"),
             commands.Detached(0, (server,)),
-            commands.Fence(server, self.state.servers[server].incarnation, "off"),
+            commands.Fence(server, record.incarnation, "off", record.silent_since_s),
             commands.Drain(server, choose([None, None, "fan"])),
             commands.SetLink(link, choose([None, 0.0])),
             commands.SetQuota(tenant, choose([None, 8, 32])),

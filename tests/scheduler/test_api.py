@@ -178,18 +178,31 @@ def test_an_operator_changes_the_site_without_a_restart(served: Served) -> None:
     admin.call(routes.SET_QUOTA, api.Quota(None), tenant="default")
     assert agent.expect(Desired, lambda desired: desired.launches).launches[0].job == job
     assert refusal(lambda: admin.call(routes.REMOVE_SERVER, api.Input(), server=0)) == "conflict"
+    agent.hang_up()
     admin.call(routes.FENCE, api.Reason("it answers nothing"), server=0)
     assert admin.status(job).state == "failed"
 
 
-def test_only_the_replica_that_holds_an_agent_can_say_that_it_does_not_answer(
-    served: Served,
-) -> None:
-    served.agent(0, replica=1)
-    path = routes.FENCE.path.format(server=0)
-    assert request(served.http(ADMIN, replica=0), "POST", path)[0] == 503
+def test_a_server_is_not_fenced_for_being_slow_to_answer(served: Served) -> None:
+    agent, path = served.agent(0, replica=1), routes.FENCE.path.format(server=0)
+    assert [request(served.http(ADMIN, n), "POST", path)[0] for n in range(2)] == [429, 429]
     assert served.client().servers()[0].state == "up"
-    assert request(served.http(ADMIN, replica=1), "POST", path)[0] == 200
+    agent.hang_up()
+    eventually(lambda: request(served.http(ADMIN), "POST", path)[0] == 200)
+
+
+def test_a_users_log_reads_reach_an_agent_one_at_a_time(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(sessions, "LOG_CHUNK_S", 1e6)
+    agent, users = served.agent(0), (ALICE, Identity("user", "bob"))
+    jobs = [served.client(user.name).submit(JobSpec(("train",))).job for user in users]
+    agent.expect(Desired, lambda desired: len(desired.launches) == 2)
+    for _ in range(10):
+        served.http(ALICE).request("GET", routes.LOG.path.format(job=jobs[0]))
+    assert agent.expect(ReadLog).job == jobs[0]
+    served.http(users[1]).request("GET", routes.LOG.path.format(job=jobs[1]))
+    assert agent.expect(ReadLog).job == jobs[1]
 
 
 def test_a_full_store_refuses_changes_and_still_answers_reads(served: Served) -> None:

@@ -29,7 +29,8 @@ class PlannerHost:
         for fact in round_.facts:
             planner.tell(fact)
         decisions = [] if round_.decide_at_s is None else planner.decide(round_.decide_at_s)
-        return Outcome(decisions, planner.busy, list(map(planner.explain, round_.explain)))
+        explanation = planner.explain(round_.explain) if round_.explain else None
+        return Outcome(decisions, planner.busy, explanation)
 
 
 def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:

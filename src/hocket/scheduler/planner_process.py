@@ -18,14 +18,14 @@ class Round(Struct, frozen=True):
     cluster: Cluster | None = None  # forget everything first, and plan for this
     facts: list[Fact] = []
     decide_at_s: float | None = None
-    explain: list[str] = []
+    explain: str | None = None  # a job
     plainly: bool = False  # with `cluster`: plan by best-fit, whatever the policy
 
 
 class Outcome(Struct, frozen=True):
     decisions: list[Decision]
     busy: bool
-    explanations: list[Explanation | None]
+    explanation: Explanation | None = None
 
 
 class PlannerFailed(Exception):

@@ -22,16 +22,15 @@ from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
+from hocket.scheduler.explanations import Explanations
 from hocket.scheduler.leadership import Leadership
 from hocket.scheduler.mirror import Mirror
-from hocket.scheduler.peers import Questions
 from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
 from hocket.scheduler.proposals import Proposals
 
 logger = logging.getLogger(__name__)
 
 TICK_S = 1.0
-EXPLAIN_S = 2.0
 FACTS_A_ROUND = 2_000
 MOST_PINS = 20_000  # so that a decision fits in an entry; further flows are hashed
 FAILURES_BORNE = 3  # within `PLAIN_S`; after these, jobs are placed by best-fit for that long
@@ -57,8 +56,7 @@ class Planning:
         self.plainly = False
         self._facts: list[Fact] = []
         self._measured: dict[str, Measurement] = {}
-        self._questions = Questions[Explanation | None]()
-        self._unasked: dict[int, str] = {}
+        self._explanations = Explanations()
         self._wake = asyncio.Event()
 
     def changed(self, changes: Changes | None) -> None:
@@ -72,12 +70,11 @@ class Planning:
         if self._is_current():
             self._measured[job.id] = measurement
 
-    async def explain(self, job: str) -> Explanation | None:
-        def ask(number: int) -> None:
-            self._unasked[number] = job
-            self._wake.set()
-
-        return await self._questions.ask(ask, EXPLAIN_S) if self._is_current() else None
+    async def explain(self, name: str) -> Explanation | None:
+        if not self._is_current() or (job := self._mirror.state.jobs.get(name)) is None:
+            return None
+        self._wake.set()
+        return await self._explanations.ask(job.user, name)
 
     async def run(self) -> None:
         while True:
@@ -95,7 +92,7 @@ class Planning:
             if self._is_current() and self.plainly == self._keeps_failing():
                 await self._plan()
                 continue
-            self._facts, self._measured, self._unasked = [], {}, {}
+            self._facts, self._measured = [], {}
             if self._leadership.leading:
                 await self._brief()
             else:
@@ -123,14 +120,24 @@ class Planning:
     async def _plan(self) -> None:
         generation = self._mirror.state.ledger.generation
         facts, self._facts = self._facts + self._take_measurements(), []
-        asked, self._unasked = self._unasked, {}
-        self._wake.clear()
-        outcome = await self._play(Round(None, facts, self._clock(), list(asked.values())))
-        for number, explanation in zip(asked, outcome.explanations, strict=True):
-            self._questions.answer(number, explanation)
+        outcome = await self._play(Round(None, facts, self._clock()))
         await self._commit(generation, outcome.decisions)
-        if not outcome.busy:
-            await timeouts.wait(self._wake, TICK_S)
+        await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else TICK_S))
+
+    async def _explain_until(self, tick_s: float) -> None:
+        """Or until there is news. A planner that is never idle still answers now and then."""
+        while self._is_current():
+            await self._explanations.answer_one(self._ask_planner)
+            if self._facts or timeouts.now_s() >= tick_s:
+                return
+            due_s = self._explanations.due_s
+            until_s = tick_s if due_s is None else min(due_s, tick_s)
+            await timeouts.wait(self._wake, until_s - timeouts.now_s())
+            if self._facts:
+                return
+
+    async def _ask_planner(self, job: str) -> Explanation | None:
+        return (await self._play(Round(explain=job))).explanation
 
     def _take_measurements(self) -> list[Fact]:
         """Only loops run under a job's present plan can tell the planner how that plan is doing."""

@@ -18,14 +18,16 @@ from hocket.scheduler.compaction import Compaction
 from hocket.scheduler.core.commands import Command, Refused, Result, Submit
 from hocket.scheduler.core.state import Changes, State
 from hocket.scheduler.core.watchdog import SWEEP_S, Watchdog
+from hocket.scheduler.explanations import EXPLAIN_S
 from hocket.scheduler.leadership import Leadership
 from hocket.scheduler.log import Log
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.peers import PeerMessage, Peers, Questions
 from hocket.scheduler.planner_process import Outcome, Round
-from hocket.scheduler.planning import EXPLAIN_S, Planning
+from hocket.scheduler.planning import Planning
 from hocket.scheduler.proposals import Proposals
 from hocket.scheduler.sessions import LOG_CHUNK_S, Sessions
+from hocket.scheduler.silences import Silences
 from hocket.scheduler.telemetry import Telemetry
 from hocket.scheduler.timeouts import now_s
 
@@ -53,6 +55,7 @@ class Replica:
         self.planning = Planning(play, mirror, self.leadership, self.proposals, clock)
         self.telemetry = Telemetry(mirror, others, self.planning.measured)
         self.sessions = Sessions(others.me, mirror, self.proposals, self.telemetry, clock)
+        self.silences = Silences()
         self._log = log
         self._compaction = Compaction(log, mirror, self.leadership)
         self._watchdog = Watchdog()
@@ -173,6 +176,7 @@ class Replica:
         self.proposals.changed(ledger.epoch, changes)
         self.planning.changed(changes)
         self.sessions.changed(changes)
+        self.silences.changed(self.state, changes, now_s())
         self.telemetry.changed(changes)
 
     def _greet(self) -> None:
@@ -189,6 +193,7 @@ class Replica:
             self.sessions.close_all()
             return
         self.sessions.sweep()
+        self.silences.watch(now_s())
         self._spread_agents()
         if self.leadership.leading:
             lost = [peer for peer in self.peers.others if not self.peers.reaches(peer)]

@@ -4,9 +4,11 @@ import asyncio
 import heapq
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Protocol
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -67,6 +69,7 @@ class Sessions:
         self._clock = clock
         self._sessions: dict[int, Session] = {}
         self._left: set[int] = set()
+        self._reading = WeakValueDictionary[tuple[int, str], asyncio.Lock]()  # by server and user
 
     def __len__(self) -> int:
         return len(self._sessions)
@@ -148,10 +151,17 @@ class Sessions:
             session.connection.close()
 
     async def read_log(self, server: int, read: ReadLog) -> LogChunk | None:
-        if (session := self._sessions.get(server)) is None:
-            return None
-        send = session.connection.send
-        return await session.reads.ask(lambda n: send(replace(read, request=n)), LOG_CHUNK_S)
+        """One at a time for each user's jobs, or an agent's pings would queue behind the logs."""
+        job = self._mirror.state.jobs.get(read.job)
+        reading = self._reading.setdefault((server, job.user if job else ""), asyncio.Lock())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LOG_CHUNK_S), reading:
+                if session := self._sessions.get(server):
+                    send = session.connection.send
+                    return await session.reads.ask(
+                        lambda number: send(replace(read, request=number)), LOG_CHUNK_S
+                    )
+        return None
 
     def _tell(self, session: Session) -> None:
         state = self._mirror.state

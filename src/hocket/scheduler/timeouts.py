@@ -16,12 +16,14 @@ REQUEST_S = 4.5
 LAST_WORD_S = 0.25  # after that, for the step that ran out of time to say why
 OUT_OF_TOUCH_S = 5.0  # a replica sends its agents away and refuses writes
 CLAIM_S = 1.0  # a replica checks that no other machine has taken its number
+RECONNECTING_S = 6.0  # a server that has been silent for less may be changing replicas
 RETRY_S = 0.05
 
 assert HEARTBEAT_S < POLL_S < ELECTION_S / 3, "a live leader must be seen before it is deposed"
 assert 2 * ELECTION_S <= REQUEST_S, "a request must outlast a failover"
 assert REQUEST_S + LAST_WORD_S < ANSWER_WITHIN_S, "a request must be answered as promised"
 assert 2 * ELECTION_S < OUT_OF_TOUCH_S, "a failover must not send agents away"
+assert OUT_OF_TOUCH_S < RECONNECTING_S, "a cut-off replica's agents must not be fenced"
 
 
 def now_s() -> float:

@@ -22,6 +22,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "permissions": fine_print.permissions_hold,
     "keys": fine_print.keys_stay_expired,
     "fences": fine_print.live_servers_are_not_fenced,
+    "floods": fine_print.no_user_deposes_a_leader,
     "answers": fine_print.answers_come_in_time,
     "full store": fine_print.a_full_store_is_read,
     "restores": fine_print.only_the_latest_is_taken_back,

@@ -27,6 +27,15 @@ def live_servers_are_not_fenced(history: History) -> Iterator[str]:
         yield f"{tell(challenge)}, though the server's agent was up"
 
 
+def no_user_deposes_a_leader(history: History) -> Iterator[str]:
+    for window in history.windows("one leader"):
+        inside = (
+            c for c in history.calls if window.began_s < c.sent_s < c.answered_s < window.ended_s
+        )
+        if len(epochs := {call.epoch for call in inside if call.epoch}) > 1:
+            yield f"a hostile user brought about the epochs {sorted(epochs)}"
+
+
 def answers_come_in_time(history: History) -> Iterator[str]:
     """A replica that runs answers in time, whatever has become of the store and the others."""
     halts = [fault for fault in history.faults if _halts_a_scheduler(fault)]

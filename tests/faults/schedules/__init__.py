@@ -11,6 +11,7 @@ from tests.faults.schedules import (
     agents,
     crowd,
     fine_print,
+    hostility,
     leaders,
     mayhem,
     neighbours,
@@ -63,6 +64,11 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "slow-read": fine_print.slow_read_lost_write,
     "reads-when-full": fine_print.reads_when_full,
     "lying-neighbour": neighbours.lying_neighbour,
+    "flood": hostility.flood,
+    "flood-of-whys": hostility.flood_of_whys,
+    "fence-behind-logs": hostility.fence_behind_logs,
+    "flush-history": hostility.flush_history,
+    "mistyped-tenant": hostility.mistyped_tenant,
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
@@ -78,6 +84,9 @@ WITH_TWO_PORTERS = [
     *("lost-porter", "revoked-agent", "drains", "quotas"),
     *("lingering-ranks", "late-try", "late-forward"),
 ]
+
+# They share a cluster, since they leave a long queue and a full history behind.
+HOSTILE = ["flood", "fence-behind-logs", "mistyped-tenant", "flush-history", "flood-of-whys"]
 
 # It needs a cluster that forgets jobs within seconds, where P1 and P9 would miss them.
 FORGETTING = {"expired-keys": {"P1", "P9"}}

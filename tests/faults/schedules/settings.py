@@ -46,6 +46,7 @@ def lingering_ranks(scene: Scene) -> None:
     """A gang fills a quota and ends in part: one rank is done early, or one server is cut off."""
     for uneven in True, False:
         tenant = _new_tenant()
+        _set_quota(scene, tenant, scene.rig.view().accelerators)  # so that it exists
         job, starts = scene.run(replace(RESIDENT_GANG, tenant=tenant, uneven=uneven))
         _set_quota(scene, tenant, sum(len(start.slots) for start in starts))
         if not uneven:

@@ -80,6 +80,12 @@ class Driver:
         ranks = (RankStatus(job, attempt, end),) if job else ()
         self.do(commands.Reported(server, 0, Status(boot, replaces, f"host{server}", 9000, ranks)))
 
+    def fence(self, number: int) -> None:
+        self.do(commands.Detached(0, (number,)))
+        server = self.state.servers[number]
+        fence = commands.Fence(number, server.incarnation, "off", server.silent_since_s)
+        assert self.refusal(fence) is None
+
     def state_of(self, job: str) -> str:
         return self.state.jobs[job].state
 

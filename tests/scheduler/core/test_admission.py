@@ -5,9 +5,11 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core import admission
 from hocket.scheduler.core.commands import (
     Cancel,
+    Command,
     RemoveServer,
     SetMembers,
     SetPriorityLimit,
+    SetQuota,
     Submit,
 )
 from tests.scheduler.core.driver import START_S, Driver, dated_key
@@ -56,6 +58,31 @@ def test_history_is_bounded_in_size_and_spares_active_jobs(
     assert list(site.state.jobs) == [waiting, *jobs[-3:]]
 
 
+def test_a_flood_of_finished_jobs_erases_only_its_own_users(
+    site: Driver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    own = [site.submit(SPEC) for _ in range(3)]
+    monkeypatch.setattr(admission, "HISTORY_BYTES", 3 * site.state.active_bytes)
+    flood = [site.submit(SPEC, user="mallory") for _ in range(30)]
+    for job in own + flood:
+        site.do(Cancel(job, "admin"))
+    assert list(site.state.jobs) == own + flood[-6:]
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [SetQuota("vision", 8), SetPriorityLimit("vision", 1), SetMembers("vision", ("bob",))],
+)
+def test_once_a_tenant_is_set_up_unknown_ones_are_refused(site: Driver, setting: Command) -> None:
+    mistyped = JobSpec(("x",), tenant="visoin")
+    job = site.submit(mistyped, "before")
+    site.do(setting)
+    assert site.refusal(Submit("alice", "after", mistyped)) == "forbidden"
+    assert site.submit(mistyped, "before") == job
+    site.submit(JobSpec(("x",), tenant="vision"), user="bob")
+    site.submit(SPEC)
+
+
 def test_a_flood_leaves_room_for_others(site: Driver, monkeypatch: pytest.MonkeyPatch) -> None:
     site.submit(SPEC)
     monkeypatch.setattr(admission, "ACTIVE_BYTES", 20 * site.state.active_bytes)
@@ -80,7 +107,7 @@ def test_a_job_that_could_never_fit_is_refused(site: Driver, spec: JobSpec) -> N
 
 
 def test_members_and_their_tenant_keep_to_each_other(site: Driver) -> None:
-    site.do(SetMembers("vision", ("alice",)))
+    site.do(SetMembers("vision", ("alice",)), SetQuota("other", 8))
     job = site.submit(SPEC, "key")
     assert site.state.jobs[job].spec.tenant == "vision"
     assert site.submit(SPEC, "key") == job

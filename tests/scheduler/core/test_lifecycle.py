@@ -130,13 +130,24 @@ def test_a_silent_server_keeps_its_slots_until_it_is_fenced(site: Driver) -> Non
     assert JobGone(job, START_S, finished=False) in site.state.changes.facts
     assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
     assert site.refusal(commands.Fence(1, "earlier", "off")) == "conflict"
-    site.do(commands.Fence(1, "boot", "off"))
+    site.fence(1)
     assert (site.state_of(job), site.busy_slots) == ("cancelled", [0, 0, 0, 0])
+
+
+def test_a_fence_holds_only_for_the_silence_that_it_was_meant_for(site: Driver) -> None:
+    assert site.refusal(commands.Fence(1, "boot", "off")) == "conflict"
+    site.do(commands.Detached(0, (1,)))
+    late = commands.Fence(1, "boot", "off", site.state.servers[1].silent_since_s)
+    site.report(1)
+    assert site.refusal(late) == "conflict"
+    site.now_s += 10
+    site.do(commands.Detached(0, (1,)))
+    assert site.refusal(late) == "conflict"
 
 
 def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(site: Driver) -> None:
     job = site.run(PAIR, 0, 1)
-    site.do(commands.Fence(1, "boot", "off"))
+    site.fence(1)
     site.report(1, job)
     assert site.state.servers[1].state == "fenced"
     site.report(1, job, boot="second", replaces=desired(site.state, 1).incarnation)

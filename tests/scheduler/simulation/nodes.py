@@ -92,4 +92,4 @@ class Node:
                 if timeline.chance(0.1):
                     turns = Turns(500.0, timeline.random.uniform(0, 500), 50.0)
                     decisions.append(Replan(job.id, Plan(turns), None))
-        return Outcome(decisions, outcome.busy, outcome.explanations)
+        return Outcome(decisions, outcome.busy, outcome.explanation)

@@ -13,6 +13,7 @@ from hocket.scheduler import compaction
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.timeouts import until
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.hosts import Host
 from tests.scheduler.simulation.loops import Loop, Timeline
@@ -215,7 +216,10 @@ class World:
         incarnation = servers[host.number].incarnation if servers else ""
 
         async def fence(replica: Replica) -> None:
-            await replica.write(commands.Fence(host.number, incarnation, "it is off"))
+            await replica.read()
+            await until(lambda: replica.state.servers[host.number].replica is None, 10.0)
+            since_s = replica.state.servers[host.number].silent_since_s
+            await replica.write(commands.Fence(host.number, incarnation, "it is off", since_s))
 
         if self.timeline.chance(0.5):
             self._call(fence)

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from hocket.model import routes
@@ -25,15 +26,23 @@ from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, now_s
 from hocket.site.identity import Credential
 
 SENDING_S = 30.0
-SURVEYS = {routes.JOBS, routes.QUEUE, routes.SERVERS, routes.LINKS, routes.CIRCLE, routes.USAGE}
+STRANGERS = "a caller without credentials"  # who all have one share
 HANDLERS = jobs.handlers | site.handlers
+TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
+SURVEYS = {
+    f"GET {it.path}"
+    for it in (routes.JOBS, routes.QUEUE, routes.SERVERS, routes.LINKS, routes.CIRCLE, routes.USAGE)
+}
+
+_BEGAN_S = web.RequestKey("began_s", float)
+_CREDENTIAL = web.RequestKey[Credential | None]("credential")
 
 _encoder = msgspec.json.Encoder()
 
 
 def make_runner(services: Services, mount: Callable[[web.Application], None]) -> web.AppRunner:
     server = _Server(services)
-    app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_answer_problems])
+    app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[server.limit])
     for route in HANDLERS:
         app.router.add_route(route.method, route.path, partial(server.serve, route))
     app.router.add_get("/healthz", server.health)
@@ -60,19 +69,36 @@ class _Server:
         self._services = services
         self._metrics = Metrics(services)
         self._shares = Shares()
+        self._description = msgspec.Raw(_encoder.encode(openapi.document(HANDLERS)))
 
-    async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
-        began_s = now_s()
+    @web.middleware
+    async def limit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Every request passes here, with or without a route, and counts against its caller."""
+        request[_BEGAN_S] = now_s()
+        credential = request[_CREDENTIAL] = self._credential_shown(request)
+        caller = credential.identity.name if credential else STRANGERS
+        resource = request.match_info.route.resource
+        label = f"{request.method} {resource.canonical}" if resource else "no route"
         try:
-            credential = self._authenticate(request)
-            async with self._shares.service(credential.identity.name, route in SURVEYS):
-                response = _json(await self._call_in_time(route, request, credential, began_s))
-                await _send(request, response)
+            answer = partial(_answer, request, handler)
+            response = await self._shares.serve(caller, label in SURVEYS, answer)
         except Refused as refusal:
             response = _problem(refusal.problem)
-        label = f"{route.method} {route.path}"
-        self._metrics.request_s.labels(label, response.status).observe(now_s() - began_s)
+        if label in TIMED:
+            took_s = now_s() - request[_BEGAN_S]
+            self._metrics.request_s.labels(label, response.status).observe(took_s)
         return response
+
+    async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
+        """Each step has a time limit of its own, but a request may take several steps."""
+        credential = self._authenticate(request)
+        try:
+            async with asyncio.timeout_at(request[_BEGAN_S] + REQUEST_S + LAST_WORD_S):
+                return _json(await self._call(route, request, credential))
+        except TimeoutError:
+            if route.method == "GET":
+                raise Refused("unavailable", "this replica could not answer in time") from None
+            raise Refused(UNKNOWN.code, UNKNOWN.message) from None
 
     async def health(self, request: web.Request) -> web.Response:
         return web.Response(text="ok\n")
@@ -91,19 +117,7 @@ class _Server:
 
     async def description(self, request: web.Request) -> web.Response:
         self._authenticate(request)
-        return _json(openapi.document(HANDLERS))
-
-    async def _call_in_time(
-        self, route: Route[Any, Any], request: web.Request, credential: Credential, began_s: float
-    ) -> object:
-        """Each step has a limit of its own, but a request may take several steps."""
-        try:
-            async with asyncio.timeout_at(began_s + REQUEST_S + LAST_WORD_S):
-                return await self._call(route, request, credential)
-        except TimeoutError:
-            if route.method == "GET":
-                raise Refused("unavailable", "this replica could not answer in time") from None
-            raise Refused(UNKNOWN.code, UNKNOWN.message) from None
+        return _json(self._description)
 
     async def _call(
         self, route: Route[Any, Any], request: web.Request, credential: Credential
@@ -117,15 +131,16 @@ class _Server:
         call = Call(self._services, credential, by_token, request.match_info, given, name)
         return await HANDLERS[route](call)
 
-    def _authenticate(self, request: web.Request) -> Credential:
-        door = self._services.door
+    def _credential_shown(self, request: web.Request) -> Credential | None:
         if (header := request.headers.get("Authorization")) is not None:
-            credential = door.credential_in(header.removeprefix("Bearer "))
-        elif "Origin" in request.headers:
-            # A browser that holds a certificate would show it on behalf of any site's page.
+            return self._services.door.credential_in(header.removeprefix("Bearer "))
+        # A browser that holds a certificate would show it on behalf of any site's page.
+        return None if "Origin" in request.headers else request.get_extra_info("credential")
+
+    def _authenticate(self, request: web.Request) -> Credential:
+        door, credential = self._services.door, request[_CREDENTIAL]
+        if credential is None and "Origin" in request.headers:
             raise Refused("unauthenticated", "a web page must show a token")
-        else:
-            credential = request.get_extra_info("credential")
         if credential is None:
             raise Refused("unauthenticated", "show a certificate or a token")
         if not door.admits(credential, self._services.replica.clock()):
@@ -152,8 +167,15 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
         raise Refused("malformed", "the body did not arrive whole") from None
 
 
-async def _send(request: web.Request, response: web.Response) -> None:
-    """Within the caller's share, so that answers which nobody reads cannot pile up."""
+async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """It is sent within the caller's share, so that answers which nobody reads cannot pile up."""
+    try:
+        response = await handler(request)
+    except Refused as refusal:
+        response = _problem(refusal.problem)
+    except (web.HTTPNotFound, web.HTTPMethodNotAllowed) as error:
+        problem = Problem("not_found", f"there is no route for {request.method} {request.raw_path}")
+        response = _json(problem, error.status)
     try:
         async with asyncio.timeout(SENDING_S):
             await response.prepare(request)
@@ -161,19 +183,7 @@ async def _send(request: web.Request, response: web.Response) -> None:
     except OSError:
         if request.transport:
             request.transport.abort()
-
-
-@web.middleware
-async def _answer_problems(
-    request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
-) -> web.StreamResponse:
-    try:
-        return await handler(request)
-    except Refused as refusal:
-        return _problem(refusal.problem)
-    except (web.HTTPNotFound, web.HTTPMethodNotAllowed) as error:
-        problem = Problem("not_found", f"there is no route for {request.method} {request.raw_path}")
-        return _json(problem, error.status)
+    return response
 
 
 def _json(body: object, status: int = 200) -> web.Response:

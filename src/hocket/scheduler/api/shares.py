@@ -1,57 +1,102 @@
-"""Each person's share of a replica, so that a flood or a stuck client delays only its own user.
+"""The limit on each caller's use of a replica, so that a flood delays only its own user.
 
-A replica is one thread, and serves whatever has arrived in the order it arrived. So it serves only
-a few of a person's requests at once. The rest wait, which costs nothing and holds back a sender who
-never pauses. A refusal at once would cost nearly as much as an answer, and bring the next request.
+A replica is one thread, which also keeps the log going. So the processor time of every request is
+measured and charged to its caller, whatever the route. A caller who has used more than a quarter of
+the thread waits until that is paid off. Only so many of a caller's requests are in service at once,
+which bounds their memory.
 
-A survey reads the whole cluster. A person gets one at a time, and it is made in slices.
+Waiting costs nothing, and holds back a sender who never pauses. A refusal at once would cost nearly
+as much as an answer, and bring the next request.
+
+A survey reads the whole cluster. A caller gets one at a time, and it is made in slices.
 """
 
 import asyncio
+import math
+import time
+import types
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable
 from itertools import islice
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.timeouts import now_s
 
 Item = TypeVar("Item")
 
 MOST_OF_A_PERSON = 64
 MOST_IN_SERVICE = 4096
+THREAD_SHARE = 0.25
+BURST_S = 0.1  # of processor time, that a caller who has been idle may use without a pause
+UNMEASURED_S = 50e-6  # what reading a request costs before its caller is known
+LEAST_PAUSE_S = 0.02
 WAIT_S = 1.0
 ITEMS_A_SLICE = 250
 
 
+class _Share:
+    def __init__(self) -> None:
+        self.requests = asyncio.Semaphore(MOST_OF_A_PERSON)
+        self.surveys = asyncio.Semaphore()
+        self._paid_s = -math.inf  # when all the time that it has used will have been paid off
+        self._in_credit = asyncio.Event()
+        self._in_credit.set()
+
+    def charge(self, used_s: float) -> None:
+        self._paid_s = max(self._paid_s, now_s()) + used_s / THREAD_SHARE
+
+    async def await_credit(self) -> None:
+        """Those who wait go on in the order in which they came."""
+        while (overdrawn_s := self._paid_s - now_s() - BURST_S / THREAD_SHARE) > 0:
+            if self._in_credit.is_set():
+                self._in_credit.clear()
+                pause_s = overdrawn_s + LEAST_PAUSE_S
+                asyncio.get_running_loop().call_later(pause_s, self._in_credit.set)
+            await self._in_credit.wait()
+
+
 class Shares:
     def __init__(self) -> None:
-        self._requests = defaultdict[str, asyncio.Semaphore](
-            lambda: asyncio.Semaphore(MOST_OF_A_PERSON)
-        )
-        self._surveys = defaultdict[str, asyncio.Semaphore](asyncio.Semaphore)
-        self._everyone = asyncio.Semaphore(MOST_IN_SERVICE)
+        self._of = defaultdict[str, _Share](_Share)
+        self._in_service = asyncio.Semaphore(MOST_IN_SERVICE)
 
-    @asynccontextmanager
-    async def service(self, person: str, survey: bool) -> AsyncIterator[None]:
-        share = (self._surveys if survey else self._requests)[person]
-        await _take(share, f"{person} has too many requests under way")
+    async def serve(self, caller: str, survey: bool, work: Callable[[], Awaitable[Item]]) -> Item:
+        share = self._of[caller]
+        room = share.surveys if survey else share.requests
+        share.charge(UNMEASURED_S)
         try:
-            await _take(self._everyone, "this replica has too many requests under way")
-            try:
-                yield
-            finally:
-                self._everyone.release()
+            async with asyncio.timeout(WAIT_S) as waiting, room:
+                await share.await_credit()
+                async with self._in_service:
+                    waiting.reschedule(None)
+                    return await _metered(work(), share.charge)
+        except TimeoutError:
+            if not waiting.expired():
+                raise
+        who = "this replica has" if self._in_service.locked() else f"{caller} has sent"
+        raise Refused("retry_later", f"{who} too many requests")
+
+
+@types.coroutine
+def _metered(work: Awaitable[Item], charge: Callable[[float], None]) -> Generator[Any, Any, Item]:
+    """Await the work, and charge for the processor time of each stretch between its waits."""
+    steps = work.__await__()
+    resume: Callable[[Any], Any] = steps.send
+    given: Any = None
+    while True:
+        began_s = time.thread_time()
+        try:
+            awaited = resume(given)
+        except StopIteration as end:
+            result: Item = end.value
+            return result
         finally:
-            share.release()
-
-
-async def _take(room: asyncio.Semaphore, complaint: str) -> None:
-    try:
-        async with asyncio.timeout(WAIT_S if room.locked() else None):
-            await room.acquire()
-    except TimeoutError:
-        raise Refused("retry_later", complaint) from None
+            charge(time.thread_time() - began_s)
+        try:
+            resume, given = steps.send, (yield awaited)
+        except BaseException as error:
+            resume, given = steps.throw, error
 
 
 async def in_slices(items: Iterable[Item]) -> AsyncIterator[list[Item]]:

@@ -7,7 +7,7 @@ from hocket.scheduler.api import cluster_views, link_views
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.timeouts import ELECTION_S, until
+from hocket.scheduler.timeouts import ELECTION_S, RECONNECTING_S, until
 from hocket.site.identity import Identity
 
 handlers = Handlers()
@@ -79,15 +79,16 @@ async def undrain(call: Call[api.Input]) -> api.Done:
 
 @handlers.of(routes.FENCE)
 async def fence(call: Call[api.Reason]) -> api.Done:
-    number = await call.server()
-    replica = call.replica
-    incarnation, name = replica.state.servers[number].incarnation, replica.state.server_name(number)
+    """Only a silence in the log allows it. An answer that is slow to come proves nothing."""
+    number, replica = await call.server(), call.replica
+    name = replica.state.server_name(number)
     if await replica.agent_answers(number):
         raise Refused("conflict", f"{name} is not off, since its agent answers; drain it instead")
-    if (holder := replica.state.servers[number].replica) not in (None, replica.peers.me):
-        # The silence may be that of the link between the two replicas.
-        raise Refused("unavailable", f"only replica {holder} can tell whether {name} answers")
-    return await call.change(commands.Fence(number, incarnation, _signed(call)))
+    if replica.silences.lasted_s(number) < RECONNECTING_S:
+        raise Refused("retry_later", f"{name} has not been silent long enough to be off")
+    server = replica.state.servers[number]
+    command = commands.Fence(number, server.incarnation, _signed(call), server.silent_since_s)
+    return await call.change(command)
 
 
 def _signed(call: Call[api.Reason]) -> str:

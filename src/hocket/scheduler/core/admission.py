@@ -65,11 +65,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
 
 def forget_old_jobs(state: State) -> None:
-    while state.finished:
-        job = state.jobs[next(iter(state.finished))]
-        recent = job.finished_uptime_s > state.ledger.uptime_s - HISTORY_S
-        if recent and state.finished_bytes <= HISTORY_BYTES:
-            return
+    while job := _next_to_forget(state):
         account = state.ledger.accounts[job.user]
         if (date_s := _credible_date_s(state, job.key)) is None:
             account.kept_keys.add(job.key)
@@ -78,9 +74,26 @@ def forget_old_jobs(state: State) -> None:
         state.forget(job)
 
 
+def _next_to_forget(state: State) -> Job | None:
+    """A full history is cut from whoever has most of it, so that a flood erases only itself."""
+    if not state.finished:
+        return None
+    oldest = state.jobs[next(iter(state.finished))]
+    if oldest.finished_uptime_s <= state.ledger.uptime_s - HISTORY_S:
+        return oldest
+    if state.finished_bytes <= HISTORY_BYTES:
+        return None
+    _, user = max(zip(state.finished_bytes_of.values(), state.finished_bytes_of, strict=True))
+    return state.jobs[next(iter(state.finished_of[user]))]
+
+
 def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
-    """Without this, anyone could escape a quota by naming another tenant."""
+    """Without this, anyone could escape a quota by naming another tenant, or mistyping one."""
     members = state.ledger.members
+    settings = members, state.ledger.quotas, state.ledger.priority_limits
+    is_known = spec.tenant == DEFAULT_TENANT or any(spec.tenant in each for each in settings)
+    if any(settings) and not is_known:
+        raise Refused("forbidden", f"there is no tenant {spec.tenant}; `hocket usage` lists them")
     own = [tenant for tenant, users in members.items() if user in users]
     if spec.tenant in own or not (own or spec.tenant in members):
         return spec

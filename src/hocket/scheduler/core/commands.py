@@ -86,6 +86,7 @@ class Fence(_Command, frozen=True):
     server: int
     incarnation: str  # the one the operator spoke of, so that a late fence cannot hit its successor
     reason: str
+    silent_since_s: float = 0.0  # likewise, so that it cannot hit a server that came back meanwhile
 
 
 class Drain(_Command, frozen=True):

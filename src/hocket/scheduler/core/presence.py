@@ -123,7 +123,8 @@ def _strays(server: Server, status: Status) -> set[str]:
 def detach(state: State, command: Detached) -> None:
     silent = [number for number in command.servers if number in state.attached[command.replica]]
     for number in silent:
-        state.put_server(number, replace(state.servers[number], replica=None))
+        server = replace(state.servers[number], replica=None, silent_since_s=state.ledger.uptime_s)
+        state.put_server(number, server)
     if silent:
         more = f" and {len(silent) - 1} more" if silent[1:] else ""
         state.changes.notes.append(
@@ -137,6 +138,8 @@ def fence(state: State, command: Fence) -> Done:
     server = state.servers[number]
     if server.incarnation != command.incarnation:
         raise Refused("conflict", f"{name} has just registered or been fenced; look again")
+    if server.replica is not None or server.silent_since_s != command.silent_since_s:
+        raise Refused("conflict", f"{name} is not off, since its agent has just been heard")
     account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for rank in server.ranks:
         lifecycle.rank_gone(state, number, rank, _FENCED)

@@ -122,6 +122,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     launch_table: str = ""  # the id of its agent's record of the ranks that have begun
     problem: str = ""  # why its agent wants no new jobs
     replica: int | None = None  # the one its agent is connected to
+    silent_since_s: float = 0.0  # the uptime when it last fell silent, which names that silence
     ranks: tuple[Rank, ...] = ()
     strays: tuple[str, ...] = ()  # jobs that run here, though the log has no such rank
     restored: bool = False  # from a restore until it is known to have no strays

@@ -60,4 +60,5 @@ class Loader:
     def finish(self) -> State:
         for job_id in self._finished:
             self._state.finished.move_to_end(job_id)
+            self._state.finished_of[self._state.jobs[job_id].user].move_to_end(job_id)
         return self._state

@@ -36,6 +36,7 @@ class State:
         self.by_state: dict[JobState, dict[str, Job]] = {name: {} for name in get_args(JobState)}
         self.by_key: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by user, then key
         self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
+        self.finished_of: dict[str, OrderedDict[str, None]] = defaultdict(OrderedDict)  # by user
         self.partly_gone: set[str] = set()  # jobs that could be disbanded
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
@@ -45,6 +46,7 @@ class State:
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
         self.finished_bytes = 0
+        self.finished_bytes_of: Counter[str] = Counter()  # by user
 
     @property
     def accelerators(self) -> int:
@@ -79,8 +81,8 @@ class State:
             del self.by_state[old.state][job.id]
         if job.is_finished:
             self._count_active(job, -1)
-            self.finished[job.id] = None
-            self.finished_bytes += job.size_bytes
+            self.finished[job.id] = self.finished_of[job.user][job.id] = None
+            self._count_finished(job, +1)
         if job.is_placed and job.gone_ranks and not job.disbanded:
             self.partly_gone.add(job.id)
         else:
@@ -91,8 +93,8 @@ class State:
 
     def forget(self, job: Job) -> None:
         del self.jobs[job.id], self.by_state[job.state][job.id], self.finished[job.id]
-        del self.by_key[job.user][job.key]
-        self.finished_bytes -= job.size_bytes
+        del self.by_key[job.user][job.key], self.finished_of[job.user][job.id]
+        self._count_finished(job, -1)
 
     def put_server(self, number: int, server: Server) -> None:
         if number == len(self.servers):
@@ -122,3 +124,7 @@ class State:
     def _count_active(self, job: Job, sign: int) -> None:
         self.active_bytes += sign * job.size_bytes
         self.active_bytes_of[job.user] += sign * job.size_bytes
+
+    def _count_finished(self, job: Job, sign: int) -> None:
+        self.finished_bytes += sign * job.size_bytes
+        self.finished_bytes_of[job.user] += sign * job.size_bytes

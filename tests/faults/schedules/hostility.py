@@ -1,0 +1,72 @@
+"""What one hostile user tries to do to the others."""
+
+from functools import partial
+
+from hocket.model import api
+from tests.faults import hostile
+from tests.faults.challenges import INTRUDER
+from tests.faults.rig import expect
+from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
+
+LONG_QUEUE = 15_000
+FILLING_S = 180.0
+
+
+def flood(scene: Scene) -> None:
+    """Every route is flooded from thousands of connections. Then the leader dies as well."""
+    rig = scene.rig
+    scene.run(RESIDENT_GANG)
+    with scene.faults.window("one leader"):
+        scene.faults.attack("flood")
+        expect("the flooder to be turned away", rig.challenger.is_limited)
+        scene.carry_on()
+    leader = rig.leader()
+    with scene.faults.window("failover"):
+        scene.faults.kill_replica(leader, "scheduler")
+    scene.submit(BRIEF)
+
+
+def flood_of_whys(scene: Scene) -> None:
+    """The planner is asked without pause why a job waits in a long queue."""
+    with scene.faults.window("one leader"):
+        scene.faults.attack("queue and ask why")
+        expect("a long queue", lambda: scene.rig.view().jobs["queued"] > LONG_QUEUE, FILLING_S)
+        for _ in range(3):
+            scene.carry_on()
+
+
+def fence_behind_logs(scene: Scene) -> None:
+    """A live server is fenced through every replica, while a log on it is read 180 at a time."""
+    rig, operator = scene.rig, scene.rig.clients.operator
+    job = hostile.own_job(rig.lab.site, "long-log")
+    expect("a long log", lambda: operator.status(job).state == "succeeded")
+    (rank,) = expect("its server", lambda: operator.status(job).ranks)
+    scene.faults.attack("read logs", job)
+    scene.wait(TIMEOUTS_S)
+    for replica in [*rig.replicas] * 5:
+        rig.challenger.fence(replica, rank.server)
+
+
+def flush_history(scene: Scene) -> None:
+    """Bulky jobs are submitted and cancelled until the history is full. P1 judges the others'."""
+    operator = scene.rig.clients.operator
+    scene.until_finished(scene.submit(BRIEF))
+    marker = hostile.own_job(scene.rig.lab.site, "long-log")
+    expect("the marker to finish", lambda: operator.status(marker).state == "succeeded")
+    scene.faults.attack("fill history")
+    earlier = partial(
+        operator.jobs, api.JobQuery(user=INTRUDER, state="finished", before=str(int(marker) + 1))
+    )
+    expect("a full history", lambda: not earlier().jobs, FILLING_S)
+
+
+def mistyped_tenant(scene: Scene) -> None:
+    """A tenant that has a quota is mistyped at every replica, before and after a failover."""
+
+    def is_judged(replica: int) -> bool:
+        code = scene.rig.challenger.mistype(replica, hostile.TENANT).code
+        return code not in ("unavailable", "unknown", "retry_later")
+
+    for replica in scene.rig.replicas:
+        expect("a verdict on the tenant", partial(is_judged, replica))
+    expect("a verdict from the next leader", partial(is_judged, scene.depose()))

@@ -1,0 +1,67 @@
+"""One limit on each caller, on every route."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+from aiohttp import web
+
+from hocket import web as dashboard
+from hocket.scheduler.api import server, shares
+from hocket.scheduler.core.commands import Refused
+from hocket.site.identity import Identity
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+
+def test_every_route_passes_the_same_limit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    apps: list[web.Application] = []
+
+    def mount(app: web.Application) -> None:
+        apps.append(app)
+        dashboard.mount(app)
+
+    with Served(tmp_path, 1, mount) as served:
+        monkeypatch.setattr(shares, "WAIT_S", 0.001)
+        table = [
+            (it.method, it.resource.canonical) for it in apps[0].router.routes() if it.resource
+        ]
+        assert {("GET", "/metrics"), ("GET", "/openapi.json"), ("GET", "/")} < set(table)
+        bob = served.http(Identity("user", "bob"))
+        for caller in served.http(Identity("user", "alice")), served.http(None):
+            with patch.object(shares, "UNMEASURED_S", 3600.0):
+                request(caller, "GET", "/healthz")
+            for method, path in [*table, ("GET", "/nowhere"), ("PATCH", "/v1/jobs")]:
+                path = path.replace("{", "").replace("}", "")
+                assert request(caller, method, path)[0] == 429, (method, path)
+        eventually(lambda: request(bob, "GET", "/metrics")[0] == 200)
+    assert set(table) >= {tuple(label.split()) for label in server.SURVEYS}
+
+
+def test_processor_time_is_charged_to_its_caller_and_waiting_is_not(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    used_s = [0.0]
+    monkeypatch.setattr(time, "thread_time", lambda: used_s[0])
+    monkeypatch.setattr(shares, "WAIT_S", 0.01)
+
+    async def compute() -> None:
+        await asyncio.sleep(0)
+        used_s[0] += 3600.0
+
+    async def wait() -> None:
+        for _ in range(5):
+            await asyncio.sleep(0)
+
+    async def play() -> None:
+        limit = shares.Shares()
+        first: dict[str, Callable[[], Awaitable[None]]] = {"bob": wait, "alice": compute}
+        await asyncio.gather(*(limit.serve(who, False, work) for who, work in first.items()))
+        await limit.serve("bob", False, wait)
+        with pytest.raises(Refused, match="alice has sent too many"):
+            await limit.serve("alice", False, wait)
+
+    asyncio.run(play())
