@@ -169,6 +169,12 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("settings", "shown as 1", [], [replace(DRAIN, outcome="refused"), SHOWN_DRAINED]),
     ("drains", "while it was drained", [], [DRAIN]),
     ("drains", "while it was drained", [], [LATE_DRAIN, shown(1.5, "queued", attempt=0)]),
+    (
+        "floods",
+        "epochs [2, 3]",
+        [],
+        [Window("one leader", 1, 9), *(replace(view(n, n), epoch=n) for n in (2, 3))],
+    ),
     ("quotas", "to 2 accelerators", [], [QUOTA]),
 ]
 
