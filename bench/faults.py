@@ -14,10 +14,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tests.agent.rig import has_cgroups
 from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
-from tests.faults.schedules import FORGETTING, HOSTILE, SCHEDULES, WAIVES, WITH_TWO_PORTERS
+from tests.faults.schedules import (
+    FORGETTING,
+    HOSTILE,
+    SCHEDULES,
+    WAIVES,
+    WITH_CGROUPS,
+    WITH_TWO_PORTERS,
+)
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 from tests.faults.tally import tally
 
@@ -27,10 +35,15 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    apart = "16", *RANDOM, *WAIVES, *FORGETTING, *WITH_TWO_PORTERS, *HOSTILE
+    apart = "16", *RANDOM, *WAIVES, *FORGETTING, *WITH_TWO_PORTERS, *HOSTILE, *WITH_CGROUPS
     named = [name for name in SCHEDULES if name not in apart] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
+    if has_cgroups():
+        schedules = [*WITH_CGROUPS * 2, *of_three[0].schedules]
+        of_three[0] = replace(of_three[0], schedules=schedules, cgroups=True)
+    else:
+        print(f"Left out for want of cgroups: {', '.join(WITH_CGROUPS)}", file=sys.stderr)
     of_five = Campaign(
         ["1", "3", "13-empty", "13-old", "14", "15"], seed + clusters, 60 * minutes, replicas=5
     )
@@ -57,6 +70,9 @@ def main() -> int:
         crowd = CROWD * ("16" in options.only)
         history_s = SHORT_HISTORY_S if FORGETTING.keys() & options.only else None
         only = Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)
+        only = replace(
+            only, cgroups=has_cgroups() and not set(WITH_CGROUPS).isdisjoint(options.only)
+        )
         rounds = [[replace(only, history_s=history_s, two_porters="lost-porter" in options.only)]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)

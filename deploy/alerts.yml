@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $value }} servers are silent, and their slots stay reserved."
           runbook: A server is silent
+      - alert: HocketServersAreUnready
+        expr: max(hocket_servers{state="unready"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} servers cannot start jobs."
+          runbook: A server is unready
       - alert: HocketJobsAreHeld
         expr: max(hocket_jobs{state="held"}) > 0
         for: 10m

@@ -61,8 +61,8 @@ lost 1 job of 12,720 that way. The count now starts again whenever the leader mi
 
 ## What it costs
 
-A launch that is committed while its agent restarts fails, though it never ran. With a disk that may
-be old, "I never heard of it" proves nothing.
+A launch that was committed while its agent restarted failed, though it never ran. With a disk that may
+be old, "I never heard of it" proves nothing. [The launch table](launches-that-never-began.md) mends that.
 
 ## An agent left with a replica that had stopped
 

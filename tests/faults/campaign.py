@@ -49,6 +49,7 @@ class Campaign(Struct, frozen=True):
     gangs: int = 6
     bug: str = "none"  # or several, with commas between
     history_s: float | None = None  # how long finished jobs are remembered; none: as in production
+    cgroups: bool = False  # for its jobs, which needs root
     two_porters: bool = False  # in each replica, however few the servers
 
 
@@ -72,6 +73,8 @@ def _run(campaign: Campaign, folder: Path) -> None:
             replica.environment[HISTORY_VARIABLE] = str(campaign.history_s)
         if campaign.two_porters:
             replica.environment[PORTERS_VARIABLE] = str(cluster.servers)
+    for agent in rig.lab.agents if campaign.cgroups else ():
+        agent.command.append("--cgroups")
     load = Load(rig.clients, campaign.seed, campaign.jobs_per_s, campaign.gangs)
     scene = Scene(rig, load, Saboteur(rig), random.Random(campaign.seed))
     scene.faults.restart(*rig.lab.nodes)

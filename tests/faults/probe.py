@@ -9,6 +9,7 @@ has proof that it overlaps another.
 import fcntl
 import json
 import os
+import resource
 import signal
 import sys
 import time
@@ -20,6 +21,7 @@ from tests.faults.clock import SteppedClock
 BURST_SHARE = 0.4
 GBPS = 0.1
 LINGER_EVERY_S = 0.1
+LOCKS_LIMIT = 10
 
 
 class Probe:
@@ -35,6 +37,8 @@ class Probe:
 
     def run(self) -> NoReturn:
         signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        if self._order.get("unmarked"):
+            resource.setrlimit(LOCKS_LIMIT, (0, 0))
         self._announce()
         if self._order.get("orphan") and os.fork() == 0:
             self._linger()

@@ -41,6 +41,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     restarts: int = 0
     failures: int = 0  # this many attempts end with code 1
     orphan: bool = False  # it leaves behind a child that ignores the warning signal
+    unmarked: bool = False  # it changes the limit by which an agent without cgroups knows it
     uneven: bool = False  # its first rank ends at once, and well
     changed: bool = False  # it is sent under a key that has already made another job
     claims: Profile | None = None  # it declares this, and never reports its real loops

@@ -74,6 +74,10 @@ RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
+AGENT_KILLED = Fault("kill", 1.5, 2.5, servers=(2,))
+FULL_DISK = Fault("full disk", 0.5, 1.5, servers=(1,))
+NOT_IN_INVENTORY = shown(100.5, "failed", reason="its agent came back without it")
+NEVER_RAN = [line for line in GOOD if isinstance(line, Started | Looped | Exited)] + [RUNNING, END]
 CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
 SLOW = Challenge("change", "POST", 0, 1.0, 8.0, "unknown")
 READ = Challenge("read", "GET", 0, 2.0, 2.1)
@@ -97,10 +101,14 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P1", "none was lost", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(1,))]),
     ("P1", "none was lost", [END], [FAILED, CUT_OFF]),
     ("P1", "none was lost", [END], [FAILED, POWER_CUT, Window("no excuse", 0.5, 2.0)]),
+    ("P1", "none was lost", [RUNNING, END], [NOT_IN_INVENTORY, AGENT_KILLED]),
+    ("P1", "none was lost", NEVER_RAN, [FAILED, AGENT_KILLED]),
     ("P1", "restarts left", [SUBMIT, END], [RESTARTABLE, FAILED]),
     ("P2", "rank 0 2 times", [], [replace(FIRST, process="c", at_s=6.0)]),
     ("P2", "ran as jobs", [], [replace(OTHER, key="k")]),
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", at_s=6.0, attempt=2)]),
+    ("P2", "its user allowed 1", [], [replace(FIRST, process="c", attempt=2), FULL_DISK]),
+    ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2)]),
     ("P2", "one placement", [SECOND], [replace(SECOND, servers=(1, 2))]),
     ("P2", "earlier attempt", [], [replace(FIRST, process="c", at_s=4.0, attempt=2)]),
     ("P2", "earlier attempt", [], [replace(OTHER, key="k", attempt=2, survivors=(1,))]),
@@ -184,6 +192,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P1", [END, RUNNING], [FAILED, CUT_OFF]),
     ("P3", [], [OTHER]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
+    ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
     ("P8", [SUBMIT], [replace(SUBMIT, outcome="unknown", job="")]),
     ("P9", [], [replace(shown(4.0, "starting"), sent_s=2.0)]),
     ("P12", [EXIT], [Fault("pause job", 4.6, 19.0, servers=(0,)), Exited("a", 20.0, 0)]),

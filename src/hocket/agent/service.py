@@ -5,6 +5,7 @@ import hashlib
 import logging
 import os
 import signal
+import ssl
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -48,7 +49,7 @@ class Settings:
 async def serve(settings: Settings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
     tls = client_context(site, identity)
-    host = _host(settings)
+    host = _host(settings, tls)
     host.disk.create()
     audit = AuditFile(settings.audit_file, settings.server)
     async with asyncio.TaskGroup() as tasks:
@@ -77,14 +78,14 @@ async def serve_until_signalled(settings: Settings) -> None:
     log.info("Ended on a signal. The jobs run on, and the next agent will adopt them.")
 
 
-def _host(settings: Settings) -> Host:
+def _host(settings: Settings, tls: ssl.SSLContext) -> Host:
     if not Path("/proc/thread-self/children").exists():
         raise HocketError("the agent needs Linux 5.4 or later, built with CONFIG_PROC_CHILDREN")
     marks = agent_marks(settings.data_folder)
     return Host(
         disk=Disk(settings.data_folder),
         marks=marks,
-        table=_launch_table(settings, marks),
+        table=_launch_table(settings, marks, tls),
         cgroups=_cgroups_folder(marks) if settings.cgroups else None,
         private_shm=settings.private_shm and _can_mount(),
         accounts=_accounts(settings),
@@ -92,9 +93,9 @@ def _host(settings: Settings) -> Host:
     )
 
 
-def _launch_table(settings: Settings, marks: range) -> LaunchTable:
+def _launch_table(settings: Settings, marks: range, tls: ssl.SSLContext) -> LaunchTable:
     folder = settings.runtime_folder
-    site_digest = hashlib.sha256(settings.site.ca_file.read_bytes()).hexdigest()
+    site_digest = hashlib.sha256(b"".join(tls.get_ca_certs(binary_form=True))).hexdigest()
     try:
         folder.mkdir(0o700, parents=True, exist_ok=True)
         if folder.lstat().st_uid != os.geteuid() or folder.stat().st_mode & 0o022:

@@ -44,13 +44,15 @@ def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
 
 
 def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
-    """Silence may end a job that is starting. Once it runs, only its processes' death may."""
+    """Silence may end a gang that has started in part. Only death may end any other job."""
     calls = history.calls_of[acknowledged.key]
     views = [(call.answered_s, call.seen) for call in calls if call.seen]
     ran = any((seen.attempt, seen.state) == (end.attempt, "running") for _, seen in views)
     from_s = min(call.sent_s for call in calls)
     to_s = min(at_s for at_s, seen in views if seen.state in FINISHED)
-    kinds = DESTROYING if ran else DESTROYING | SILENCING
+    began = any(p.started.attempt == end.attempt for p in history.processes_of[acknowledged.key])
+    waited = began and not ran and "came back without it" not in end.reason
+    kinds = DESTROYING | SILENCING if waited else DESTROYING
     faults = history.struck(end.servers, from_s, to_s, kinds)
     strict = any(w.began_s < from_s < w.ended_s for w in history.windows("no excuse"))
     return any(fault.began_s > from_s or not strict for fault in faults)
@@ -65,7 +67,7 @@ def never_twice(history: History) -> Iterator[str]:
         attempts = grouped(processes, lambda process: process.started.attempt)
         for attempt, gang in attempts.items():
             name = f"job {gang[0].started.job}, attempt {attempt},"
-            if attempt > allowed:
+            if attempt - _withdrawn(history, key, attempt) > allowed:
                 yield f"{name} ran, though its user allowed {allowed}"
             for rank, starts in Counter(process.started.rank for process in gang).items():
                 if starts > 1:
@@ -76,6 +78,15 @@ def never_twice(history: History) -> Iterator[str]:
             began_s = gang[0].started.at_s + history.setup.slack_s
             if began_s < max(earlier_s, default=0) or any(p.started.survivors for p in gang):
                 yield f"{name} began while an earlier attempt still ran"
+
+
+def _withdrawn(history: History, key: str, before: int) -> int:
+    """Earlier attempts of which no process started, and that a full disk may have stood against."""
+    began = {process.started.attempt for process in history.processes_of[key]}
+    from_s = min((call.sent_s for call in history.calls_of[key]), default=0.0)
+    to_s = max(process.started.at_s for process in history.processes_of[key])
+    full = history.struck(range(len(history.setup.rack_of)), from_s, to_s, {"full disk"})
+    return len(set(range(1, before)) - began) if full else 0
 
 
 def _share_a_placement(gang: list[Process]) -> bool:

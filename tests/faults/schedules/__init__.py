@@ -16,6 +16,7 @@ from tests.faults.schedules import (
     mayhem,
     neighbours,
     operators,
+    servers,
     settings,
     stores,
 )
@@ -48,6 +49,11 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "outage-while-starting": agents.outage_while_starting,
     "full-store": stores.full_store,
     "rolling-restart": operators.rolling_restart,
+    "agent-restarts": servers.agent_restarts,
+    "changed-credentials": servers.changed_credentials,
+    "changed-data-folder": servers.changed_data_folder,
+    "forged-marks": servers.forged_marks,
+    "full-shm": servers.full_shm,
     "wrong-fence": operators.wrong_fence,
     "restore": operators.restore,
     "recover": partial(operators.recover, behind=False),
@@ -87,6 +93,9 @@ WITH_TWO_PORTERS = [
 
 # They share a cluster, since they leave a long queue and a full history behind.
 HOSTILE = ["flood", "fence-behind-logs", "mistyped-tenant", "flush-history", "flood-of-whys"]
+
+# Its promise holds only with cgroups, which need root.
+WITH_CGROUPS = ["forged-marks"]
 
 # It needs a cluster that forgets jobs within seconds, where P1 and P9 would miss them.
 FORGETTING = {"expired-keys": {"P1", "P9"}}
