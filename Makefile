@@ -23,10 +23,14 @@ setup: .venv/ready .venv/compiled
 demo: setup
 	$(BIN)/hocket demo
 
+FRAMEWORKS := accelerate==1.16.0 lightning==2.6.6 transformers==5.27.1
+
 # Only the small build for processors will do: the usual one is several gigabytes.
 .venv/torch: .venv/ready
 	$(BIN)/pip show --quiet torch 2>/dev/null || $(BIN)/pip install --quiet 'torch==2.13.0+cpu' || \
 		echo "pip has no CPU build of PyTorch, so its tests are skipped: see docs/pytorch.md"
+	! $(BIN)/pip show --quiet torch 2>/dev/null || \
+		$(BIN)/pip install --quiet --constraint requirements.lock $(FRAMEWORKS)
 	touch $@
 
 # The dashboard's tests drive Chromium, and are skipped without it.

@@ -52,7 +52,7 @@ def test_processes_get_the_environment_of_torchrun(
         "2 0 4 2 first:123 2,3 0 x",
         "3 1 4 2 first:123 2,3 0 x",
     ]
-    assert scheduler.log("2") == "1 0 2 1 first:123 4,5 0 x 2\n"
+    assert scheduler.log("2") == "1 2 1 first:123 4,5 0 x 2\n"  # and no LOCAL_RANK
 
     scheduler.desire()
     assert agent.process

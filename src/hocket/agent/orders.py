@@ -10,7 +10,12 @@ from pathlib import Path
 from hocket.agent.accounts import Accounts
 from hocket.agent.cgroups import Cgroup
 from hocket.agent.disk import Disk
-from hocket.agent.environment import default_variables, job_variables, process_variables
+from hocket.agent.environment import (
+    default_variables,
+    job_command,
+    job_variables,
+    process_variables,
+)
 from hocket.agent.events import RankId
 from hocket.agent.keeper import Orders
 from hocket.agent.launch_table import LaunchTable
@@ -52,7 +57,7 @@ class Host:
         fixed = job_variables(launch) | {CHANNEL_VARIABLE: str(channel_path(mark))}
         processes = process_variables(launch)
         chosen = {name: spec.env[name] for name in spec.env if name not in fixed | processes[0]}
-        command, workdir = list(spec.command), spec.workdir or str(self.disk.work_folder(rank))
+        command, workdir = job_command(launch), spec.workdir or str(self.disk.work_folder(rank))
         if self.launcher:
             command, chosen = through_launcher(self.launcher, command, workdir, chosen)
         return Orders(

@@ -185,7 +185,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Command": _printable(shlex.join(spec.command)),
         "Folder": _printable(spec.workdir or ""),
         "Recipe": job.recipe,
-        "Accelerators": f"{job.accelerators}, with one process for each {spec.process_per}",
+        "Accelerators": f"{job.accelerators}, one process for each {spec.one_process_for_each()}",
         "Time limit": spec.time_limit_s and words.duration(spec.time_limit_s),
         "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),
         "Silent": words.listing(silent),

@@ -45,7 +45,8 @@ def submit(
         bool, Option("--follow", "-f", help="Show the job's log, and exit as the job does.")
     ] = False,
     process_per: Annotated[
-        ProcessPer | None, Option(help="By default one for each accelerator.")
+        ProcessPer | None,
+        Option(help="By default a server for torchrun or accelerate, or else an accelerator."),
     ] = None,
     env: Annotated[
         list[str] | None,

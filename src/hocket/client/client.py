@@ -9,6 +9,7 @@ from typing import Self
 from hocket.client.caller import Caller
 from hocket.client.errors import OutcomeUnknown, Refused, StillRunning, Unavailable
 from hocket.client.replica import Replica
+from hocket.client.scripts import fit_to_launchers
 from hocket.model import api, routes
 from hocket.model.messages import MAX_LOG_CHUNK_BYTES
 from hocket.model.routes import Gives, Route, Takes
@@ -63,6 +64,7 @@ class Client:
     def submit(self, spec: JobSpec, key: str | None = None) -> api.Acknowledgement:
         """Once this returns the job is durable. One key makes one job, however often it is sent."""
         key = key or new_key()
+        spec = fit_to_launchers(spec, lambda: self.cluster().accelerators_per_server)
         try:
             return self.call(routes.SUBMIT, api.Submission(key, spec))
         except OutcomeUnknown as error:

@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from hocket.model.job import Pattern, Profile
+from hocket.model.launchers import find_launchers
 
 _NAME = r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)"
 _TEXT = r"^[^\x00]*$"
@@ -26,7 +27,7 @@ Line = Annotated[str, Meta(pattern=_LINE, max_length=256)]
 Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
-ProcessPer = Literal["accelerator", "server"]
+ProcessPer = Literal["auto", "accelerator", "server"]
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 
 DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
@@ -47,7 +48,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     command: Annotated[tuple[Text, ...], Meta(min_length=1, max_length=1024)]
     accelerators: Count = 1  # up to one server's worth, or a whole number of servers
     name: Line = ""
-    process_per: ProcessPer = "accelerator"
+    process_per: ProcessPer = "auto"  # a server if the command is a launcher, else an accelerator
     env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}
     workdir: Text | None = None  # none: a folder that the agent makes
     pattern: Pattern | None = None  # none: it is learned
@@ -68,6 +69,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
+
+    def one_process_for_each(self) -> Literal["accelerator", "server"]:
+        if self.process_per == "auto":
+            return "server" if find_launchers(self.command) else "accelerator"
+        return self.process_per
 
 
 def in_words(error: Exception) -> str:

@@ -1,0 +1,70 @@
+"""Looks into the scripts that a job names, so that its processes train one model and not many.
+
+An agent sees only the command. The submitter can also read the files, as their owner.
+"""
+
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from hocket.client.errors import Refused
+from hocket.model.launchers import Launcher, find_launchers
+from hocket.model.spec import JobSpec
+
+MOST_SCRIPT_BYTES = 1 << 16
+
+_OTHER_INTERPRETER = re.compile(r"#!(?!.*sh\b)")
+_USES_LOCAL_RANK = re.compile(r"LOCAL_RANK|^\s*(from|import) (accelerate|transformers)\b", re.M)
+_USES_LIGHTNING = re.compile(r"^\s*(from|import) (pytorch_)?lightning\b", re.M)
+
+
+def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) -> JobSpec:
+    """Raises `Refused` if torchrun's own options would split the job."""
+
+    @cache
+    def read(name: str) -> str:
+        with suppress(OSError):
+            if (path := Path(spec.workdir or "", name)).is_file():
+                with path.open("rb") as file:
+                    return file.read(MOST_SCRIPT_BYTES).decode(errors="replace")
+        return ""
+
+    def read_shell_script(name: str) -> str:
+        text = read(name)
+        return (
+            "" if name.endswith(".py") or "\0" in text or _OTHER_INTERPRETER.match(text) else text
+        )
+
+    if spec.process_per == "accelerator":
+        return spec
+    if launchers := find_launchers(spec.command, read_shell_script):
+        _check_servers(spec, launchers, accelerators_per_server)
+        if find_launchers(spec.command):
+            return spec
+    else:
+        program = "\n".join(read(word) for word in spec.command if word.endswith(".py"))
+        needs_local_rank = _USES_LOCAL_RANK.search(program) and not _USES_LIGHTNING.search(program)
+        if spec.process_per == "auto" or not needs_local_rank:
+            return spec
+    # Without LOCAL_RANK, Accelerate and the Hugging Face Trainer take themselves to be alone.
+    return replace(spec, process_per="server", env={"LOCAL_RANK": "0"} | spec.env)
+
+
+def _check_servers(
+    spec: JobSpec, launchers: Sequence[Launcher], accelerators_per_server: Callable[[], int]
+) -> None:
+    """A script may choose among several launchers, so one that can fit is enough."""
+    fixed = [found for launcher in launchers if (found := launcher.fixed_servers())]
+    if len(fixed) < len(launchers):
+        return
+    servers = -(-spec.accelerators // accelerators_per_server())
+    if all(count != servers for count, _ in fixed):
+        raise Refused(
+            "impossible",
+            f"torchrun's {fixed[0][1]} does not fit a job on {servers} "
+            f"server{'s' * (servers > 1)}; leave it out, and Hocket will set it",
+        )

@@ -1,0 +1,114 @@
+"""Finds torchrun and `accelerate launch` in a command.
+
+Such a launcher starts a process for each accelerator itself, so it must be started once on each
+server. It counts only where it stands as a command: `train.py --launcher torchrun` has none. One
+that is missed here refuses to start: see `agent.environment`.
+"""
+
+import re
+import shlex
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from functools import lru_cache
+from itertools import groupby
+from typing import Literal, NamedTuple
+
+Kind = Literal["torchrun", "accelerate"]
+ReadScript = Callable[[str], str]  # from a path to the text of a shell script, or "" if it is none
+
+MOST_DEPTH = 4  # of scripts within scripts
+
+_SPELLINGS: dict[tuple[str, ...], Kind] = {
+    ("torchrun",): "torchrun",
+    ("-m", "torch.distributed.run"): "torchrun",
+    ("-m", "torch.distributed.launch"): "torchrun",
+    ("accelerate", "launch"): "accelerate",
+    ("accelerate-launch",): "accelerate",
+    ("-m", "accelerate.commands.launch"): "accelerate",
+}
+_SHELL = re.compile(r"(ba|da|z|k)?sh|source|\.")
+_WRAPPER = re.compile(
+    r"python[\d.]*|\$.*|env|exec|eval|time|timeout|nice|nohup|stdbuf|numactl|taskset|srun"
+    r"|uv|conda|mamba|micromamba|pixi|poetry|pipenv|pdm|docker|podman|apptainer|singularity"
+)
+_KEYWORDS = {"if", "then", "elif", "else", "while", "until", "do", "!", "{", "export", "local"}
+_SEPARATORS = "();|&\n"
+_SWITCHES = {"standalone", "m", "module", "no-python", "run-path", "use-env", "virtual-local-rank"}
+
+
+class Launcher(NamedTuple):
+    kind: Kind
+    arguments: Sequence[str]
+    is_direct: bool  # its arguments are the last words of the command itself, not of a script
+
+    def fixed_servers(self) -> tuple[int, str] | None:
+        """The number of servers that torchrun's options insist on, and the option that does."""
+        words = iter(self.arguments if self.kind == "torchrun" else ())
+        while (word := next(words, "")).startswith("-"):
+            name, has_value, value = word.lstrip("-").partition("=")
+            if name == "standalone":
+                return 1, word
+            if not has_value and name.replace("_", "-") not in _SWITCHES:
+                value = next(words, "")
+            if name == "nnodes" and re.fullmatch(r"[0-9]{1,9}", value):
+                return int(value), f"--nnodes={value}"
+        return None
+
+
+def find_launchers(command: Sequence[str], read: ReadScript | None = None) -> Sequence[Launcher]:
+    """With `read`, also in the scripts that the command names."""
+    return tuple(_in_words(command, read, 0)) if read else _in_command(tuple(command))
+
+
+@lru_cache(maxsize=8)  # one start asks several times, and a long `sh -c` is slow to split
+def _in_command(command: tuple[str, ...]) -> Sequence[Launcher]:
+    return find_launchers(command, lambda _: "")
+
+
+def _in_words(words: Sequence[str], read: ReadScript, depth: int) -> Iterator[Launcher]:
+    names = [word if "=" in word else word.rpartition("/")[2] for word in words]
+    is_wrapped = False  # the words of a wrapper's own cannot be told from its command
+    for at, name in enumerate(names):
+        for spelling, kind in _SPELLINGS.items():
+            if tuple(names[at : (end := at + len(spelling))]) == spelling:
+                yield Launcher(kind, words[end:], is_direct=depth == 0)
+                return
+        if _SHELL.fullmatch(name) and not (is_wrapped and name == "."):
+            yield from _in_script(_script_of(words[at + 1 :], read), read, depth)
+            return
+        if assignment := re.fullmatch(r"\w+=(.*)", name, re.DOTALL):  # as in RUN="torchrun ..."
+            yield from _in_script(assignment[1], read, depth)
+        elif _WRAPPER.fullmatch(name):
+            is_wrapped = True
+        elif "/" in words[at] and (script := read(words[at])):
+            yield from _in_script(script, read, depth)
+            return
+        elif name.endswith(".py") or words[at - 1] == "-m" or not (is_wrapped or name in _KEYWORDS):
+            return
+
+
+def _script_of(arguments: Sequence[str], read: ReadScript) -> str:
+    """What a shell with these arguments runs."""
+    is_inline = False
+    for before, word in zip(["", *arguments], arguments, strict=False):
+        if re.fullmatch(r"-[a-z]+", word):
+            is_inline |= "c" in word
+        elif not word.startswith("--") and not re.fullmatch(r"-[a-z]*o", before):
+            return word if is_inline else read(word)
+    return ""
+
+
+def _in_script(text: str, read: ReadScript, depth: int) -> Iterator[Launcher]:
+    if depth < MOST_DEPTH:
+        for is_separator, words in groupby(_split(text), lambda word: not word.strip(_SEPARATORS)):
+            if not is_separator:
+                yield from _in_words(list(words), read, depth + 1)
+
+
+def _split(text: str) -> Iterator[str]:
+    """As a shell would, near enough. A quote that is never closed ends it."""
+    text = re.sub(r"(^|[ \t])#[^\n]*", "", text, flags=re.MULTILINE).replace("\\\n", " ")
+    words = shlex.shlex(text, posix=True, punctuation_chars=_SEPARATORS)
+    words.whitespace, words.whitespace_split, words.commenters = " \t\r", True, ""
+    with suppress(ValueError):
+        yield from words

@@ -1,0 +1,93 @@
+import shlex
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from hocket.client import JobSpec, Refused
+from hocket.client.scripts import fit_to_launchers
+
+FILES = {
+    "run.sh": """#!/bin/bash
+# Don't run it twice.
+source venv/bin/activate  # it's needed
+CUDA_LAUNCH_BLOCKING=1 torchrun \\
+    --nproc-per-node 8 train.py "$@"
+""",
+    "outer.sh": "set -e\n. ./run.sh\n",
+    "variable.sh": 'export RUN="python -m torch.distributed.run --max-restarts 0"\n$RUN train.py',
+    "alone.sh": "torchrun --nproc-per-node=8 --nnodes 1 train.py",
+    "either.sh": "if [ $N = 1 ]; then torchrun --standalone a.py; else torchrun a.py; fi",
+    "talks.sh": "# torchrun is not used\necho run it with torchrun\nwhich torchrun\npython a.py",
+    "endless.sh": "sh endless.sh",
+    "tool": "#!/usr/bin/env python\ntorchrun = 1",
+    "trainer.py": "from transformers import Trainer",
+    "lit.py": "import lightning\nfrom transformers import AutoModel",
+}
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("scripts")
+    for name, text in FILES.items():
+        (folder / name).write_text(text)
+    return folder
+
+
+def fitted(folder: Path, command: str, accelerators: int = 16, **more: Any) -> JobSpec:
+    spec = JobSpec(tuple(shlex.split(command)), accelerators, workdir=str(folder), **more)
+    return fit_to_launchers(spec, lambda: 8)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "torchrun train.py --standalone",
+        "/opt/env/bin/torchrun --nnodes=2 --nproc_per_node 8 train.py",
+        "python3.12 -u -m torch.distributed.run train.py",
+        "accelerate launch train.py",
+        "env A=b/c conda run --no-capture-output -n ml torchrun train.py",
+        "apptainer exec --nv ml.sif bash -lc 'cd /work && exec accelerate launch train.py'",
+        "bash -euo pipefail run.sh",
+        "./run.sh --steps 3",
+        "sh -c 'cd .; ./outer.sh > log'",
+        "sh variable.sh",
+        "sh either.sh",
+    ],
+)
+def test_a_launcher_is_started_once_on_each_server(folder: Path, command: str) -> None:
+    assert fitted(folder, command).one_process_for_each() == "server"
+    overridden = fitted(folder, command, process_per="accelerator")
+    assert overridden.one_process_for_each() == "accelerator"
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "python train.py --launcher torchrun",
+        "python -m train --launcher torchrun",
+        "train --launcher torchrun",
+        "accelerate env",
+        "python trainer.py",
+        "sh talks.sh",
+        "sh endless.sh",
+        "sh missing.sh",
+        """sh -c 'echo "never closed'""",
+        "./tool",
+    ],
+)
+def test_any_other_command_is_started_for_each_accelerator(folder: Path, command: str) -> None:
+    spec = fitted(folder, command)
+    assert (spec.one_process_for_each(), spec.env) == ("accelerator", {})
+
+
+@pytest.mark.parametrize("command", ["torchrun --standalone train.py", "sh alone.sh"])
+def test_options_that_would_split_the_job_are_refused(folder: Path, command: str) -> None:
+    with pytest.raises(Refused, match="does not fit a job on 2 servers"):
+        fitted(folder, command)
+    assert fitted(folder, command, accelerators=4).one_process_for_each() == "server"
+
+
+def test_a_lone_process_gets_a_local_rank_only_if_it_needs_one(folder: Path) -> None:
+    assert fitted(folder, "python trainer.py", process_per="server").env == {"LOCAL_RANK": "0"}
+    assert fitted(folder, "python lit.py", process_per="server").env == {}
