@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Sequence
 from importlib import import_module
+from keyword import iskeyword
 
 import typer
 
@@ -41,7 +42,10 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "doctor": ["doctor"],
     },
     "Try it on one machine": {"lab": ["demo", "up", "down"]},
-    "Simulate": {"simulate": ["workload", "simulate", "compare", "score"]},
+    "Simulate": {
+        "import_log": ["import"],
+        "simulate": ["workload", "simulate", "compare", "score"],
+    },
 }
 ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours
 
@@ -66,7 +70,8 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
         context_settings={"help_option_names": ["-h", "--help"]},
     )
     for name, module, panel in asked_for or commands:
-        command = getattr(import_module(f"hocket.cli.{module}"), name.replace("-", "_"))
+        function = f"{name}_" if iskeyword(name) else name.replace("-", "_")
+        command = getattr(import_module(f"hocket.cli.{module}"), function)
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, no_args_is_help=True, rich_help_panel=panel)
         else:

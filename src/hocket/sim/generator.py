@@ -1,35 +1,22 @@
 """Seeded, uneven workloads: a few recipes and tenants are popular, and lengths have a long tail."""
 
 import math
-from collections.abc import Sequence
 from random import Random
-from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Pattern
+from hocket.sim import habits
+from hocket.sim.habits import Traffic
 from hocket.sim.presets import Preset
 from hocket.sim.workload import Change, Checkpoint, Declared, JobSpec, Workload
 
-T = TypeVar("T")
-
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
-LOOP_MS = (200.0, 2000.0)
-COMM_FRACTION = (0.3, 0.6)
-RECIPES = 12
 SPREAD_IN_RECIPE = 0.02
 LONGEST_OVER_MEDIAN = 12
 LARGEST_IN_SWEEP = 64
 TENANTS = [f"team{number:02}" for number in range(30)]
-
-
-class _Recipe(NamedTuple):
-    iteration_ms: float
-    comm_fraction: float
-    gbps: float
-    pattern: Pattern
 
 
 def generate(preset: Preset, seed: int = 0) -> Workload:
@@ -43,7 +30,8 @@ def generate(preset: Preset, seed: int = 0) -> Workload:
         hash_known=preset.hash_known,
     )
     from_s, to_s = preset.warm_up_h * HOUR_S, (preset.warm_up_h + preset.measured_h) * HOUR_S
-    users = _Users(preset, cluster, Random(seed))
+    random = Random(seed)
+    users = _Users(preset, cluster, random)
     jobs: list[JobSpec] = []
     room = preset.load * cluster.accelerators
     while room > 0:
@@ -56,8 +44,11 @@ def generate(preset: Preset, seed: int = 0) -> Workload:
             jobs.append(job)
             work_s -= job.accelerators * job.iterations * job.iteration_ms / 1000
     jobs.sort(key=lambda job: job.submit_s)
-    named = tuple(replace(job, name=f"job{number:05}") for number, job in enumerate(jobs))
-    return Workload(cluster, named, from_s, to_s)
+    jobs = [replace(job, name=f"job{number:05}") for number, job in enumerate(jobs)]
+    if preset.recipes:
+        jobs = habits.with_recipes(jobs, random)
+    jobs = habits.with_checkpoints(jobs, cluster, preset.stoppable_share, random)
+    return Workload(cluster, tuple(jobs), from_s, to_s)
 
 
 class _Users:
@@ -67,7 +58,7 @@ class _Users:
         self._random = random
         most = max(cluster.accelerators // 2, min(preset.sizes))
         self._sizes = {size: weight for size, weight in preset.sizes.items() if size <= most}
-        self._recipes = [self._fresh_recipe() for _ in range(RECIPES)]
+        self._models = [self._fresh_traffic() for _ in range(habits.POPULAR_MODELS)]
 
     def submission(self, before_s: float) -> list[JobSpec]:
         """One job, or a sweep: one tenant's copies of a job, some of them stopped early."""
@@ -88,9 +79,9 @@ class _Users:
         [accelerators] = random.choices(list(self._sizes), list(self._sizes.values()))
         servers = self._cluster.servers_for(accelerators)
         popular = self._chance(preset.recipe_share)
-        recipe = self._popular(self._recipes) if popular else self._fresh_recipe()
-        pattern, stages = _layout(recipe.pattern, servers)
-        iteration_ms = self._near(recipe.iteration_ms)
+        traffic = habits.popular(random, self._models) if popular else self._fresh_traffic()
+        pattern, stages = habits.layout(traffic.pattern, servers, 4 if servers >= 16 else 2)
+        iteration_ms = self._near(traffic.iteration_ms)
         meant_s = preset.median_h * HOUR_S * min(random.lognormvariate(0, 1), LONGEST_OVER_MEDIAN)
         length_s = random.uniform(20, 600) if self._chance(preset.dying_share) else meant_s
         limit_s = math.ceil(meant_s * random.uniform(*preset.limit_factor) / HOUR_S) * HOUR_S
@@ -100,30 +91,24 @@ class _Users:
             accelerators=accelerators,
             iterations=math.ceil(length_s * 1000 / iteration_ms),
             iteration_ms=iteration_ms,
-            comm_fraction=recipe.comm_fraction,
-            gbps=recipe.gbps,
+            comm_fraction=traffic.comm_fraction,
+            gbps=traffic.gbps,
             pattern=pattern,
             stages=stages,
             jitter=round(random.uniform(*preset.jitter), 3),
             time_limit_s=None if self._chance(preset.no_limit_share) else limit_s,
-            declared=self._declared(recipe),
+            declared=self._declared(traffic),
+            pattern_declared=preset.pattern_declared,
             priority=int(self._chance(preset.urgent_share)),
-            tenant=self._popular(TENANTS),
+            tenant=habits.popular(random, TENANTS),
         )
         return self._restless(job) if preset.restless else job
 
-    def _fresh_recipe(self) -> _Recipe:
-        preset, random = self._preset, self._random
-        patterns: list[Pattern] = ["ring", "grid", "all_to_all"]
-        shares = [preset.grid_share, preset.all_to_all_share]
-        return _Recipe(
-            iteration_ms=math.exp(random.uniform(*map(math.log, LOOP_MS))),
-            comm_fraction=round(random.uniform(*COMM_FRACTION), 2),
-            gbps=round(random.uniform(*preset.gbps)),
-            pattern=random.choices(patterns, [1 - sum(shares), *shares])[0],
-        )
+    def _fresh_traffic(self) -> Traffic:
+        preset = self._preset
+        return Traffic.draw(self._random, preset.gbps, preset.grid_share, preset.all_to_all_share)
 
-    def _declared(self, truth: _Recipe) -> Declared | None:
+    def _declared(self, truth: Traffic) -> Declared | None:
         luck = self._random.random()
         if luck < self._preset.no_profile_share:
             return None
@@ -154,21 +139,9 @@ class _Users:
                 return moment_s
 
     def _near(self, iteration_ms: float) -> float:
-        shortest_ms, longest_ms = LOOP_MS
+        shortest_ms, longest_ms = habits.LOOP_MS
         drawn_ms = iteration_ms * self._random.gauss(1, SPREAD_IN_RECIPE)
         return round(min(max(drawn_ms, shortest_ms), longest_ms), 1)
 
-    def _popular(self, options: Sequence[T]) -> T:
-        """Zipf's law: the second is half as likely as the first, the third a third, and so on."""
-        return self._random.choices(options, [1 / (rank + 1) for rank in range(len(options))])[0]
-
     def _chance(self, probability: float) -> bool:
         return self._random.random() < probability
-
-
-def _layout(pattern: Pattern, servers: int) -> tuple[Pattern, int]:
-    """Only jobs of some size are laid out as anything but a ring."""
-    stages = 4 if servers >= 16 else 2
-    if servers < 4 or (pattern == "grid" and servers % stages):
-        return "ring", 1
-    return pattern, stages if pattern == "grid" else 1

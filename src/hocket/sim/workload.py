@@ -16,6 +16,8 @@ from hocket.sim.json_lines import bad_line, read_lines, write_lines
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.files import BadFile, bad_field, read_toml
 
+ASSUMPTIONS_FILE = "assumptions.txt"  # beside an imported workload
+
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 LoopMs = Annotated[float, Meta(ge=0.001, le=1e9)]
 Share = Annotated[float, Meta(ge=0, le=1)]

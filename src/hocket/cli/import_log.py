@@ -1,0 +1,100 @@
+"""The command that makes a workload from a site's own job log."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from hocket.cli.output import note, print_fields
+from hocket.model.cluster import Routing
+from hocket.sim.importing import LogFormat
+from hocket.sim.importing.assumptions import Assumptions
+
+_USUAL = Assumptions()
+_LOG, _FABRIC, _JOBS = "The log", "The fabric", "The jobs"
+
+
+def _option(panel: str, text: str, least: float | None = None, most: float | None = None) -> object:
+    return typer.Option(help=text, min=least, max=most, rich_help_panel=panel)
+
+
+def import_(
+    log: Annotated[
+        Path, typer.Argument(help="sacct output, an SWF file or a CSV; may be gzipped.")
+    ],
+    out: Annotated[Path, typer.Option(help="A folder for cluster.toml and jobs.jsonl.")],
+    log_format: Annotated[
+        LogFormat | None,
+        typer.Option("--format", help="Guessed if left out.", rich_help_panel=_LOG),
+    ] = None,
+    column: Annotated[
+        list[str] | None, _option(_LOG, "FIELD=HEADER: a CSV's own name for a column. Repeat it.")
+    ] = None,
+    from_day: Annotated[float, _option(_LOG, "Counted from its first job.", 0)] = _USUAL.from_day,
+    days: Annotated[float, _option(_LOG, "How many to take.", 0, 3650)] = _USUAL.days,
+    scale: Annotated[
+        float, _option(_LOG, "Accelerators for each one, or each processor, in it.", 1e-6, 1e6)
+    ] = _USUAL.scale,
+    time_limits: Annotated[bool, _option(_LOG, "Whether to keep its time limits.")] = True,
+    cluster: Annotated[
+        Path | None, _option(_FABRIC, "Your cluster file, in place of the options below.")
+    ] = None,
+    load: Annotated[
+        float, _option(_FABRIC, "Work offered over capacity, which sets the racks.", 0.01, 100)
+    ] = _USUAL.load,
+    servers_per_rack: Annotated[
+        int, _option(_FABRIC, "Or per pod: those under one set of thin links.", 1, 10_000)
+    ] = _USUAL.servers_per_rack,
+    spines: Annotated[int, _option(_FABRIC, "Links up from each rack.", 1, 256)] = _USUAL.spines,
+    oversubscription: Annotated[
+        float, _option(_FABRIC, "A rack's servers' speed over its links'.", 0.01, 1e6)
+    ] = _USUAL.oversubscription,
+    server_gbps: Annotated[
+        float, _option(_FABRIC, "Each server's speed.", 1, 1e6)
+    ] = _USUAL.server_gbps,
+    routing: Annotated[Routing, _option(_FABRIC, "How flows find a spine.")] = _USUAL.routing,
+    grid_share: Annotated[
+        float, _option(_JOBS, "Of recipes, those with pipeline stages.", 0, 1)
+    ] = _USUAL.grid_share,
+    all_to_all_share: Annotated[
+        float, _option(_JOBS, "Of recipes, those that send all-to-all.", 0, 1)
+    ] = _USUAL.all_to_all_share,
+    stoppable_share: Annotated[
+        float, _option(_JOBS, "Of jobs, those that checkpoint when signalled.", 0, 1)
+    ] = _USUAL.stoppable_share,
+    seed: Annotated[int, _option(_JOBS, "Another seed assumes other traffic.", 0)] = _USUAL.seed,
+) -> None:
+    """Make a workload from your own job log, and say what had to be assumed."""
+    from hocket.sim.importing.formats import CSV_COLUMNS, read_log
+    from hocket.sim.importing.importer import import_log
+    from hocket.sim.workload import ASSUMPTIONS_FILE, save_workload
+    from hocket.site.cluster_file import load_cluster
+
+    columns = dict(pair.partition("=")[::2] for pair in column or ())
+    if unknown := set(columns).difference(CSV_COLUMNS):
+        raise typer.BadParameter(f"{min(unknown)} is no field; there are {', '.join(CSV_COLUMNS)}")
+    if grid_share + all_to_all_share > 1:
+        raise typer.BadParameter("the shares of grids and all-to-alls add up to more than 1")
+    assumed = Assumptions(
+        from_day=from_day,
+        days=days,
+        scale=scale,
+        time_limits=time_limits,
+        cluster=load_cluster(cluster) if cluster else None,
+        load=load,
+        servers_per_rack=servers_per_rack,
+        spines=spines,
+        oversubscription=oversubscription,
+        server_gbps=server_gbps,
+        routing=routing,
+        grid_share=grid_share,
+        all_to_all_share=all_to_all_share,
+        stoppable_share=stoppable_share,
+        seed=seed,
+    )
+    workload, notes = import_log(read_log(log, log_format, columns), assumed)
+    save_workload(workload, out)
+    text = "".join(f"{subject}: {said}.\n" for subject, said in notes.items())
+    (out / ASSUMPTIONS_FILE).write_text(text, encoding="utf-8")
+    print_fields(notes)
+    note(f"Wrote the workload to {out}. Next: hocket compare {out}")

@@ -1,0 +1,90 @@
+"""What no job log records, drawn at random: traffic, checkpoint times, and how telling a recipe is.
+
+Generated and imported workloads both take these assumptions from here.
+"""
+
+import math
+import zlib
+from collections.abc import Sequence
+from random import Random
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Pattern
+from hocket.sim.workload import JobSpec
+
+T = TypeVar("T")
+
+LOOP_MS = (200.0, 2000.0)
+COMM_FRACTION = (0.3, 0.6)
+POPULAR_MODELS = 12
+ONE_OFF_SHARE = 0.2  # of jobs: their recipe is never seen again, though their traffic may be
+MISLEADING_SHARE = 0.05  # of jobs: they have the recipe of some unrelated job
+SAVE_S, SAVE_S_PER_DOUBLING, LOAD_OVER_SAVE = 30, 10, 3
+
+
+class Traffic(NamedTuple):
+    iteration_ms: float
+    comm_fraction: float
+    gbps: float
+    pattern: Pattern
+
+    @classmethod
+    def draw(
+        cls, random: Random, gbps: tuple[float, float], grid_share: float, all_to_all_share: float
+    ) -> "Traffic":
+        patterns: list[Pattern] = ["ring", "grid", "all_to_all"]
+        shares = [grid_share, all_to_all_share]
+        return cls(
+            iteration_ms=math.exp(random.uniform(*map(math.log, LOOP_MS))),
+            comm_fraction=round(random.uniform(*COMM_FRACTION), 2),
+            gbps=round(random.uniform(*gbps)),
+            pattern=random.choices(patterns, [1 - sum(shares), *shares])[0],
+        )
+
+
+def popular(random: Random, options: Sequence[T]) -> T:
+    """Zipf's law: the second is half as likely as the first, the third a third, and so on."""
+    return random.choices(options, [1 / (rank + 1) for rank in range(len(options))])[0]
+
+
+def layout(pattern: Pattern, servers: int, most_stages: int) -> tuple[Pattern, int]:
+    """The pattern and stages on so many servers. A job too small or too odd for it is a ring."""
+    if servers < 4 or pattern == "ring":
+        return "ring", 1
+    if pattern == "all_to_all":
+        return pattern, 1
+    stages = math.gcd(most_stages, servers)
+    return ("grid", stages // 2 if stages == servers else stages) if stages > 1 else ("ring", 1)
+
+
+def with_recipes(jobs: Sequence[JobSpec], random: Random) -> list[JobSpec]:
+    """A job that has no recipe gets one from its traffic. Then a few recipes are made to lie."""
+    recipes = [job.recipe or _recipe(job, random) for job in jobs]
+    return [
+        replace(job, recipe=random.choice(recipes) if random.random() < MISLEADING_SHARE else own)
+        for job, own in zip(jobs, recipes, strict=True)
+    ]
+
+
+def with_checkpoints(
+    jobs: Sequence[JobSpec], cluster: Cluster, share: float, random: Random
+) -> list[JobSpec]:
+    """This share of the jobs can be stopped. Larger ones take longer to save and to load."""
+
+    def stoppable(job: JobSpec) -> JobSpec:
+        usual_s = SAVE_S + SAVE_S_PER_DOUBLING * math.log2(cluster.servers_for(job.accelerators))
+        save_s, load_s = (
+            round(usual_s * k * random.uniform(0.5, 1.5)) for k in (1, LOAD_OVER_SAVE)
+        )
+        return replace(job, save_s=save_s, load_s=load_s)
+
+    return [stoppable(job) if random.random() < share else job for job in jobs]
+
+
+def _recipe(job: JobSpec, random: Random) -> str:
+    one_off = random.random() < ONE_OFF_SHARE
+    source = job.name if one_off else f"{job.comm_fraction} {job.gbps} {job.pattern}"
+    return f"{zlib.crc32(source.encode()):08x}"

@@ -1,0 +1,25 @@
+"""What an import assumes where a log is silent. Each is an option of `hocket import`."""
+
+from msgspec import Struct
+
+from hocket.model.cluster import Cluster, Routing
+
+
+class Assumptions(Struct, frozen=True):
+    from_day: float = 0.0  # counted from the log's first submission
+    days: float = 14.0  # at most; the first seventh is not measured
+    scale: float = 1.0  # accelerators for each that the log counts
+    time_limits: bool = True  # false: leave out those that the log has
+
+    cluster: Cluster | None = None  # the site's own, in place of the next six
+    load: float = 1.05  # work offered over capacity, which sets the number of racks
+    servers_per_rack: int = 25
+    spines: int = 8
+    oversubscription: float = 4.0
+    server_gbps: float = 400.0
+    routing: Routing = "hashed"
+
+    grid_share: float = 0.3  # of the recipes
+    all_to_all_share: float = 0.15
+    stoppable_share: float = 0.7  # of the jobs
+    seed: int = 0

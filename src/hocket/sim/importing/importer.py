@@ -1,0 +1,175 @@
+"""From a log's jobs to a workload, with a sentence for each thing that had to be assumed."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from random import Random
+from typing import NamedTuple
+
+from hocket.model.cluster import Cluster
+from hocket.model.errors import HocketError
+from hocket.sim import habits
+from hocket.sim.habits import Traffic
+from hocket.sim.importing.assumptions import Assumptions
+from hocket.sim.importing.formats import Log, LoggedJob
+from hocket.sim.workload import JobSpec, Workload
+
+DAY_S = 86_400
+WARM_UP_SHARE = 1 / 7
+USUAL_WIDTH = 8  # accelerators in a server
+RATE = (0.35, 0.8)  # of a server's speed
+POPULAR_SHARE = 0.7  # of the recipes: they train one of a few popular models
+STAGES = (2, 4, 8)
+
+
+class Imported(NamedTuple):
+    workload: Workload
+    notes: dict[str, str]  # by subject: what the log gave, and what was assumed
+
+
+def import_log(log: Log, assumed: Assumptions) -> Imported:
+    width = assumed.cluster.accelerators_per_server if assumed.cluster else USUAL_WIDTH
+    scale = assumed.scale * (width if log.unit == "server" else 1)
+    logged, to_s = _period(log.jobs, assumed)
+    sized = [job._replace(accelerators=_size(job.accelerators * scale, width)) for job in logged]
+    rounded = sum(
+        a.accelerators != b.accelerators * scale for a, b in zip(sized, logged, strict=True)
+    )
+    cluster = assumed.cluster or _cluster_for(sized, to_s, assumed)
+    fitting = [job for job in sized if job.accelerators <= cluster.accelerators]
+    if not fitting:
+        raise HocketError(f"no job fits the cluster's {cluster.accelerators:,} accelerators")
+
+    random = Random(assumed.seed)
+    jobs = habits.with_recipes(list(_with_traffic(fitting, cluster, assumed, random)), random)
+    jobs = habits.with_checkpoints(jobs, cluster, assumed.stoppable_share, random)
+    workload = Workload(cluster, tuple(jobs), to_s * WARM_UP_SHARE, to_s)
+    left_out = log.skipped + Counter({"were larger than the cluster": len(sized) - len(fitting)})
+    notes = {
+        "jobs": _jobs_note(workload, assumed),
+        "left out": ", ".join(f"{count:,} that {why}" for why, count in left_out.items()),
+        "sizes": f"each {log.unit} in the log is taken as {scale:g} of the accelerators, {width} to"
+        f" a server; {rounded:,} jobs were rounded up to whole accelerators or servers",
+        "fabric": _fabric_note(cluster, _load(fitting, cluster.accelerators, to_s), assumed),
+        **_habit_notes(fitting, cluster, assumed),
+    }
+    return Imported(workload, {subject: note for subject, note in notes.items() if note})
+
+
+def _period(jobs: Sequence[LoggedJob], assumed: Assumptions) -> tuple[list[LoggedJob], float]:
+    """Its jobs and its length. Earlier jobs that had not ended arrive at 0, with what was left."""
+    begin_s = jobs[0].submit_s + assumed.from_day * DAY_S
+    length_s = min(assumed.days * DAY_S, jobs[-1].submit_s - begin_s)
+    chosen = []
+    for job in jobs:
+        left_s = min(job.run_s, job.submit_s + (job.wait_s or 0) + job.run_s - begin_s)
+        if left_s > 0 and job.submit_s - begin_s <= length_s:
+            limit_s = job.time_limit_s and max(job.time_limit_s - (job.run_s - left_s), 1.0)
+            submit_s = max(0.0, job.submit_s - begin_s)
+            chosen.append(job._replace(submit_s=submit_s, run_s=left_s, time_limit_s=limit_s))
+    if length_s <= 0 or not chosen:
+        days = (jobs[-1].submit_s - jobs[0].submit_s) / DAY_S
+        raise HocketError(f"no job arrives in that period; the log spans {days:.1f} days")
+    return chosen, length_s
+
+
+def _size(accelerators: float, width: int) -> int:
+    return (
+        math.ceil(accelerators / width) * width if accelerators > width else math.ceil(accelerators)
+    )
+
+
+def _load(jobs: Sequence[LoggedJob], accelerators: int, to_s: float) -> float:
+    """The work that the jobs would do in the period if none had to wait, over the capacity."""
+    work_s = sum(job.accelerators * min(job.run_s, to_s - job.submit_s) for job in jobs)
+    return work_s / (accelerators * to_s)
+
+
+def _cluster_for(jobs: Sequence[LoggedJob], to_s: float, assumed: Assumptions) -> Cluster:
+    racks = _load(jobs, assumed.servers_per_rack * USUAL_WIDTH, to_s) / assumed.load
+    return Cluster.regular(
+        max(1, round(racks)),
+        assumed.servers_per_rack,
+        spines=assumed.spines,
+        oversubscription=assumed.oversubscription,
+        server_gbps=assumed.server_gbps,
+        routing=assumed.routing,
+        hash_known=False,
+    )
+
+
+def _with_traffic(
+    jobs: Sequence[LoggedJob], cluster: Cluster, assumed: Assumptions, random: Random
+) -> Iterator[JobSpec]:
+    """Jobs send alike if they share an owner and a name or, unnamed, a size and a time limit."""
+
+    def fresh() -> tuple[Traffic, int]:
+        gbps = RATE[0] * cluster.server_gbps, RATE[1] * cluster.server_gbps
+        traffic = Traffic.draw(random, gbps, assumed.grid_share, assumed.all_to_all_share)
+        return traffic, random.choice(STAGES)
+
+    models = [fresh() for _ in range(habits.POPULAR_MODELS)]
+    known: dict[object, tuple[Traffic, int]] = {}
+    for number, job in enumerate(jobs):
+        owner = job.user or job.tenant
+        kind = owner, job.recipe or (job.accelerators, job.time_limit_s)
+        if kind not in known:
+            common = random.random() < POPULAR_SHARE
+            known[kind] = habits.popular(random, models) if common else fresh()
+        traffic, most_stages = known[kind]
+        servers, loop_ms = cluster.servers_for(int(job.accelerators)), round(traffic.iteration_ms)
+        pattern, stages = habits.layout(traffic.pattern, servers, most_stages)
+        yield JobSpec(
+            name=f"job{number:05}",
+            submit_s=job.submit_s,
+            accelerators=int(job.accelerators),
+            iterations=math.ceil(job.run_s * 1000 / loop_ms),
+            iteration_ms=loop_ms,
+            comm_fraction=traffic.comm_fraction,
+            gbps=traffic.gbps,
+            pattern=pattern,
+            stages=stages,
+            time_limit_s=job.time_limit_s if assumed.time_limits else None,
+            declared=None,
+            pattern_declared=False,
+            recipe=f"{owner}/{job.recipe}" if job.recipe else None,
+            tenant=job.tenant or job.user or "default",
+        )
+
+
+def _jobs_note(workload: Workload, assumed: Assumptions) -> str:
+    limited = sum(job.time_limit_s is not None for job in workload.jobs)
+    return (
+        f"{len(workload.jobs):,} from day {assumed.from_day:g} of the log to day"
+        f" {assumed.from_day + workload.to_s / DAY_S:.4g}, {limited:,} with a time limit. Their run"
+        " times are taken as those on a network that holds nothing back"
+    )
+
+
+def _fabric_note(cluster: Cluster, load: float, assumed: Assumptions) -> str:
+    offered = f"offered {load:.0%} of the work that it can do"
+    if assumed.cluster:
+        return f"your cluster file's {cluster.servers:,} servers, {offered}"
+    return (
+        f"assumed: {cluster.racks} racks of {assumed.servers_per_rack} servers at"
+        f" {cluster.server_gbps:g} Gbit/s, {assumed.oversubscription:g} to 1 over {cluster.spines}"
+        f" spines, {cluster.routing}, {offered}. Give your own with --cluster"
+    )
+
+
+def _habit_notes(
+    jobs: Sequence[LoggedJob], cluster: Cluster, assumed: Assumptions
+) -> dict[str, str]:
+    loops = "loops of {:g} to {:g} ms".format(*habits.LOOP_MS)
+    bursts = "bursts of {:.0%} to {:.0%} of a loop".format(*habits.COMM_FRACTION)
+    rates = "{:g} to {:g} Gbit/s".format(*(share * cluster.server_gbps for share in RATE))
+    named = sum(bool(job.recipe) for job in jobs)
+    return {
+        "traffic": f"assumed: {loops}, {bursts} at {rates}; {assumed.grid_share:.0%} of recipes"
+        f" are grids and {assumed.all_to_all_share:.0%} all-to-all. The scheduler is not told",
+        "recipes": f"assumed: jobs send alike if they share an owner and a name ({named:,} have"
+        f" one), or else a size and a time limit; {habits.MISLEADING_SHARE:.0%} of recipes mislead",
+        "checkpoints": f"assumed: {assumed.stoppable_share:.0%} of jobs can be stopped, saving in"
+        f" about {habits.SAVE_S} s, {habits.SAVE_S_PER_DOUBLING} s more for each doubling of their"
+        f" servers, and loading in {habits.LOAD_OVER_SAVE} times that",
+    }
