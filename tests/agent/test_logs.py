@@ -67,10 +67,10 @@ def test_only_new_sound_loops_of_the_newest_plan_are_reported(tmp_path: Path) ->
         memory = bytearray(CHANNEL_BYTES)
         for each in (
             loop,
-            loop._replace(number=254, version=1),
-            loop._replace(number=255, compute_ms=50),
-            loop._replace(number=257, compute_ms=60, burst_ms=30),
-            loop._replace(number=258, burst_ms=math.nan),
+            loop._replace(number=255, version=1),
+            loop._replace(number=257, compute_ms=50),
+            loop._replace(number=258, compute_ms=60, burst_ms=30),
+            loop._replace(number=259, burst_ms=math.nan),
         ):
             write_loop(ring_of(memory), each)
         channel.write(memory)

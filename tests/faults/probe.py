@@ -16,6 +16,7 @@ import time
 from typing import Any, NoReturn
 
 from hocket.gate import Gate
+from hocket.gate.channel import RINGS
 from tests.faults.clock import SteppedClock
 
 BURST_SHARE = 0.4
@@ -45,7 +46,7 @@ class Probe:
         signal.signal(signal.SIGTERM, lambda number, _: self._exit(128 + number))
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
         if self._order.get("claims"):
-            os.environ["LOCAL_RANK"] = "1"  # so that its gate leaves reporting to another process
+            os.environ["LOCAL_RANK"] = str(RINGS)  # a gate with no ring reports nothing
         if self._rank or not self._order.get("uneven"):
             self._loop()
         self._exit(int(self._attempt <= self._order.get("failures", 0)))

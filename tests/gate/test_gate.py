@@ -180,7 +180,7 @@ def test_a_loop_that_is_half_written_or_not_finite_is_ignored() -> None:
         return bytes(channel[RING_OFFSET:][:LOOP_BYTES])
 
     old = Loop(0, 1, 1.8e12, 50.1, 9.2, 40.3, 0.1, 0, 7)
-    new = Loop(256, 2, 1.8e12 + 25_600, 50.2, 9.1, 40.4, 0.2, 1, 8)
+    new = Loop(128, 2, 1.8e12 + 25_600, 50.2, 9.1, 40.4, 0.2, 1, 8)
     assert unpack_loop(record(new)) == new
     for cut in range(8, LOOP_BYTES, 8):
         assert unpack_loop(record(new)[:cut] + record(old)[cut:]) is None

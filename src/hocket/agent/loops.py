@@ -14,7 +14,9 @@ from hocket.agent.events import RankId
 from hocket.gate.channel import (
     CHANNEL_BYTES,
     LOOP_BYTES,
+    RING_BYTES,
     RING_OFFSET,
+    RINGS,
     TIMING_BYTES,
     Loop,
     Timing,
@@ -23,9 +25,11 @@ from hocket.gate.channel import (
     unpack_timing,
 )
 from hocket.model.job import Report
-from hocket.model.messages import Launch, Measurement
+from hocket.model.messages import MAX_LOOPS, Launch, Measurement
 
 _LARGEST = 1e15
+_MOST_BEHIND = 2  # loops; a process further behind has stopped passing through its gate
+_EMPTY_RING = bytes(RING_BYTES)
 
 
 def timing_of(launch: Launch) -> Timing:
@@ -45,18 +49,44 @@ def read_version(channel: int) -> int:
 
 
 class LoopReader:
+    """A server's loops, each as its slowest process made it."""
+
     def __init__(self, channel: int) -> None:
         self._channel = channel
-        self._seen = bytes(CHANNEL_BYTES)
+        self._seen: dict[int, bytes] = {}  # by ring, for those in use
+        self._latest: dict[int, int] = {}  # by ring, the number of its latest loop
+        self._incomplete: dict[int, Loop] = {}
 
     def new_loops(self) -> list[Loop]:
-        """Oldest first. A gate's first loop is left out, since it includes the job's start-up."""
-        seen, self._seen = self._seen, os.pread(self._channel, CHANNEL_BYTES, 0)
-        places = (
-            slice(at, at + LOOP_BYTES) for at in range(RING_OFFSET, CHANNEL_BYTES, LOOP_BYTES)
-        )
-        loops = (unpack_loop(self._seen[at]) for at in places if self._seen[at] != seen[at])
+        """Oldest first. A loop waits until every process that keeps up has told of it."""
+        channel = os.pread(self._channel, CHANNEL_BYTES, 0)
+        for ring in range(RINGS):
+            start = RING_OFFSET + ring * RING_BYTES
+            for loop in self._read_ring(ring, channel[start : start + RING_BYTES]):
+                self._incomplete[loop.number] = _slower(self._incomplete.get(loop.number), loop)
+                self._latest[ring] = loop.number
+        head = max(self._latest.values(), default=0)
+        done = min((n for n in self._latest.values() if n >= head - _MOST_BEHIND), default=0)
+        loops = [self._incomplete[n] for n in sorted(self._incomplete) if n <= done]
+        self._incomplete = {n: loop for n, loop in self._incomplete.items() if done < n <= head}
+        return loops
+
+    def _read_ring(self, ring: int, now: bytes) -> list[Loop]:
+        """A gate's first loop is left out, since it includes the job's start-up."""
+        if now == (seen := self._seen.get(ring, _EMPTY_RING)):
+            return []
+        self._seen[ring] = now
+        places = (slice(at, at + LOOP_BYTES) for at in range(0, RING_BYTES, LOOP_BYTES))
+        loops = (unpack_loop(now[at]) for at in places if now[at] != seen[at])
         return sorted(loop for loop in loops if loop and loop.number and _is_sane(loop))
+
+
+def _slower(known: Loop | None, other: Loop) -> Loop:
+    """The process that was ready last waited for nobody. Only one may have counted the bytes."""
+    if known is None:
+        return other
+    slower = other if other.compute_ms > known.compute_ms else known
+    return slower._replace(sent_bytes=max(known.sent_bytes, other.sent_bytes))
 
 
 def _is_sane(loop: Loop) -> bool:
@@ -64,9 +94,13 @@ def _is_sane(loop: Loop) -> bool:
 
 
 def summarise(rank: RankId, loops: Sequence[Loop]) -> Measurement:
-    """Only the loops that ran under the same plan as the last."""
-    last = loops[-1]
-    loops = [loop for loop in loops if loop.version == last.version]
+    """Only the latest loops that follow each other, under one plan."""
+    last, loops = loops[-1], loops[-MAX_LOOPS:]
+    loops = [
+        loop
+        for number, loop in enumerate(loops, last.number + 1 - len(loops))
+        if (loop.number, loop.version) == (number, last.version)
+    ]
     compute_ms = fmean(loop.compute_ms for loop in loops)
     report = Report(
         loops=len(loops),
@@ -80,4 +114,13 @@ def summarise(rank: RankId, loops: Sequence[Loop]) -> Measurement:
         skips=sum(loop.skips for loop in loops),
         free_loops=sum(not loop.took_turn for loop in loops),
     )
-    return Measurement(rank.job, rank.attempt, last.version, report, last.began_ms / 1000)
+    return Measurement(
+        job=rank.job,
+        attempt=rank.attempt,
+        version=last.version,
+        report=report,
+        last_burst_s=last.began_ms / 1000,
+        first_loop=loops[0].number,
+        compute_ms=tuple(loop.compute_ms for loop in loops),
+        burst_ms=tuple(loop.burst_ms for loop in loops),
+    )

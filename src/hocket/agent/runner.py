@@ -63,7 +63,7 @@ class _Rank:
     name: RankId
     entry: Entry
     keeper: KeeperHandle | None = None
-    loops: LoopReader | None = None  # on the server of the job's rank 0
+    loops: LoopReader | None = None
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -157,8 +157,7 @@ class ProcessRunner:
             return
         write_timing(rank.keeper.channel, timing_of(launch))
         self._routes.follow(launch)
-        if launch.rank == 0 and rank.loops is None:
-            rank.loops = LoopReader(rank.keeper.channel)
+        rank.loops = rank.loops or LoopReader(rank.keeper.channel)
 
     async def _start(self, rank: _Rank, launch: Launch) -> None:
         log.info("Starting %s of user %s on slots %s.", rank.name, launch.user, list(launch.slots))

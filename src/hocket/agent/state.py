@@ -85,7 +85,7 @@ class AgentState:
         return [
             RankId(launch.job, launch.attempt)
             for launch in launches
-            if launch.rank == 0 and (all_of_them or len(launch.peers) > 1)
+            if all_of_them or len(launch.peers) > 1
         ]
 
     def handle(self, event: Event) -> list[Instruction]:

@@ -1,8 +1,8 @@
 """The shared memory between a server's agent and the gates of one job.
 
-The agent writes the timing in force at the front. One gate writes each finished loop into a ring
-behind it. Nobody takes a lock, so a paused or killed process can hold up nobody else. Each record
-ends in a checksum instead, and a reader that catches one half written ignores it.
+The agent writes the timing in force at the front. Each process's gate writes its finished loops
+into a ring of its own behind it. Nobody takes a lock, so a paused or killed process can hold up
+nobody else. Each record ends in a checksum instead, and a reader ignores one that is half written.
 """
 
 import math
@@ -49,11 +49,13 @@ _LOOP_WORDS = len(Loop._fields) + 1
 _WORD_BYTES = 8
 _FIRST_SUM = 1.0  # so that a record of zeros is not intact
 
-RING_LOOPS = 256
+RINGS = 8  # by local rank; further processes do not report
+RING_LOOPS = 128
 TIMING_BYTES = _TIMING.size + _CHECKSUM_BYTES
 RING_OFFSET = math.ceil(TIMING_BYTES / _WORD_BYTES) * _WORD_BYTES
 LOOP_BYTES = _LOOP_WORDS * _WORD_BYTES
-CHANNEL_BYTES = RING_OFFSET + RING_LOOPS * LOOP_BYTES
+RING_BYTES = RING_LOOPS * LOOP_BYTES
+CHANNEL_BYTES = RING_OFFSET + RINGS * RING_BYTES
 
 
 def pack_timing(timing: Timing) -> bytes:
@@ -65,8 +67,8 @@ def unpack_timing(record: bytes) -> Timing | None:
     return Timing(*_TIMING.unpack_from(record)) if intact else None
 
 
-def ring_of(channel: mmap.mmap | bytearray) -> "memoryview[float]":
-    return memoryview(channel)[RING_OFFSET:].cast("d")
+def ring_of(channel: mmap.mmap | bytearray, local_rank: int = 0) -> "memoryview[float]":
+    return memoryview(channel)[RING_OFFSET + local_rank * RING_BYTES :][:RING_BYTES].cast("d")
 
 
 def write_loop(ring: "memoryview[float]", loop: LoopFields) -> None:

@@ -21,6 +21,7 @@ from typing import Protocol, Self
 from hocket.gate.channel import (
     CHANNEL_BYTES,
     CHANNEL_VARIABLE,
+    RINGS,
     TIMING_BYTES,
     Loop,
     LoopFields,
@@ -52,8 +53,9 @@ class Gate:
         self.timing = Timing()  # in force for the latest burst
         self._clock = clock
         self._channel = _open_channel()
-        speaks_for_server = os.environ.get("LOCAL_RANK", "0") == "0"
-        self._ring = ring_of(self._channel) if self._channel and speaks_for_server else None
+        local_rank = os.environ.get("LOCAL_RANK", "0")
+        has_ring = local_rank.isdecimal() and int(local_rank) < RINGS
+        self._ring = ring_of(self._channel, int(local_rank)) if self._channel and has_ring else None
         self._timing_record = b""
         self._pacing = Pacing()
         self._finished: LoopFields | None = None

@@ -39,8 +39,10 @@ MAX_LOG_CHUNK_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_RANKS = 256  # in one status
+MAX_LOOPS = 128  # in one measurement
 
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
+LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(max_length=MAX_LOOPS)]
 
 
 class Peer(Struct, frozen=True, array_like=True, gc=False):
@@ -134,14 +136,22 @@ class Ping(Struct, frozen=True, tag=True):
     clock_error_ms: Annotated[float, Meta(ge=-1e15, le=1e15)] | None = None  # how far it is ahead
 
 
-class Measurement(Struct, frozen=True, gc=False):
-    """A job's loops since its last measurement. Only the server of its rank 0 sends these."""
+class Measurement(Struct, frozen=True, omit_defaults=True, gc=False):
+    """One server's loops of a job since its last measurement. Every server sends these."""
 
     job: Name
     attempt: Natural
     version: Natural
     report: Report
     last_burst_s: Annotated[float, Meta(ge=0, le=1e12)]  # the Unix time when the last burst began
+    rank: Natural = 0  # filled in by the replica, which knows the server
+    first_loop: Natural = 0  # the gate's number for it
+    compute_ms: LoopTimes = ()  # loop by loop from that one, if the job has a gate
+    burst_ms: LoopTimes = ()
+
+    @property
+    def last_loop(self) -> int:
+        return max(0, self.first_loop + len(self.burst_ms) - 1)
 
 
 class Telemetry(Struct, frozen=True, tag=True):

@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hocket.model.api import LoopSample
 from hocket.model.messages import Measurement
@@ -12,6 +12,7 @@ from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.peers import Measured, Peers
+from hocket.scheduler.slowest import Merger, ServerLoops
 
 SAMPLES_KEPT = 90
 SAMPLES_KEPT_IN_ONE_SERVER = 18  # as many minutes of them, since such jobs report less often
@@ -57,26 +58,31 @@ class Telemetry:
         self._mirror = mirror
         self._peers = peers
         self._measured = measured
-        self._unshared: dict[str, Measurement] = {}
+        self._mergers: dict[str, Merger] = {}
+        self._unshared: list[Measurement] = []
 
     def from_agent(self, server: int, measurements: Iterable[Measurement]) -> None:
         for measurement in measurements:
             job = self._job_of(measurement)
-            if job and job.placement.servers[0] == server and _plausible(measurement):
-                self._record(job, measurement)
-                self._unshared[job.id] = measurement
+            if job and server in job.placement.servers and _plausible(measurement):
+                self._unshared.append(_stamped(measurement, job, server))
+                self._merge(job, self._unshared[-1])
         if len(self._unshared) >= SHARED_AT_ONCE:
             self.share()
 
     def from_peer(self, measurements: Iterable[Measurement]) -> None:
         for measurement in measurements:
             if job := self._job_of(measurement):
-                self._record(job, measurement)
+                self._merge(job, measurement)
 
     def share(self) -> None:
         if self._unshared:
-            self._peers.broadcast(Measured(list(self._unshared.values())))
-            self._unshared.clear()
+            self._peers.broadcast(Measured(self._unshared))
+            self._unshared = []
+
+    def by_rank(self, job: str) -> dict[int, ServerLoops]:
+        """For a job that spans servers, how each of those that have reported is getting on."""
+        return merger.by_rank if (merger := self._mergers.get(job)) else {}
 
     def loss(self, job: str) -> float | None:
         """The share of a job's measured time that went to collisions and holds."""
@@ -84,9 +90,10 @@ class Telemetry:
         return track.lost_ms / track.seen_ms if track else None
 
     def changed(self, changes: Changes | None) -> None:
-        ended = changes.ended if changes else list(self.tracks)
+        ended = changes.ended if changes else [*self.tracks, *self._mergers]
         for job in ended:
             self.tracks.pop(job, None)
+            self._mergers.pop(job, None)
         for job in (*ended, *self._mirror.state.partly_gone):
             self.colliding.pop(job, None)
             self.holding.pop(job, None)
@@ -94,6 +101,16 @@ class Telemetry:
     def _job_of(self, measurement: Measurement) -> Job | None:
         job = self._mirror.state.jobs.get(measurement.job)
         return job if job and job.is_placed and job.attempt == measurement.attempt else None
+
+    def _merge(self, job: Job, measurement: Measurement) -> None:
+        if (servers := len(job.placement.servers)) == 1:
+            self._record(job, measurement)
+            return
+        if (merger := self._mergers.get(job.id)) is None:
+            merger = self._mergers[job.id] = Merger(servers)
+        for merged in merger.add(measurement):
+            if merged.report.loop_ms > 0:
+                self._record(job, merged)
 
     def _record(self, job: Job, measurement: Measurement) -> None:
         if (track := self.tracks.get(job.id)) is None:
@@ -107,7 +124,16 @@ class Telemetry:
             self._measured(job, measurement)
 
 
+def _stamped(measurement: Measurement, job: Job, server: int) -> Measurement:
+    """With its server's rank, and without the single loops if there is nothing to merge."""
+    servers = job.placement.servers
+    if len(servers) == 1:
+        return replace(measurement, rank=0, compute_ms=(), burst_ms=())
+    return replace(measurement, rank=servers.index(server))
+
+
 def _plausible(measurement: Measurement) -> bool:
     report = measurement.report
     bounded = all(0 <= value < _PLAUSIBLE for value in astuple(report))
-    return bounded and report.loops > 0 and report.compute_ms + report.burst_ms > 1e-6
+    paired = len(measurement.compute_ms) == len(measurement.burst_ms)
+    return bounded and paired and report.loops > 0 and report.compute_ms + report.burst_ms > 1e-6

@@ -23,11 +23,11 @@ def drains(scene: Scene) -> None:
     """Servers are drained as the leader dies, and undrained as the next does. Work is waiting."""
     servers = _some_servers(scene, DRAINED)
     try:
-        _set_as_the_leader_dies(scene, [partial(_drain, scene, one, True) for one in servers])
+        _set_as_the_leader_dies(scene, [partial(drain, scene, one, True) for one in servers])
         scene.faults.kill_agent(servers[0])
         _restart_everything(scene, scene.flood)
     finally:
-        _set_as_the_leader_dies(scene, [partial(_drain, scene, one, False) for one in servers])
+        _set_as_the_leader_dies(scene, [partial(drain, scene, one, False) for one in servers])
     _restart_everything(scene, partial(scene.refill, servers[1], 0))
 
 
@@ -71,10 +71,10 @@ def late_change(scene: Scene, delay: Literal["replica", "link"]) -> None:
     try:
         _all_at_once(
             scene,
-            partial(_drain, scene, server, False, follower),
+            partial(drain, scene, server, False, follower),
             partial(_set_quota, scene, tenant, TENANT_JOBS, follower),
         )
-        _drain(scene, server, True, first=0)
+        drain(scene, server, True, first=0)
         _set_quota(scene, tenant, QUOTA, first=0)
         rig.network.heal()
         faults.resume(rig.lab.replicas[follower])
@@ -83,7 +83,7 @@ def late_change(scene: Scene, delay: Literal["replica", "link"]) -> None:
         _want_more(scene, tenant)
         scene.flood()
     finally:
-        _drain(scene, server, False)
+        drain(scene, server, False)
 
 
 def revoked_agent(scene: Scene) -> None:
@@ -118,7 +118,7 @@ def _want_more(scene: Scene, tenant: str) -> None:
     scene.starts(first.key)
 
 
-def _drain(scene: Scene, server: int, drained: bool, first: int | None = None) -> None:
+def drain(scene: Scene, server: int, drained: bool, first: int | None = None) -> None:
     _confirmed(scene.rig.settings.drain(server, drained, first))
 
 

@@ -1,0 +1,83 @@
+"""A job's loops as its slowest server makes them, put together from all its servers' reports.
+
+A burst cannot begin until the last server is ready, and the others wait for it inside theirs. To
+one server that looks like a collision, or a long burst. So each loop is taken to have the longest
+compute and the shortest burst that any server measured in it. Means would not do: when servers
+take turns at being slow, the job is slower than any one of them.
+"""
+
+from dataclasses import dataclass, field
+from itertools import count
+
+from msgspec.structs import replace
+
+from hocket.model.messages import MAX_LOOPS, Measurement
+
+MOST_WAITING = 2  # reports of the first server, for which the other servers have yet to speak
+MOST_LOOPS_KEPT = 4 * MAX_LOOPS
+SMOOTHING = 0.2  # the weight of a server's latest report in its mean
+
+
+@dataclass(slots=True)
+class ServerLoops:
+    """How one server of a job is getting on."""
+
+    last_loop: int  # a gate tells of a loop when it reaches the next burst; 0 if it has no gate
+    last_burst_s: float
+    compute_ms: float  # a mean over its latest reports
+
+
+@dataclass(slots=True)
+class Merger:
+    """For one attempt of a job that spans servers."""
+
+    servers: int
+    by_rank: dict[int, ServerLoops] = field(default_factory=dict)
+    _waiting: list[Measurement] = field(default_factory=list)
+    _loops: dict[int, tuple[float, float, int]] = field(default_factory=dict)  # compute, burst, n
+
+    def add(self, measurement: Measurement) -> list[Measurement]:
+        """Returns those reports of the first server that are now complete, or can wait no more."""
+        self._note_progress(measurement)
+        if not measurement.burst_ms:
+            return [] if measurement.rank else [measurement]
+        loops = self._loops
+        for number, compute_ms, burst_ms in zip(
+            count(measurement.first_loop), measurement.compute_ms, measurement.burst_ms
+        ):
+            longest_ms, shortest_ms, servers = loops.get(number) or (compute_ms, burst_ms, 0)
+            loops[number] = max(longest_ms, compute_ms), min(shortest_ms, burst_ms), servers + 1
+        if measurement.rank == 0:
+            self._waiting.append(measurement)
+        ready = []
+        while self._waiting and (len(self._waiting) > MOST_WAITING or self._is_complete()):
+            ready.append(self._merged(self._waiting.pop(0)))
+        if len(loops) > MOST_LOOPS_KEPT:  # the first server is silent, or counts differently
+            loops.clear()
+        return ready
+
+    def _note_progress(self, measurement: Measurement) -> None:
+        compute_ms = measurement.report.compute_ms
+        if before := self.by_rank.get(measurement.rank):
+            compute_ms += (1 - SMOOTHING) * (before.compute_ms - compute_ms)
+        progress = ServerLoops(measurement.last_loop, measurement.last_burst_s, compute_ms)
+        self.by_rank[measurement.rank] = progress
+
+    def _is_complete(self) -> bool:
+        return self._loops.get(self._waiting[0].last_loop, (0, 0, 0))[2] >= self.servers
+
+    def _merged(self, first: Measurement) -> Measurement:
+        own = zip(count(first.first_loop), first.compute_ms, first.burst_ms)
+        loops = [self._loops.pop(number, (compute, burst, 1)) for number, compute, burst in own]
+        self._loops = {n: loop for n, loop in self._loops.items() if n > first.last_loop}
+        computes_ms, bursts_ms, _ = zip(*loops, strict=True)
+        compute_ms, burst_ms = sum(computes_ms) / len(loops), sum(bursts_ms) / len(loops)
+        report = replace(
+            first.report,
+            compute_ms=compute_ms,
+            compute_sd_ms=(sum((ms - compute_ms) ** 2 for ms in computes_ms) / len(loops)) ** 0.5,
+            burst_ms=burst_ms,
+            fastest_burst_ms=min(bursts_ms),
+            hold_ms=max(0.0, first.report.loop_ms - compute_ms - burst_ms),
+        )
+        return replace(first, report=report, compute_ms=(), burst_ms=())

@@ -1,0 +1,45 @@
+from msgspec.structs import replace
+
+from hocket.agent.events import RankId
+from hocket.agent.loops import summarise
+from hocket.gate import Loop
+from hocket.model.messages import Measurement
+from hocket.scheduler.slowest import MOST_LOOPS_KEPT, MOST_WAITING, Merger
+
+SLOWEST_MS, BURST_MS = 300.0, 100.0
+
+
+def measured(rank: int, first: int, computes_ms: list[float]) -> Measurement:
+    """A server that is ready early waits for the slowest inside its burst."""
+    loops = [
+        Loop(number, 1, 0, compute_ms, 0, SLOWEST_MS - compute_ms + BURST_MS, 0, 0, 7)
+        for number, compute_ms in enumerate(computes_ms, first)
+    ]
+    return replace(summarise(RankId("1", 1), loops), rank=rank)
+
+
+def test_servers_that_take_turns_at_being_slow_make_a_job_slower_than_any_of_them() -> None:
+    merger = Merger(servers=3)
+    assert merger.add(measured(0, 1, [300, 200, 200])) == []
+    assert merger.add(measured(1, 1, [200, 300, 200, 200])) == []
+    assert merger.add(measured(2, 1, [200, 200])) == []
+    (merged,) = merger.add(measured(2, 3, [300, 200]))
+    report = merged.report
+    assert (report.loops, report.compute_ms, report.compute_sd_ms) == (3, 300, 0)
+    assert (report.burst_ms, report.hold_ms, report.sent_bytes) == (BURST_MS, 0, 7)
+    assert [merger.by_rank[rank].last_loop for rank in range(3)] == [3, 4, 4]
+
+
+def test_a_silent_server_only_delays_the_others_reports() -> None:
+    merger = Merger(servers=3)
+    merged = []
+    for number in range(1, MOST_WAITING + 2):
+        merged += merger.add(measured(0, number, [200])) + merger.add(measured(1, number, [300]))
+    assert [each.report.compute_ms for each in merged] == [300]
+
+
+def test_loops_that_the_first_server_never_reports_are_not_kept_for_ever() -> None:
+    merger = Merger(servers=2)
+    for first in range(1, 3 * MOST_LOOPS_KEPT, 100):
+        assert merger.add(measured(1, first, [300] * 100)) == []
+    assert len(merger._loops) <= MOST_LOOPS_KEPT
