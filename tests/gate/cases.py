@@ -94,6 +94,8 @@ def build(case: str) -> nn.Module:
         mesh = hybrid_mesh if case == "fsdp_hybrid" else flat_mesh
         for module in (*net.layers, net):
             fully_shard(module, mesh=mesh)
+        if case == "fsdp_compiled":
+            return torch.compile(net, backend="aot_eager")
         return nn.Sequential(net) if case == "fsdp_inside" else net
     mode = "python_reducer" if case == "python_reducer" else True
     with torch._dynamo.config.patch(optimize_ddp=mode):
@@ -129,6 +131,9 @@ def train(case: str, model: nn.Module) -> list[torch.Tensor]:
     def backward() -> None:
         with torch.autocast(DEVICE, torch.bfloat16, enabled=case == "autocast"):
             loss = model(torch.randn(8, WIDTH, device=DEVICE, requires_grad=True)).square().sum()
+        if case == "no_grad_between":
+            with torch.no_grad():
+                model(torch.zeros(8, WIDTH, device=DEVICE))
         loss.backward()
 
     gradients = []

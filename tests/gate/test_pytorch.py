@@ -22,7 +22,7 @@ TIMED = [
     *("default", "bucket_view", "accumulate", "static_graph", "static_graph_two_dtypes"),
     *("unused_first_layer", "unused_last_layer", "sparse", "own_hook_before", "own_hook_after"),
     *("compiled", "reentrant_checkpoints", "uneven_inputs", "called_twice", "autocast"),
-    *("fsdp", "fsdp_hybrid", "fsdp_inside", "fsdp_accumulate"),
+    *("fsdp", "fsdp_hybrid", "fsdp_inside", "fsdp_accumulate", "fsdp_compiled", "no_grad_between"),
 ]
 FREE = {
     "not_parallel": "neither DistributedDataParallel nor FSDP2",

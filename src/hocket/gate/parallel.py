@@ -74,8 +74,11 @@ class Replicated(Parallel):
         return [each.register_post_accumulate_grad_hook(hook) for each in self._trained()]
 
     def will_send(self) -> bool:
-        """DDP decides in the forward pass, and leaves its decision in this flag."""
-        return any(model.require_forward_param_sync for model in self.modules())
+        """Outside `no_sync`, or if the latest forward pass was: that is where DDP decides."""
+        return any(
+            model.require_backward_grad_sync or model.require_forward_param_sync
+            for model in self.modules()
+        )
 
     def device(self) -> torch.device:
         return self._device
@@ -125,7 +128,7 @@ def find_parallel(model: object) -> Parallel:
         return Sharded(found)
     raise CannotTime(
         f"{type(model).__name__} is neither DistributedDataParallel nor FSDP2. "
-        "Call take_turns after the model is wrapped"
+        "Call take_turns after it is wrapped. If nothing wraps it, ranks may train SEPARATE COPIES"
     )
 
 
