@@ -6,6 +6,7 @@ A burst begins when the stream reaches DDP's first bucket. It needs PyTorch and 
 """
 
 import argparse
+import gc
 import json
 import os
 import tempfile
@@ -72,6 +73,7 @@ def run_arm(name: str, steps: int, timing: channel.Timing | None) -> dict[str, l
             bursts.append(mark())
         return allreduce_hook(group, bucket)
 
+    gc.collect()  # the model of the arm before
     with torch.device("cuda"):
         net, (inputs, targets) = MODELS[name]()
     model = DistributedDataParallel(net)
