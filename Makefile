@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo browser test lint format lock
+.PHONY: setup demo browser network-tools test lint format lock
 
 setup: .venv/ready .venv/compiled
 
@@ -20,7 +20,7 @@ setup: .venv/ready .venv/compiled
 	@$(BIN)/python -m hocket.planner.warm
 	@touch $@
 
-demo: setup
+demo: setup network-tools
 	$(BIN)/hocket demo
 
 FRAMEWORKS := accelerate==1.16.0 lightning==2.6.6 transformers==5.27.1
@@ -39,7 +39,13 @@ browser:
 		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends chromium; } >/dev/null; \
 	} || echo "There is no Chromium, so the dashboard's tests are skipped: sudo apt-get install chromium"
 
-test: lint .venv/torch browser
+# The lab's network needs iproute2, and steering needs nftables. Their tests are skipped without.
+network-tools:
+	@PATH="$$PATH:/usr/sbin:/sbin" sh -c 'command -v nft && command -v tc' >/dev/null || { \
+		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends iproute2 nftables; } >/dev/null; \
+	} || echo "The lab's network needs more: sudo apt-get install iproute2 nftables" >&2
+
+test: lint .venv/torch browser network-tools
 	$(BIN)/pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
 
 lint: setup

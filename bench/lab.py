@@ -73,9 +73,13 @@ def _draw_loops_ms(family_ms: float, draws: random.Random) -> list[float]:
             return loops_ms
 
 
+def open_lab(cluster: Cluster, policy: Policy) -> Lab:
+    return Lab(cluster, Path(tempfile.mkdtemp(prefix="hocket-bench-")), policy=policy)
+
+
 @contextmanager
 def open_trial(cluster: Cluster, policy: Policy) -> Iterator[Trial]:
-    with Lab(cluster, Path(tempfile.mkdtemp(prefix="hocket-bench-")), policy=policy) as lab:
+    with open_lab(cluster, policy) as lab:
         yield Trial(lab)
 
 

@@ -34,13 +34,15 @@ async def serve(orders: Orders) -> None:
     site, recorder = load_site(Path(orders.site)), Recorder(Path(orders.records))
 
     def make(server: int) -> Agent:
+        runner = PretendRunner(server, recorder)
         return Agent(
             orders.replicas,
             client_context(site, Identity.server(server)),
             str(IPv4Address("127.1.0.0") + server),
             FIRST_PORT,
-            PretendRunner(server, recorder),
+            runner,
             lambda audit: recorder.write(Audited(time.time(), server, audit)),
+            network=runner,
         )
 
     async def boot(agent: Agent) -> None:

@@ -2,6 +2,7 @@
 
 A rank loops in real time under the real gate rule, with the jitter of its true profile, and its
 loops are summarised by the agent's own code. Its bursts meet no network, so they never collide.
+Its flows are those of its declared pattern, over spines drawn at random.
 """
 
 import asyncio
@@ -26,8 +27,18 @@ from hocket.agent.events import (
 from hocket.agent.loops import summarise, timing_of
 from hocket.gate.channel import Loop
 from hocket.gate.rule import NO_TURN, next_turn
-from hocket.model.job import BYTES_PER_GBIT_MS, Profile
-from hocket.model.messages import Exit, Launch, LogChunk, Measurement, ReadLog
+from hocket.model.flows import MOST_DESTINATIONS, flows_from
+from hocket.model.job import BYTES_PER_GBIT_MS, Outflows, Profile
+from hocket.model.messages import (
+    CheckRack,
+    Exit,
+    Flows,
+    Launch,
+    LogChunk,
+    Measurement,
+    RackChecked,
+    ReadLog,
+)
 
 TERMINATED = 143
 
@@ -43,6 +54,7 @@ class _Rank:
     def __init__(self, launch: Launch) -> None:
         self.truth = json.decode(launch.spec.command[-1], type=Truth)
         self._timing = timing_of(launch)
+        self.flows = _flows_of(launch)
         self._turn = NO_TURN
         self._loop = self._loop_after(0, time.time() * 1000)
 
@@ -73,6 +85,21 @@ class _Rank:
         return Loop(number, version, *times_ms, skips, sent_bytes, took_turn=period_ms > 0)
 
 
+def _flows_of(launch: Launch) -> Flows | None:
+    peers, here = launch.peers, launch.peers[launch.rank]
+    sent = flows_from(launch.rank, launch.spec.pattern, len(peers), launch.spec.stages)
+    shares = {peers[rank]: share for rank, share in sent[:MOST_DESTINATIONS]}
+    if not shares:
+        return None
+    spines = (
+        random.randrange(launch.spines) if launch.spines and peer.rack != here.rack else -1
+        for peer in shares
+    )
+    servers = tuple(peer.server for peer in shares)
+    outflows = Outflows(here.server, servers, tuple(shares.values()), tuple(spines))
+    return Flows(launch.job, launch.attempt, outflows)
+
+
 class PretendRunner:
     def __init__(self, server: int, recorder: Recorder) -> None:
         self._server = server
@@ -98,6 +125,12 @@ class PretendRunner:
         rank = self._ranks.get(name)
         loops = rank.loops_until(time.time() * 1000) if rank else []
         return summarise(name, loops) if loops else None
+
+    def flows(self) -> list[Flows]:
+        return [rank.flows for rank in self._ranks.values() if rank.flows]
+
+    async def check_rack(self, request: CheckRack) -> RackChecked:
+        return RackChecked(request.server, crosses_spine=False)
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         return LogChunk(request.request, 0, b"", 0)

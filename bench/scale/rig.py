@@ -38,7 +38,9 @@ PATIENCE_S = 180.0
 
 
 def make_site(folder: Path, servers: int, replicas: Sequence[Replica]) -> Site:
-    cluster = Cluster.regular(servers // SERVERS_PER_RACK, SERVERS_PER_RACK, spines=8)
+    cluster = Cluster.regular(
+        servers // SERVERS_PER_RACK, SERVERS_PER_RACK, spines=8, hash_known=False
+    )
     return create_site(folder, cluster, replicas, users=[*USERS, FLOODER, SLEEPER])
 
 

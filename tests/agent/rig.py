@@ -24,6 +24,7 @@ from hocket.model.messages import (
     MAX_LOG_CHUNK_BYTES,
     Desired,
     Exit,
+    Flows,
     FromAgent,
     Launch,
     LogChunk,
@@ -66,6 +67,7 @@ class Scheduler:
         self.status: Status | None = None
         self.ping: Ping | None = None
         self.measurements: list[Measurement] = []
+        self.flows: Flows | None = None
         self.clock_ahead_s = 0.0
         self.replica: int | None = None  # the one that the agent spoke to last
         self.paused: set[int | None] = set()
@@ -153,6 +155,8 @@ class Scheduler:
                 )
             case Telemetry():
                 self.measurements += message.measurements
+            case Flows():
+                self.flows = message
             case LogChunk():
                 self._chunks[message.request] = message
 

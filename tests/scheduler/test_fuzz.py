@@ -168,6 +168,6 @@ def test_an_agent_takes_whatever_decodes(data: st.DataObject) -> None:
         for message in honest * 2:
             sent = frame(mutate(data, msgspec.to_builtins(message))) + frame(message)
             for heard in reader.feed(sent):
-                if not isinstance(heard, messages.ReadLog):
+                if not isinstance(heard, messages.ReadLog | messages.CheckRack):
                     agent.handle(heard)
                     agent.validate()

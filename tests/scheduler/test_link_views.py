@@ -9,7 +9,7 @@ from tests.scheduler.core.driver import OK, Driver
 def test_a_disbanded_gang_loads_no_link() -> None:
     site = Driver()
     gang = site.run(JobSpec(("train",), 16), 0, 2)
-    assert asyncio.run(LinkLoads().survey(site.state)).loads
+    assert asyncio.run(LinkLoads(lambda _: ()).survey(site.state)).loads
     site.report(0, gang, OK)
     site.do(commands.Disband(gang, 1))
-    assert not asyncio.run(LinkLoads().survey(site.state)).loads
+    assert not asyncio.run(LinkLoads(lambda _: ()).survey(site.state)).loads

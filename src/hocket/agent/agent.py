@@ -28,15 +28,19 @@ from hocket.agent.events import (
 )
 from hocket.agent.state import AgentState
 from hocket.model.messages import (
+    FLOWS_REPEATED_S,
     PING_EVERY_S,
     PINGS_A_FULL_REPORT,
     REPLICA_SILENT_S,
+    CheckRack,
     Desired,
+    Flows,
     LogChunk,
     Measurement,
     NewEpoch,
     Ping,
     Pong,
+    RackChecked,
     ReadLog,
     Status,
     Telemetry,
@@ -65,6 +69,13 @@ class Runner(Protocol):
     async def read_log(self, request: ReadLog) -> LogChunk: ...
 
 
+class Network(Protocol):
+    def flows(self) -> Sequence[Flows]:
+        """As last measured, for each job that spans servers."""
+
+    async def check_rack(self, request: CheckRack) -> RackChecked: ...
+
+
 class Agent:
     def __init__(
         self,
@@ -75,11 +86,16 @@ class Agent:
         runner: Runner,
         audit: Callable[[Audit], None],
         launch_table: str = "",
+        network: Network | None = None,
     ) -> None:
         self._replicas = random.sample(replicas, len(replicas))
         self._tls = tls
         self._runner = runner
         self._audit = audit
+        self._network = network
+        self._flows_sent: Sequence[Flows] = ()
+        self._flows_sent_s = 0.0
+        self._rack_check: asyncio.Task[None] | None = None
         self.state = AgentState(secrets.token_hex(8), address, first_port, launch_table)
         self._clock_error = ClockError()
         self._connection: Connection | None = None
@@ -132,12 +148,20 @@ class Agent:
             ranks = self.state.ranks_to_measure(next(self._pings) % PINGS_A_FULL_REPORT == 0)
             loops = tuple(filter(None, map(self._runner.measure, ranks)))
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
-            connection.send(ping, *([Telemetry(loops)] if loops else []))
+            connection.send(ping, *([Telemetry(loops)] if loops else []), *self._flows_to_send())
             await asyncio.wait([connection.closed], timeout=answer_s)
             if not connection.heard:
                 connection.close("it has gone silent")
             await asyncio.wait([connection.closed], timeout=PING_EVERY_S - answer_s)
         return connection.closed.result()
+
+    def _flows_to_send(self) -> Sequence[Flows]:
+        """They are repeated for any replica that has missed them."""
+        flows, now_s = self._network.flows() if self._network else (), time.monotonic()
+        if flows == self._flows_sent and now_s < self._flows_sent_s + FLOWS_REPEATED_S:
+            return ()
+        self._flows_sent, self._flows_sent_s = flows, now_s
+        return flows
 
     def _receive(self, connection: Connection, message: ToAgent) -> None:
         match message:
@@ -152,6 +176,13 @@ class Agent:
                 task = asyncio.create_task(self._send_log(connection, message))
                 self._log_reads.add(task)
                 task.add_done_callback(self._log_reads.discard)
+            case CheckRack() if self._rack_check is None or self._rack_check.done():
+                self._rack_check = asyncio.create_task(self._check_rack(connection, message))
+
+    async def _check_rack(self, connection: Connection, request: CheckRack) -> None:
+        with suppress(OSError):  # it has no right to send probes
+            if self._network:
+                connection.send(await self._network.check_rack(request))
 
     async def _send_log(self, connection: Connection, request: ReadLog) -> None:
         with suppress(OSError):  # the replica tells its client that no answer came

@@ -18,6 +18,8 @@ from hocket.agent.disk import AuditFile, Disk
 from hocket.agent.launch_table import LaunchTable
 from hocket.agent.launcher import find_launcher
 from hocket.agent.marks import name_of
+from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.runner import NetworkRunner
 from hocket.agent.orders import Host, agent_marks
 from hocket.agent.routes import Routes
 from hocket.agent.runner import ProcessRunner
@@ -44,6 +46,8 @@ class Settings:
     private_shm: bool = False
     launcher: Sequence[str] = ()
     route_hook: Sequence[str] = ()
+    enter_network: Sequence[str] = ()
+    spine_addresses: Sequence[str] = ()
 
 
 async def serve(settings: Settings) -> None:
@@ -55,7 +59,9 @@ async def serve(settings: Settings) -> None:
     async with asyncio.TaskGroup() as tasks:
         routes = Routes(settings.route_hook)
         tasks.create_task(routes.run())
-        runner = ProcessRunner(host, routes, tasks)
+        processes = ProcessRunner(host, routes, tasks)
+        network = Namespace(settings.enter_network)
+        runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, tasks)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
         agent = Agent(
             replicas,
@@ -65,6 +71,7 @@ async def serve(settings: Settings) -> None:
             runner,
             audit.append,
             host.table.id,
+            network=runner,
         )
         await agent.run()
 

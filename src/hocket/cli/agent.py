@@ -3,6 +3,7 @@
 import os
 import shlex
 import socket
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Annotated
 
@@ -56,6 +57,16 @@ def agent(
     route_hook: Annotated[
         str, typer.Option(help="A command that pins spines. It reads `SERVER ADDRESS SPINE` lines.")
     ] = "",
+    spine_addresses: Annotated[
+        str,
+        typer.Option(
+            help="Those from which spines answer probes, in order, with commas. By default learned."
+        ),
+    ] = "",
+    enter_network: Annotated[
+        str,
+        typer.Option(help="A command that enters the jobs' network namespace, if they have one."),
+    ] = "",
     audit: Annotated[
         Path | None,
         typer.Option(help="The file of accepts and rejects. By default in the data folder."),
@@ -80,6 +91,8 @@ def agent(
         private_shm=private_shm and not single_user,
         launcher=_words(launcher),
         route_hook=_words(route_hook),
+        enter_network=_words(enter_network),
+        spine_addresses=_ipv4_addresses(spine_addresses),
     )
     start_logging(Identity.server(settings.server))
     uvloop.run(serve_until_signalled(settings))
@@ -90,6 +103,13 @@ def _checked_address(address: str) -> str:
         return str(msgspec.convert(address, Name))
     except msgspec.ValidationError:
         raise HocketError(f"{address!r} is not a host name or an IP address") from None
+
+
+def _ipv4_addresses(text: str) -> list[str]:
+    try:
+        return [str(IPv4Address(address)) for address in text.replace(",", " ").split()]
+    except ValueError as error:
+        raise HocketError(f"--spine-addresses takes IPv4 addresses: {error}") from None
 
 
 def _account_map(path: Path | None) -> dict[str, str]:

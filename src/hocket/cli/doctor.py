@@ -12,6 +12,8 @@ from msgspec import Struct
 
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, print_json, print_table
+from hocket.model import words
+from hocket.model.api import ClusterView
 from hocket.model.errors import HocketError
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site, find_site
@@ -28,7 +30,7 @@ class Finding(Struct):
 
 
 def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Check clocks, etcd, certificates, limits and namespaces, and say what to do."""
+    """Check clocks, etcd, certificates, limits, racks and namespaces, and say what to do."""
     findings = [*_run("etcd", _etcd, "warning"), *_run("namespaces", _namespaces, "warning")]
     try:
         found = find_site(site)
@@ -149,6 +151,20 @@ def _cluster(site: Site) -> Iterator[Finding]:
     yield from map(_bad_clock, bad, bad.values())
     if view.clock_errors_ms and not bad:
         yield Finding("ok", f"servers agree to within {MOST_CLOCK_ERROR_MS:.0f} ms", "clocks")
+    yield from _racks(view)
+
+
+def _racks(view: ClusterView) -> Iterator[Finding]:
+    for pair in view.rack_mismatches:
+        seen, listed = ("a", "one rack") if pair.crosses_spine else ("no", "different racks")
+        what = f"probes find {seen} spine between {pair.server} and {pair.other}"
+        advice = f"the cluster file has them in {listed}; check it against the cabling"
+        yield Finding("warning", f"{what}, but {advice}", "racks")
+    if view.racks_confirmed and not view.rack_mismatches:
+        pairs = words.count(view.racks_confirmed, "pair")
+        yield Finding("ok", f"probes agree with the cluster file on {pairs} of servers", "racks")
+    elif not view.rack_mismatches:
+        yield Finding("ok", "not checked, since no probe has been answered", "racks")
 
 
 def _bad_clock(name: str, error_ms: float) -> Finding:

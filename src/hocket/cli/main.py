@@ -14,6 +14,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
     "Run jobs": {
         "submit": ["submit"],
         "jobs": ["jobs", "status", "why", "logs", "wait", "cancel"],
+        "flows": ["flows"],
     },
     "Look at the cluster": {
         "cluster": ["cluster", "servers", "usage", "dashboard", "token"],

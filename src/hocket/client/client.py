@@ -79,6 +79,9 @@ class Client:
     def why(self, job: str) -> api.Why:
         return self.call(routes.WHY, NO_INPUT, job=job)
 
+    def flows(self, job: str) -> api.JobFlows:
+        return self.call(routes.FLOWS, NO_INPUT, job=job)
+
     def loops(self, job: str) -> list[api.LoopSample]:
         return self.call(routes.LOOPS, NO_INPUT, job=job).samples
 

@@ -75,7 +75,7 @@ class Fabric:
     def route_hook(self, server: int) -> list[str]:
         """The command with which this server's agent pins its flows to spines."""
         rack = f"rack{self._cluster.rack_of[server]}"
-        script = f"sed -E '{wiring.pin_script(server)}' | {_tool('ip')} -batch -"
+        script = f"sed -E '{wiring.pin_script(server)}' | {tool('ip')} -batch -"
         return [*self.enter(rack), "sh", "-c", script]
 
     def rehash(self, rack: int, spines: Iterable[int]) -> None:
@@ -87,7 +87,7 @@ class Fabric:
         cluster = self._cluster
         sent = [0] * len(cluster.link_gbps)
         for spine in range(cluster.spines):
-            listing = self._run(f"spine{spine}", [_tool("ip"), "-json", "-stats", "link"])
+            listing = self._run(f"spine{spine}", [tool("ip"), "-json", "-stats", "link"])
             counters = {end["ifname"]: end["stats64"] for end in json.loads(listing)}
             for rack in range(cluster.racks):
                 sent[cluster.uplink(rack, spine)] = counters[f"rack{rack}"]["rx"]["bytes"]
@@ -98,8 +98,8 @@ class Fabric:
         lines = [f"echo {value} > /proc/sys/net/ipv4/{name}" for name, value in settings.items()]
         self._run(namespace, ["sh", "-e"], lines)
 
-    def _batch(self, namespace: str, tool: str, lines: Iterable[str]) -> None:
-        self._run(namespace, [_tool(tool), "-batch", "-"], lines)
+    def _batch(self, namespace: str, program: str, lines: Iterable[str]) -> None:
+        self._run(namespace, [tool(program), "-batch", "-"], lines)
 
     def _run(self, namespace: str, command: list[str], lines: Iterable[str] = ()) -> str:
         return _run([*self.enter(namespace), *command], lines)
@@ -107,16 +107,14 @@ class Fabric:
 
 def check_namespaces() -> None:
     """Raises `NoFabricError` where this user may not make them."""
-    _run([*_as_root(), _tool("ip"), "link", "add", "type", "veth"])
+    _run([*_as_root(), tool("ip"), "link", "add", "type", "veth"])
 
 
 def _hold(names: list[str], warden: Warden, log: Path) -> dict[str, int]:
     """The process that holds each namespace. The first holds the user namespace too."""
     check_namespaces()
     (first,) = _start_holders(_as_root(), 1, warden, log)
-    others = _start_holders(
-        [*_enter(first), _tool("unshare"), "--net"], len(names) - 1, warden, log
-    )
+    others = _start_holders([*_enter(first), tool("unshare"), "--net"], len(names) - 1, warden, log)
     return dict(zip(names, [first, *others], strict=True))
 
 
@@ -138,14 +136,14 @@ def _is_holding(pid: int) -> bool:
 
 
 def _as_root() -> list[str]:
-    return [_tool("unshare"), "--user", "--map-root-user", "--net"]
+    return [tool("unshare"), "--user", "--map-root-user", "--net"]
 
 
 def _enter(holder: int) -> list[str]:
-    return [_tool("nsenter"), f"--target={holder}", "--user", "--net", "--preserve-credentials"]
+    return [tool("nsenter"), f"--target={holder}", "--user", "--net", "--preserve-credentials"]
 
 
-def _tool(name: str) -> str:
+def tool(name: str) -> str:
     """An ordinary user's PATH often lacks the folders that `ip` and `tc` are in."""
     if path := shutil.which(name, path=f"{os.environ.get('PATH', os.defpath)}:/usr/sbin:/sbin"):
         return path

@@ -157,6 +157,7 @@ class Lab:
             network = {
                 "address": wiring.address(server),
                 "launcher": shlex.join([*in_server, "env", gloo]),
+                "enter-network": shlex.join(in_server),
                 "route-hook": shlex.join(self.fabric.route_hook(server)),
             }
         node = self._node(f"server{server}", "agent", server=server, **network)

@@ -6,14 +6,14 @@ from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from hocket.client import JobSpec
 from hocket.lab.emulated.record import Looped, Record, read_records
 from hocket.lab.lab import Lab
-from hocket.model.api import FINISHED, JobDetail
+from hocket.model.api import FINISHED, JobDetail, JobFlows
 from hocket.model.errors import HocketError
-from hocket.model.flows import link_shares
-from hocket.model.job import Profile
+from hocket.model.job import Pattern, Profile
 
 GBPS = 0.05  # for links and jobs alike: slow enough that two cores carry 36 servers with ease
 PATIENCE_S = 300.0  # for a job to be placed, or to finish its next loop
@@ -21,14 +21,16 @@ POLL_S = 1.0
 
 
 class Emulation(NamedTuple):
-    """A job whose servers send in a ring, and whose user declares its profile truly."""
-
     name: str
     servers: int
     profile: Profile
     seed: int
     loops: int = -1  # until it is stopped
     time_limit_s: float | None = None
+    pattern: Pattern = "ring"
+    stages: int = 1
+    declared: bool = True  # its user gives the true profile and pattern, or else neither
+    flags: tuple[str, ...] = ()  # more options for `hocket-emulate`
 
 
 Loops = dict[Emulation, list[Looped]]
@@ -62,18 +64,22 @@ class Trial:
             "comm-fraction": job.profile.comm_fraction,
             "gbps": job.profile.gbps,
             "jitter": job.profile.jitter,
+            "pattern": job.pattern,
+            "stages": job.stages,
             "loops": job.loops,
             "seed": job.seed,
             "record": self._records,
         }
+        flags = (*(f"--{name}={value}" for name, value in options.items()), *job.flags)
         spec = JobSpec(
-            command=("hocket-emulate", *(f"--{name}={value}" for name, value in options.items())),
+            command=("hocket-emulate", *flags),
             accelerators=job.servers * self._cluster.accelerators_per_server,
             name=job.name,
             process_per="server",
-            declared=job.profile,
             time_limit_s=job.time_limit_s,
         )
+        if job.declared:
+            spec = replace(spec, declared=job.profile, pattern=job.pattern, stages=job.stages)
         self.ids[job] = self._client.submit(spec).job
 
     def start(self, jobs: Iterable[Emulation]) -> None:
@@ -96,7 +102,7 @@ class Trial:
         since_ms = time.time() * 1000
         while True:
             time.sleep(POLL_S)
-            self._require_running()
+            self.require_running()
             loops = {job: self._loops(job, since_ms, timing) for job in self.ids}
             if all(loops.values()) and until(loops):
                 return loops
@@ -111,13 +117,17 @@ class Trial:
     def status(self, job: Emulation) -> JobDetail:
         return self._client.status(self.ids[job])
 
+    def flows(self, job: Emulation) -> JobFlows:
+        return self._client.flows(self.ids[job])
+
     def servers(self, job: Emulation) -> tuple[int, ...]:
         return tuple(rank.server for rank in self.status(job).ranks)
 
     def neighbours(self) -> Iterator[tuple[Emulation, Emulation]]:
-        """Every two jobs that share a link."""
-        links = {job: link_shares(self._cluster, self.servers(job), "ring") for job in self.ids}
-        return ((a, b) for a, b in combinations(links, 2) if links[a].keys() & links[b].keys())
+        """Every two jobs that share a link, or may do so while their spines are not known."""
+        together = [set(link.jobs) for link in self._client.links()]
+        pairs = combinations(self.ids, 2)
+        return ((a, b) for a, b in pairs if any({self.ids[a], self.ids[b]} <= s for s in together))
 
     def _loops(self, job: Emulation, since_ms: float, timing: bool) -> list[Looped]:
         loops = record.loops if (record := self.record(job)) else []
@@ -125,7 +135,7 @@ class Trial:
             loop for loop in loops if loop.began_ms > since_ms and (timing or not loop.period_ms)
         ]
 
-    def _require_running(self) -> None:
+    def require_running(self) -> None:
         for job in self._client.jobs().jobs:
             if job.state in FINISHED:
                 raise HocketError(f"job {job.name} ended too soon: {job.reason}")

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from hocket.model.cluster import Routing
-from hocket.model.job import Profile, Report
+from hocket.model.job import Outflows, Pattern, Profile, Report
 from hocket.model.messages import MAX_LOG_CHUNK_BYTES
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Running, Waiting
@@ -234,6 +234,12 @@ class Loops(Struct, frozen=True):
     samples: list[LoopSample]  # the latest 1 to 3 minutes, oldest first
 
 
+class JobFlows(Struct, frozen=True):
+    outflows: list[Outflows]  # of those of its servers that have been seen to send, by rank
+    pattern: Pattern | None  # that they show
+    stages: int
+
+
 class ServerView(Struct, frozen=True):
     server: int
     name: str
@@ -309,6 +315,14 @@ class RackView(Struct, frozen=True):
     busy_slots: int
 
 
+class RackMismatch(Struct, frozen=True):
+    """Two servers that probes place otherwise than the cluster file does."""
+
+    server: str
+    other: str
+    crosses_spine: bool  # as probes see it
+
+
 class ClusterView(Struct, frozen=True):
     answered_by: str
     epoch: int
@@ -327,6 +341,8 @@ class ClusterView(Struct, frozen=True):
     goodput: Goodput
     racks: list[RackView]
     clock_errors_ms: dict[str, float]  # the worst few servers
+    racks_confirmed: int = 0  # pairs of servers of which probes and the cluster file agree
+    rack_mismatches: list[RackMismatch] = []  # a few
 
 
 class UsageRow(Struct, frozen=True):

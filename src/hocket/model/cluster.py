@@ -58,6 +58,11 @@ class Cluster(Struct, frozen=True):
     def accelerators(self) -> int:
         return self.servers * self.accelerators_per_server
 
+    @property
+    def paths_known(self) -> bool:
+        """Whether the links that a flow will load can be told before it runs."""
+        return self.hash_known or self.routing == "sprayed"
+
     def servers_for(self, accelerators: int) -> int:
         return -(-accelerators // self.accelerators_per_server)
 

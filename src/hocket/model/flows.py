@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows, Pattern
@@ -13,20 +14,28 @@ _SOURCES_JUDGED = 32
 _EXPLAINED = 0.85  # of the bytes; the rest may be control traffic
 _EVEN = 0.7  # just above a grid of four, whose ranks send to two of their three peers
 
+_Flow = tuple[int, int, float, int]  # source, destination, share, and the spine seen or -1
+
 
 def flows(pattern: Pattern | None, ranks: int, stages: int = 1) -> Iterator[tuple[int, int, float]]:
     """Each flow's source rank, destination rank, and share of what its source sends."""
-    width = ranks // stages
     for rank in range(ranks):
-        match pattern:
-            case "ring" | None:  # the commonest stands in for one that is not known
-                peers = [((rank + 1) % ranks, 1.0)]
-            case "grid":
-                along_row = rank - rank % width + (rank + 1) % width
-                peers = [(along_row, 0.5), ((rank + width) % ranks, 0.5)]
-            case "all_to_all":
-                peers = [(peer, 1 / (ranks - 1)) for peer in range(ranks) if peer != rank]
-        yield from ((rank, peer, share) for peer, share in peers if peer != rank)
+        yield from ((rank, *flow) for flow in flows_from(rank, pattern, ranks, stages))
+
+
+def flows_from(
+    rank: int, pattern: Pattern | None, ranks: int, stages: int
+) -> list[tuple[int, float]]:
+    width = ranks // stages
+    match pattern:
+        case "ring" | None:  # the commonest stands in for one that is not known
+            peers = [((rank + 1) % ranks, 1.0)]
+        case "grid":
+            along_row = rank - rank % width + (rank + 1) % width
+            peers = [(along_row, 0.5), ((rank + width) % ranks, 0.5)]
+        case "all_to_all":
+            peers = [(peer, 1 / (ranks - 1)) for peer in range(ranks) if peer != rank]
+    return [(peer, share) for peer, share in peers if peer != rank]
 
 
 def recognise(servers: Sequence[int], outflows: Iterable[Outflows]) -> tuple[Pattern, int] | None:
@@ -80,19 +89,56 @@ def link_shares(
     pins: Iterable[Pin] = (),
 ) -> dict[int, float]:
     """What a burst puts on each link, in units of one server's sending rate."""
+    between_servers = _between_servers(servers, pattern, stages)
+    return _link_shares(cluster, between_servers, pins, hash_known=True)
+
+
+def seen_link_shares(
+    cluster: Cluster,
+    servers: Sequence[int],
+    pattern: Pattern | None,
+    stages: int,
+    pins: Iterable[Pin],
+    outflows: Sequence[Outflows],
+) -> dict[int, float]:
+    """The same on a live site: as measured, and by the pattern for servers that have not been.
+
+    A flow whose spine is not known is spread over all of them.
+    """
+    pattern, stages = recognise(servers, outflows) or (pattern, stages)
+    whole = [one for one in outflows if 0 < len(one.destinations) < MOST_DESTINATIONS]
+    measured = {one.source for one in whole}
+    seen = (
+        (one.source, *flow)
+        for one in whole
+        for flow in zip(one.destinations, one.shares, one.spines, strict=True)
+    )
+    rest = (flow for flow in _between_servers(servers, pattern, stages) if flow[0] not in measured)
+    return _link_shares(cluster, chain(seen, rest), pins, cluster.hash_known)
+
+
+def _between_servers(
+    servers: Sequence[int], pattern: Pattern | None, stages: int
+) -> Iterator[_Flow]:
+    between_ranks = flows(pattern, len(servers), stages)
+    return ((servers[a], servers[b], share, -1) for a, b, share in between_ranks)
+
+
+def _link_shares(
+    cluster: Cluster, between_servers: Iterable[_Flow], pins: Iterable[Pin], hash_known: bool
+) -> dict[int, float]:
     pinned = {(pin.source, pin.destination): pin.spine for pin in pins}
     shares: dict[int, float] = defaultdict(float)
-    for source_rank, destination_rank, share in flows(pattern, len(servers), stages):
-        source, destination = servers[source_rank], servers[destination_rank]
+    for source, destination, share, seen_spine in between_servers:
         source_rack, destination_rack = cluster.rack_of[source], cluster.rack_of[destination]
         if source_rack == destination_rack:
             continue
-        spines: Sequence[int]
-        if cluster.routing == "sprayed":
-            spines = range(cluster.spines)
+        spines: Sequence[int] = range(cluster.spines)
+        if seen_spine >= 0:
+            spines = (seen_spine,)
         elif cluster.routing in ("probed", "pinned") and (source, destination) in pinned:
             spines = (pinned[source, destination],)
-        else:
+        elif hash_known and cluster.routing != "sprayed":
             spines = (cluster.hashed_spine(source, destination),)
         for spine in spines:
             shares[cluster.uplink(source_rack, spine)] += share / len(spines)

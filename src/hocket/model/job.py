@@ -78,6 +78,7 @@ class Report(Struct, frozen=True, gc=False):
     drift_ms: float = 0.0  # how long after its turn a burst began
     skips: int = 0  # turns that passed unused
     free_loops: int = 0  # that took no turn: there was no plan, or the gate had set it aside
+    gated: bool = True  # false: seen only in its traffic. It has no gate, so it cannot be held
 
     @property
     def loop_ms(self) -> float:

@@ -26,12 +26,13 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, msgpack
 
-from hocket.model.job import Report
+from hocket.model.job import Outflows, Report
 from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec, Line, Name
 
 PING_EVERY_S = 2.0  # and telemetry with it
 PINGS_A_FULL_REPORT = 5  # in between, only jobs that span servers are measured
+FLOWS_REPEATED_S = 20.0  # changes are sent with the next ping
 REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries another replica
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
 
@@ -51,6 +52,7 @@ class Peer(Struct, frozen=True, array_like=True, gc=False):
     server: int
     address: str
     port: int  # its agent's `first_port` plus the job's lowest slot
+    rack: int = 0
 
 
 class Launch(Struct, frozen=True, gc=False):
@@ -67,6 +69,8 @@ class Launch(Struct, frozen=True, gc=False):
     version: int  # of the plan; it rises with each new plan, across attempts too
     plan: Plan
     stop: bool = False  # end it; if it has not started, report it as unstarted
+    spines: int = 0  # that probes may tell apart; 0 where they would add nothing
+    steered: bool = False  # the plan's pins are for the agent to carry out, by source ports
 
 
 class Desired(Struct, frozen=True, tag=True, gc=False):
@@ -98,6 +102,13 @@ class ReadLog(Struct, frozen=True, tag=True):
     attempt: int
     offset: int  # negative: that many bytes before the end
     limit_bytes: int
+
+
+class CheckRack(Struct, frozen=True, tag=True):
+    """Probe whether a spine lies between the agent's server and this other one."""
+
+    server: int
+    address: str
 
 
 class Exit(Struct, frozen=True, omit_defaults=True):
@@ -158,6 +169,17 @@ class Telemetry(Struct, frozen=True, tag=True):
     measurements: Annotated[tuple[Measurement, ...], Meta(max_length=MAX_RANKS)]
 
 
+class Flows(Struct, frozen=True, tag=True, gc=False):
+    job: Name
+    attempt: Natural
+    outflows: Outflows
+
+
+class RackChecked(Struct, frozen=True, tag=True):
+    server: Natural  # the other one
+    crosses_spine: bool | None  # none: the probe was not answered
+
+
 class LogChunk(Struct, frozen=True, tag=True):
     """Part of what a rank's processes wrote."""
 
@@ -168,8 +190,8 @@ class LogChunk(Struct, frozen=True, tag=True):
     missing: bool = False  # the server has no such log, not even an empty one
 
 
-ToAgent = Desired | Pong | NewEpoch | ReadLog
-FromAgent = Status | Ping | Telemetry | LogChunk
+ToAgent = Desired | Pong | NewEpoch | ReadLog | CheckRack
+FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk
 
 TO_AGENT: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
 FROM_AGENT: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)

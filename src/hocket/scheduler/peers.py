@@ -8,8 +8,9 @@ from typing import Generic, TypeVar
 
 from msgspec import Raw, Struct, msgpack
 
-from hocket.model.messages import LogChunk, Measurement, ReadLog
+from hocket.model.messages import Flows, LogChunk, Measurement, ReadLog
 from hocket.model.planning import Explanation
+from hocket.scheduler.rack_checks import RackFindings
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
 ENTRIES_IN_STEP = 500
@@ -21,6 +22,7 @@ class Greeting(Struct, frozen=True, tag=True):
     hears: tuple[int, ...]
     reaches: tuple[int, ...]  # those that hear it too
     clock_errors_ms: dict[int, float]  # the worst few of its agents'
+    racks: RackFindings = RackFindings()
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -39,6 +41,10 @@ class Measured(Struct, frozen=True, tag=True):
     measurements: list[Measurement]
 
 
+class FlowsSeen(Struct, frozen=True, tag=True):
+    flows: list[Flows]
+
+
 class Explain(Struct, frozen=True, tag=True):
     question: int
     job: str
@@ -54,7 +60,17 @@ class FetchLog(Struct, frozen=True, tag=True):
     read: ReadLog
 
 
-PeerMessage = Greeting | Forward | Committed | Measured | Explain | Explained | FetchLog | LogChunk
+PeerMessage = (
+    Greeting
+    | Forward
+    | Committed
+    | Measured
+    | FlowsSeen
+    | Explain
+    | Explained
+    | FetchLog
+    | LogChunk
+)
 FROM_PEER: "msgpack.Decoder[PeerMessage]" = msgpack.Decoder(PeerMessage)
 
 
@@ -73,10 +89,10 @@ class Peers:
         for peer in self.others:
             self.send(peer, message)
 
-    def greet(self, position: int, clock_errors_ms: dict[int, float]) -> None:
+    def greet(self, position: int, clock_errors_ms: dict[int, float], racks: RackFindings) -> None:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
-        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms))
+        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting

@@ -11,7 +11,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable
-from itertools import islice
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.explanations import Explanations
+from hocket.scheduler.flows import MeasuredFlows
 from hocket.scheduler.leadership import Leadership
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
@@ -44,12 +45,14 @@ class Planning:
         mirror: Mirror,
         leadership: Leadership,
         proposals: Proposals,
+        flows: MeasuredFlows,
         clock: Callable[[], float],
     ) -> None:
         self._play = play
         self._mirror = mirror
         self._leadership = leadership
         self._proposals = proposals
+        self._flows = flows
         self._clock = clock
         self._generation: int | None = None  # that the planner has been briefed for
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
@@ -109,7 +112,7 @@ class Planning:
     async def _brief(self) -> None:
         state = self._mirror.state
         self._generation = state.ledger.generation
-        facts = briefing(state)
+        facts = chain(briefing(state), self._flows.take_all())
         self.plainly = self._keeps_failing()
         if self.plainly:
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
@@ -119,7 +122,8 @@ class Planning:
 
     async def _plan(self) -> None:
         generation = self._mirror.state.ledger.generation
-        facts, self._facts = self._facts + self._take_measurements(), []
+        facts = [*self._facts, *self._flows.take_news(), *self._take_measurements()]
+        self._facts = []
         outcome = await self._play(Round(None, facts, self._clock()))
         await self._commit(generation, outcome.decisions)
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else TICK_S))

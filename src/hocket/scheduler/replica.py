@@ -19,6 +19,7 @@ from hocket.scheduler.core.commands import Command, Refused, Result, Submit
 from hocket.scheduler.core.state import Changes, State
 from hocket.scheduler.core.watchdog import SWEEP_S, Watchdog
 from hocket.scheduler.explanations import EXPLAIN_S
+from hocket.scheduler.flows import MeasuredFlows
 from hocket.scheduler.leadership import Leadership
 from hocket.scheduler.log import Log
 from hocket.scheduler.mirror import Mirror
@@ -52,9 +53,12 @@ class Replica:
         self.mirror = mirror = Mirror(log, self._changed)
         self.leadership = Leadership(cluster, log, mirror, others, clock)
         self.proposals = Proposals(nonce, self._forward)
-        self.planning = Planning(play, mirror, self.leadership, self.proposals, clock)
+        self.flows = MeasuredFlows(mirror, others)
+        self.planning = Planning(play, mirror, self.leadership, self.proposals, self.flows, clock)
         self.telemetry = Telemetry(mirror, others, self.planning.measured)
-        self.sessions = Sessions(others.me, mirror, self.proposals, self.telemetry, clock)
+        self.sessions = Sessions(
+            others.me, mirror, self.proposals, self.telemetry, self.flows, clock
+        )
         self.silences = Silences()
         self._log = log
         self._compaction = Compaction(log, mirror, self.leadership)
@@ -142,6 +146,8 @@ class Replica:
                 self.mirror.absorb(entry)
             case peers.Measured(measurements):
                 self.telemetry.from_peer(measurements)
+            case peers.FlowsSeen(flows):
+                self.flows.from_peer(flows)
             case peers.Explain() | peers.FetchLog():
                 self._tasks.create_task(self._answer(peer, message))
             case peers.Explained(question, explanation):
@@ -178,10 +184,14 @@ class Replica:
         self.sessions.changed(changes)
         self.silences.changed(self.state, changes, now_s())
         self.telemetry.changed(changes)
+        self.flows.changed(changes)
 
     def _greet(self) -> None:
-        self.peers.greet(self.mirror.position, self.sessions.clock_errors_ms)
+        self.peers.greet(
+            self.mirror.position, self.sessions.clock_errors_ms, self.sessions.rack_findings
+        )
         self.telemetry.share()
+        self.flows.share()
         leader = self.state.ledger.leader
         if leader is not None and self.peers.reaches(leader):
             self._in_touch_s = max(self._in_touch_s, self.mirror.current_s)

@@ -127,7 +127,8 @@ async def _listen(
 ) -> None:
     site, me = settings.site, settings.replica
     address, door = site.replicas[me], Door(site)
-    runner = make_runner(Services(replica, settings.policy, door, LinkLoads()), settings.mount)
+    link_loads = LinkLoads(replica.flows.of)
+    runner = make_runner(Services(replica, settings.policy, door, link_loads), settings.mount)
     await runner.setup()
     assert runner.server
     people = Entrance(stack.enter_context(bind(address.host, address.api_port)), runner.server)

@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -14,10 +15,12 @@ from msgspec.structs import replace
 
 from hocket.model import messages
 from hocket.model.messages import Desired, FromAgent, LogChunk, ReadLog, Status, ToAgent
+from hocket.scheduler import rack_checks
 from hocket.scheduler.core.commands import Detached, Reported, Result
 from hocket.scheduler.core.presence import desired, has_news
 from hocket.scheduler.core.records import Server
 from hocket.scheduler.core.state import Changes
+from hocket.scheduler.flows import MeasuredFlows
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.peers import Questions
 from hocket.scheduler.proposals import UNKNOWN, Proposals
@@ -49,6 +52,8 @@ class Session:
     reporting: bool = False  # one report at a time, so that a chatty agent cannot flood the log
     settled: Server | None = None  # a record to which the status is known to add nothing
     clock_error_ms: float = 0.0
+    rack_check_due_s: float = -math.inf
+    rack_checked: messages.RackChecked | None = None
     reads: Questions[LogChunk] = field(default_factory=Questions)
 
 
@@ -59,13 +64,17 @@ class Sessions:
         mirror: Mirror,
         proposals: Proposals,
         telemetry: Telemetry,
+        flows: MeasuredFlows,
         clock: Callable[[], float],
     ) -> None:
         self.clock_errors_ms: dict[int, float] = {}  # the worst few
+        self.rack_findings = rack_checks.RackFindings()
         self._me = me
         self._mirror = mirror
         self._proposals = proposals
         self._telemetry = telemetry
+        self._flows = flows
+        self._chain = rack_checks.Chain()
         self._clock = clock
         self._sessions: dict[int, Session] = {}
         self._left: set[int] = set()
@@ -114,6 +123,10 @@ class Sessions:
                 self._report(session)
             case messages.Telemetry(measurements):
                 self._telemetry.from_agent(session.server, measurements)
+            case messages.Flows():
+                self._flows.from_agent(session.server, message)
+            case messages.RackChecked():
+                session.rack_checked = message
             case LogChunk(request):
                 session.reads.answer(request, message)
 
@@ -138,6 +151,7 @@ class Sessions:
             CLOCKS_NAMED, self._sessions.values(), key=lambda s: abs(s.clock_error_ms)
         )
         self.clock_errors_ms = {session.server: session.clock_error_ms for session in worst}
+        self._check_racks()
 
     def shed(self, fair_share: int) -> None:
         """Send a few agents on to another replica, if this one has far more than its share.
@@ -162,6 +176,17 @@ class Sessions:
                         lambda number: send(replace(read, request=number)), LOG_CHUNK_S
                     )
         return None
+
+    def _check_racks(self) -> None:
+        state, sessions, at_s = self._mirror.state, self._sessions.values(), now_s()
+        due = (session for session in sessions if session.rack_check_due_s < at_s)
+        for session in list(islice(due, rack_checks.CHECKS_A_SWEEP)):
+            if question := self._chain.question_for(state, session.server):
+                session.connection.send(question)
+            wait_s = rack_checks.CHECK_EVERY_S if question else rack_checks.NO_NEIGHBOUR_S
+            session.rack_check_due_s = at_s + wait_s
+        answers = ((one.server, one.rack_checked) for one in sessions if one.rack_checked)
+        self.rack_findings = rack_checks.findings(state.ledger.cluster, answers)
 
     def _tell(self, session: Session) -> None:
         state = self._mirror.state

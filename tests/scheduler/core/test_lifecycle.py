@@ -21,7 +21,7 @@ def test_a_job_runs_and_is_charged(site: Driver) -> None:
     job = site.submit(PAIR)
     site.place(job, 2, 0)
     (launch,) = desired(site.state, 0).launches
-    assert (launch.rank, launch.peers) == (1, (Peer(2, "host2", 9000), Peer(0, "host0", 9000)))
+    assert (launch.rank, launch.peers) == (1, (Peer(2, "host2", 9000, 1), Peer(0, "host0", 9000)))
     site.report(0, job)
     assert site.state_of(job) == "starting"
     site.report(2, job)

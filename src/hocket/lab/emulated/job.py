@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import get_args
 
 from hocket.gate import Gate
+from hocket.gate.channel import CHANNEL_VARIABLE
 from hocket.lab.emulated.collective import Collective, ExchangeError, Gang
 from hocket.lab.emulated.record import Exited, Looped, Recorder, Started
 from hocket.model.flows import flows
@@ -24,6 +25,8 @@ LOOPS_A_LINE = 20
 
 def main() -> None:
     options = _parse_options()
+    if options.no_gate:  # a gate with no channel is only a stopwatch, for the records
+        os.environ.pop(CHANNEL_VARIABLE, None)
     recorder = Recorder(options.record, _who_am_i())
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     code = 1
@@ -53,6 +56,7 @@ def _parse_options() -> argparse.Namespace:
     add("--jitter", type=float, default=DEFAULT_JITTER, help="of compute, as a share of the loop")
     add("--pattern", choices=get_args(Pattern), default="ring", help="who sends to whom")
     add("--stages", type=int, default=1, help="the rows of a grid")
+    add("--no-gate", action="store_true", help="be a job that knows nothing of Hocket")
     add("--seed", type=int, help="for the jitter and the first loop's phase")
     add("--record", type=Path, metavar="FOLDER", help="write down the start, loops and exit here")
     options = parser.parse_args()

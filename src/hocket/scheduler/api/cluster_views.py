@@ -5,6 +5,7 @@ from functools import cache
 from hocket.model import api
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state import State
+from hocket.scheduler.rack_checks import RackFindings
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.sessions import CLOCKS_NAMED
 from hocket.site.identity import Identity
@@ -33,7 +34,7 @@ async def servers(state: State) -> api.ServerList:
 
 def cluster(replica: Replica, policy: str) -> api.ClusterView:
     state, ledger = replica.state, replica.state.ledger
-    racks = _racks(state)
+    racks, probed = _racks(state), _rack_findings(replica)
     return api.ClusterView(
         answered_by=_name(replica.peers.me),
         epoch=ledger.epoch,
@@ -52,6 +53,8 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         goodput=_goodput(replica),
         racks=racks,
         clock_errors_ms=_clock_errors_ms(replica),
+        racks_confirmed=sum(found.agreeing for found in probed),
+        rack_mismatches=[_mismatch(state, *pair) for found in probed for pair in found.mismatches],
     )
 
 
@@ -107,6 +110,20 @@ def _goodput(replica: Replica) -> api.Goodput:
     holds = sum(replica.telemetry.holding.values())
     parts = busy - collisions - holds, collisions, holds, idle, state.accelerators - busy - idle
     return api.Goodput(*(part / max(1, state.accelerators) for part in parts))
+
+
+def _rack_findings(replica: Replica) -> list[RackFindings]:
+    peers = replica.peers
+    theirs = (peers.greetings[peer].racks for peer in peers.others if peers.reaches(peer))
+    servers = len(replica.state.servers)
+    known = (found for found in theirs if all(max(pair) < servers for pair in found.mismatches))
+    return [replica.sessions.rack_findings, *known]
+
+
+def _mismatch(state: State, server: int, other: int) -> api.RackMismatch:
+    rack_of = state.ledger.cluster.rack_of
+    names = state.server_name(server), state.server_name(other)
+    return api.RackMismatch(*names, crosses_spine=rack_of[server] == rack_of[other])
 
 
 def _clock_errors_ms(replica: Replica) -> dict[str, float]:

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
+from hocket.model.flows import recognise
 from hocket.model.messages import ReadLog
 from hocket.model.planning import Running
 from hocket.scheduler.api.calls import Call, Handlers
@@ -126,6 +127,15 @@ async def why(call: Call[api.Input]) -> api.Why:
 async def loops(call: Call[api.Input]) -> api.Loops:
     track = call.replica.telemetry.tracks.get((await call.job()).id)
     return api.Loops(track.loops() if track else [])
+
+
+@handlers.of(routes.FLOWS)
+async def flows(call: Call[api.Input]) -> api.JobFlows:
+    job = await call.job()
+    by_source = {one.source: one for one in call.replica.flows.of(job.id)}
+    servers = job.placement.servers if by_source else ()
+    outflows = [by_source[server] for server in servers if server in by_source]
+    return api.JobFlows(outflows, *recognise(servers, outflows) or (None, 1))
 
 
 @handlers.of(routes.LOG)

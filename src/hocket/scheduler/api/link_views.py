@@ -8,7 +8,8 @@ from typing import Literal, NamedTuple
 
 from hocket.model import api
 from hocket.model.cluster import Cluster
-from hocket.model.flows import link_shares
+from hocket.model.flows import seen_link_shares
+from hocket.model.job import Outflows
 from hocket.model.plan import Turns
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.records import Job
@@ -43,9 +44,12 @@ class LinkLoads:
     All who ask within `FRESH_S` share one survey, unless the links themselves have changed.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, outflows_of: Callable[[str], tuple[Outflows, ...]]) -> None:
+        self._outflows_of = outflows_of
         self._lock = asyncio.Lock()
-        self._shares: dict[tuple[str, int], dict[int, float]] = {}  # by job and version
+        self._shares: dict[
+            tuple[str, int, tuple[Outflows, ...]], dict[int, float]
+        ] = {}  # by job, version and flows
         self._latest: asyncio.Task[Survey] | None = None
 
     async def survey(self, state: State) -> Survey:
@@ -60,7 +64,8 @@ class LinkLoads:
 
     async def _take_survey(self, state: State) -> Survey:
         cluster, marked_gbps = state.ledger.cluster, dict(state.ledger.link_gbps)
-        jobs = [job for job in state.placed() if len(job.peers) > 1 and not job.disbanded]
+        spanning = (job for job in state.placed() if len(job.peers) > 1 and not job.disbanded)
+        jobs = [(job, self._outflows_of(job.id)) for job in spanning]
         loads = await asyncio.to_thread(self._by_link, cluster, jobs)
         links = [
             _link(cluster, n, marked_gbps.get(n, cluster.link_gbps[n]), loads.get(n, []))
@@ -69,18 +74,20 @@ class LinkLoads:
         ]
         return Survey(now_s(), cluster, marked_gbps, loads, links)
 
-    def _by_link(self, cluster: Cluster, jobs: list[Job]) -> dict[int, list[Load]]:
+    def _by_link(
+        self, cluster: Cluster, jobs: list[tuple[Job, tuple[Outflows, ...]]]
+    ) -> dict[int, list[Load]]:
         known, self._shares = self._shares, {}
         loads: dict[int, list[Load]] = defaultdict(list)
-        for job in jobs:
-            shares = self._shares[job.id, job.version] = known.get(
-                (job.id, job.version)
-            ) or link_shares(
+        for job, outflows in jobs:
+            key = job.id, job.version, outflows
+            shares = self._shares[key] = known.get(key) or seen_link_shares(
                 cluster,
                 job.placement.servers,
                 job.spec.pattern,
                 job.spec.stages,
                 job.plan.pins,
+                outflows,
             )
             for number, share in shares.items():
                 loads[number].append(Load(job, share * job.profile.gbps if job.profile else 0.0))

@@ -31,7 +31,15 @@ HANDLERS = jobs.handlers | site.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
     f"GET {it.path}"
-    for it in (routes.JOBS, routes.QUEUE, routes.SERVERS, routes.LINKS, routes.CIRCLE, routes.USAGE)
+    for it in (
+        routes.FLOWS,
+        routes.JOBS,
+        routes.QUEUE,
+        routes.SERVERS,
+        routes.LINKS,
+        routes.CIRCLE,
+        routes.USAGE,
+    )
 }
 
 _BEGAN_S = web.RequestKey("began_s", float)

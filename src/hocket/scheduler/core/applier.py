@@ -68,7 +68,8 @@ def _start(state: State, job: Job, start: Start) -> None:
     peers = []
     for rank, number in enumerate(placement.servers):
         server = state.servers[number]
-        peers.append(Peer(number, server.address, server.first_port + min(placement.slots)))
+        port = server.first_port + min(placement.slots)
+        peers.append(Peer(number, server.address, port, ledger.cluster.rack_of[number]))
         ranks = (*server.ranks, Rank(job.id, attempt, rank, placement.slots))
         state.put_server(number, replace(server, ranks=ranks))
     placed = replace(

@@ -25,7 +25,8 @@ def _cancelled(state: State, job_id: str) -> bool:
 
 
 def _launch(state: State, rank: Rank) -> Launch:
-    job = state.jobs[rank.job]
+    job, cluster = state.jobs[rank.job], state.ledger.cluster
+    steered = cluster.routing == "probed"
     return Launch(
         job=job.id,
         attempt=job.attempt,
@@ -38,6 +39,8 @@ def _launch(state: State, rank: Rank) -> Launch:
         version=job.version,
         plan=job.plan,
         stop=job.state == "stopping",
+        spines=cluster.spines if steered or not cluster.paths_known else 0,
+        steered=steered,
     )
 
 

@@ -1,0 +1,1 @@
+"""Seeing, steering and timing on the kernel's own ECMP."""

@@ -1,0 +1,97 @@
+"""What Hocket finds out about jobs that have no gate and declare nothing."""
+
+import random
+import time
+from collections.abc import Iterable
+from statistics import fmean
+
+from bench.ecmp.switches import Flow, SpineCounters
+from bench.lab import open_lab
+from hocket.lab.lab import lab_cluster
+from hocket.lab.trial import GBPS, Emulation, Trial, at_least
+from hocket.model.job import Outflows, Pattern, Profile
+
+CLUSTER = lab_cluster(racks=12, servers_per_rack=3, spines=4, link_gbps=GBPS)
+SHAPES: list[tuple[Pattern, int, int]] = [
+    ("ring", 4, 1),
+    ("ring", 7, 1),
+    ("grid", 6, 2),
+    ("grid", 9, 3),
+    ("all_to_all", 4, 1),
+    ("all_to_all", 6, 1),
+]
+LOOPS_TO_RECOGNISE = 30
+LOOPS_TO_LEARN = 120
+
+
+def draw_jobs(seed: int) -> list[Emulation]:
+    draws = random.Random(seed)
+    return [
+        Emulation(
+            f"{pattern}{servers}",
+            servers,
+            Profile(
+                draws.uniform(200, 900),
+                draws.uniform(0.15, 0.6),
+                GBPS * draws.uniform(0.4, 0.9),
+                draws.uniform(0.01, 0.05),
+            ),
+            draws.getrandbits(32),
+            pattern=pattern,
+            stages=stages,
+            declared=False,
+            flags=("--no-gate",),
+        )
+        for pattern, servers, stages in draws.sample(SHAPES, len(SHAPES))
+    ]
+
+
+def reported_spines(outflows: Iterable[Outflows]) -> dict[Flow, int]:
+    return {
+        (one.source, destination): spine
+        for one in outflows
+        for destination, spine in zip(one.destinations, one.spines, strict=True)
+    }
+
+
+def see(seed: int) -> tuple[list[bool], list[bool], list[float]]:
+    """By flow, whether its spine is right. By job, whether its pattern is, and its loop's error."""
+    jobs = draw_jobs(seed)
+    with open_lab(CLUSTER, "hocket") as lab:
+        assert lab.fabric
+        trial, counters = Trial(lab), SpineCounters(CLUSTER, lab.fabric)
+        trial.start(jobs)
+        patterns = _patterns_right(trial)
+        trial.run(timing=True, until=at_least(LOOPS_TO_LEARN - LOOPS_TO_RECOGNISE))
+        reported = reported_spines(one for job in jobs for one in trial.flows(job).outflows)
+        paths = [reported.get(flow) == spine for flow, spine in counters.spines().items()]
+        return paths, patterns, [_loop_error(trial, job) for job in jobs]
+
+
+def _patterns_right(trial: Trial) -> list[bool]:
+    """Each job is judged by the last answer that was given before its 30th loop had ended."""
+    right = dict.fromkeys(trial.ids, False)
+    young = set(trial.ids)
+    while young:
+        time.sleep(0.2)
+        trial.require_running()
+        for job in list(young):
+            seen, record = trial.flows(job), trial.record(job)
+            if record and len(record.loops) >= LOOPS_TO_RECOGNISE:
+                young.remove(job)
+            else:
+                right[job] = (seen.pattern, seen.stages) == (job.pattern, job.stages)
+    return list(right.values())
+
+
+def _loop_error(trial: Trial, job: Emulation) -> float:
+    """A profile is the loop that nothing hinders, so collisions are left out of the truth."""
+    record, profile = trial.record(job), trial.status(job).profile
+    assert record
+    loops = record.loops[1:]
+    burst_ms = fmean(loop.burst_ms for loop in loops)
+    true_ms = fmean(loop.compute_ms for loop in loops) + min(burst_ms, job.profile.burst_ms)
+    learned_ms = profile.iteration_ms if profile else 0.0
+    hindered = f"its bursts took {burst_ms / job.profile.burst_ms:.2f} times their length"
+    print(f"{job.name}: a loop of {true_ms:.1f} ms learned as {learned_ms:.1f}; {hindered}")
+    return abs(learned_ms / true_ms - 1)

@@ -1,0 +1,85 @@
+"""The kernel's counts of bytes sent: by each TCP connection, and by the server's RDMA ports."""
+
+import socket
+import struct
+from collections.abc import Container
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from hocket.agent.network import netlink
+from hocket.agent.network.packets import Ends
+
+RDMA_DEVICES = Path("/sys/class/infiniband")
+
+_GET_TCP_SOCKETS = 18  # the older request, which lists IPv4 and IPv6 sockets in one pass
+_ESTABLISHED = 1 << 1
+_TCP_INFO = 2
+_REQUEST = struct.Struct("=BxxB48sI4x")  # family, attributes wanted, identity, states
+_IDENTITY = slice(4, 52)
+_ATTRIBUTES_AT = 72
+_BYTES_ACKED_AT = 120
+_MAPPED_IPV4 = bytes(10) + b"\xff\xff"
+
+
+class Connection(NamedTuple):
+    ends: Ends
+    request: bytes  # asks the kernel for this one alone
+
+
+class TcpCounters:
+    """Bytes count once they are acknowledged, so they show what the network let through."""
+
+    def __init__(self, sock_diag: socket.socket) -> None:
+        self._channel = sock_diag
+
+    def survey(self, destinations: Container[bytes]) -> dict[Connection, int]:
+        """This walks the kernel's whole table of sockets, which takes half a millisecond."""
+        everything = _request(socket.AF_INET, bytes(48))
+        sent = {}
+        for answer in netlink.ask(self._channel, _GET_TCP_SOCKETS, everything, netlink.DUMP):
+            family, identity = answer[0], answer[_IDENTITY]
+            if (ends := _ends(family, identity)) and ends.destination in destinations:
+                sent[Connection(ends, _request(family, identity))] = _bytes_acked(answer)
+        return sent
+
+    def read(self, connection: Connection) -> int:
+        """Raises `OSError` once it is closed."""
+        (answer,) = netlink.ask(self._channel, _GET_TCP_SOCKETS, connection.request)
+        return _bytes_acked(answer)
+
+
+def _request(family: int, identity: bytes) -> bytes:
+    return _REQUEST.pack(family, 1 << (_TCP_INFO - 1), identity, _ESTABLISHED)
+
+
+def _ends(family: int, identity: bytes) -> Ends | None:
+    source_port, destination_port, source, destination = struct.unpack_from("!HH16s16s", identity)
+    if family == socket.AF_INET:
+        return Ends(source[:4], source_port, destination[:4], destination_port)
+    if destination.startswith(_MAPPED_IPV4):
+        return Ends(source[12:], source_port, destination[12:], destination_port)
+    return None
+
+
+def _bytes_acked(answer: bytes) -> int:
+    if (info := netlink.attributes(answer, _ATTRIBUTES_AT).get(_TCP_INFO)) is None:
+        raise ConnectionError("the connection is closing")
+    return int(struct.unpack_from("=Q", info, _BYTES_ACKED_AT)[0])
+
+
+class PortCounters:
+    """RDMA bypasses sockets. Its ports' counters show when a server sends, but not to whom."""
+
+    def __init__(self, devices: Path = RDMA_DEVICES) -> None:
+        self.files = sorted(devices.glob("*/ports/*/counters/port_xmit_data"))
+
+    def read(self, file: Path) -> int:
+        return 4 * int(file.read_bytes())  # it counts words
+
+    def survey(self) -> dict[Path, int]:
+        sent = {}
+        for file in self.files:
+            with suppress(OSError, ValueError):
+                sent[file] = self.read(file)
+        return sent

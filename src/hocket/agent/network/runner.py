@@ -1,0 +1,223 @@
+"""Wraps the runner of processes, to steer each job before it starts and measure it as it runs.
+
+Nothing here is needed for a job to run. Whatever fails is logged, and costs only speed.
+"""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from ipaddress import IPv4Address
+
+from msgspec.structs import replace
+
+from hocket.agent.agent import Runner
+from hocket.agent.events import (
+    ApplyPlan,
+    Event,
+    RankGone,
+    RankId,
+    RankInstruction,
+    RankPutOff,
+    StartRank,
+    Survivor,
+)
+from hocket.agent.network import netlink
+from hocket.agent.network.counters import PortCounters, TcpCounters
+from hocket.agent.network.meter import Meter
+from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.probes import Prober
+from hocket.agent.network.steering import Rules, Steering
+from hocket.model.messages import (
+    CheckRack,
+    Flows,
+    Launch,
+    LogChunk,
+    Measurement,
+    Peer,
+    RackChecked,
+    ReadLog,
+)
+
+ROCE_VARIABLE = "HOCKET_ROCE_PORTS"
+STEER_WITHIN_S = 15.0  # or the job starts without
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Watched:
+    launch: Launch
+    task: asyncio.Task[None]
+    meter: Meter | None = None
+
+
+class NetworkRunner:
+    def __init__(
+        self,
+        inner: Runner,
+        namespace: Namespace,
+        server: int,
+        spine_addresses: Sequence[str],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._inner = inner
+        self._namespace = namespace
+        self._spine_addresses = spine_addresses
+        self._tasks = tasks
+        self._watched: dict[RankId, _Watched] = {}
+        self._rules = Rules(namespace, server)
+        self._using_rules: set[RankId] = set()  # or that may be, if an earlier agent started them
+        self._changing_rules = asyncio.Lock()
+        self._opening = asyncio.Lock()
+        self._prober: Prober | None = None
+        self._steering: Steering | None = None
+
+    async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
+        def hear(event: Event) -> None:
+            if isinstance(event, RankGone | RankPutOff):
+                self._drop(event.rank)
+            tell(event)
+
+        survivors = await self._inner.adopt(hear)
+        self._using_rules = {survivor.rank for survivor in survivors if not survivor.exit}
+        self._tasks.create_task(self._remove_unused_rules())
+        return survivors
+
+    def obey(self, instruction: RankInstruction) -> None:
+        match instruction:
+            case StartRank(launch) if _planned_spines(launch):
+                self._tasks.create_task(self._start_steered(launch))
+                return
+            case StartRank(launch) | ApplyPlan(launch):
+                self._watch(launch)
+        self._inner.obey(instruction)
+
+    def measure(self, name: RankId) -> Measurement | None:
+        """The gate's word if the job has one, and otherwise what its traffic shows."""
+        by_gate, watched = self._inner.measure(name), self._watched.get(name)
+        if watched and (meter := watched.meter):
+            meter.wants_rhythm &= by_gate is None
+            if seen := meter.report():
+                return Measurement(name.job, name.attempt, watched.launch.version, *seen)
+        return by_gate
+
+    async def read_log(self, request: ReadLog) -> LogChunk:
+        return await self._inner.read_log(request)
+
+    def flows(self) -> list[Flows]:
+        return [
+            Flows(name.job, name.attempt, watched.meter.outflows)
+            for name, watched in self._watched.items()
+            if watched.meter and watched.meter.outflows
+        ]
+
+    async def check_rack(self, request: CheckRack) -> RackChecked:
+        crosses_spine = None
+        if address := await asyncio.to_thread(_resolve, request.address):
+            crosses_spine = await (await self._open_prober()).crosses_spine(address)
+        return RackChecked(request.server, crosses_spine)
+
+    async def _start_steered(self, launch: Launch) -> None:
+        name, variables = RankId(launch.job, launch.attempt), {}
+        try:
+            async with asyncio.timeout(STEER_WITHIN_S):
+                steering, destinations = await self._steer(launch)
+                ports = await steering.roce_ports()
+            pairs = (f"{socket.inet_ntoa(address)}={port}" for address, port in ports.items())
+            variables[ROCE_VARIABLE] = ",".join(pairs)
+            async with self._changing_rules:
+                self._using_rules.add(name)
+                await self._rules.install(destinations)
+            log.info("Steering %s over its planned spines.", name)
+        except OSError as error:
+            why = str(error) or "it took too long"
+            log.warning("Cannot steer %s, so the fabric's hash will route it: %s.", name, why)
+        self._watch(launch, adopted=False)
+        spec = replace(launch.spec, env=launch.spec.env | variables)
+        self._inner.obey(StartRank(replace(launch, spec=spec)))
+
+    async def _steer(self, launch: Launch) -> tuple[Steering, list[bytes]]:
+        planned = _planned_spines(launch)
+        peers = await asyncio.to_thread(
+            _by_address, (p for p in launch.peers if p.server in planned)
+        )
+        prober = await self._open_prober()
+        if self._steering is None:
+            self._steering = await Steering.open(self._namespace, prober)
+        self._steering.follow({address: planned[peer.server] for address, peer in peers.items()})
+        if not await prober.knows_spines(launch.spines, list(peers)):
+            raise ConnectionError("not every spine answers probes")
+        return self._steering, list(peers)
+
+    def _watch(self, launch: Launch, adopted: bool = True) -> None:
+        name = RankId(launch.job, launch.attempt)
+        if name in self._watched:
+            self._watched[name].launch = launch
+        elif len(launch.peers) > 1:
+            task = self._tasks.create_task(self._measure(launch, adopted))
+            self._watched[name] = _Watched(launch, task)
+
+    async def _measure(self, launch: Launch, adopted: bool) -> None:
+        name, prober = RankId(launch.job, launch.attempt), None
+        others = (peer for rank, peer in enumerate(launch.peers) if rank != launch.rank)
+        if not (peers := await asyncio.to_thread(_by_address, others)):
+            return
+        try:
+            prober = await self._open_prober() if launch.spines > 1 else None
+            if adopted and _planned_spines(launch):
+                await self._steer(launch)
+        except OSError as error:
+            log.warning("Cannot find the spines of %s: %s.", name, error)
+        conntrack = self._steering.conntrack if self._steering else None
+        try:
+            kind = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
+            with await self._namespace.open(*kind) as sock_diag:
+                counters = TcpCounters(sock_diag), PortCounters()
+                meter = self._watched[name].meter = Meter(
+                    launch, peers, *counters, prober, conntrack
+                )
+                await meter.run()
+        except Exception:
+            log.exception("Cannot measure the traffic of %s.", name)
+
+    async def _open_prober(self) -> Prober:
+        async with self._opening:
+            self._prober = self._prober or await Prober.open(self._namespace, self._spine_addresses)
+            return self._prober
+
+    def _drop(self, name: RankId) -> None:
+        if watched := self._watched.pop(name, None):
+            watched.task.cancel()
+        if name in self._using_rules:
+            self._using_rules.remove(name)
+            self._tasks.create_task(self._remove_unused_rules())
+
+    async def _remove_unused_rules(self) -> None:
+        async with self._changing_rules:
+            if not self._using_rules:
+                with suppress(OSError):
+                    await self._rules.remove()
+                    log.info("Removed the steering rules, which no job uses any more.")
+
+
+def _planned_spines(launch: Launch) -> dict[int, int]:
+    """By destination server, for the flows from this one that the agent must steer."""
+    if not launch.steered or launch.spines < 2:
+        return {}
+    here = launch.peers[launch.rank].server
+    return {pin.destination: pin.spine for pin in launch.plan.pins if pin.source == here}
+
+
+def _by_address(peers: Iterable[Peer]) -> dict[bytes, Peer]:
+    return {address: peer for peer in peers if (address := _resolve(peer.address))}
+
+
+def _resolve(host: str) -> bytes | None:
+    """Nothing for a host on loopback, where there is no fabric to see."""
+    with suppress(OSError, UnicodeError):
+        address = IPv4Address(socket.gethostbyname(host))
+        return None if address.is_loopback else address.packed
+    return None

@@ -1,0 +1,119 @@
+"""The flows that agents measure. Every replica keeps a copy, none of which enters the log.
+
+So a new leader briefs its planner from its own copy. Agents repeat their flows now and then, which
+fills the copy of a replica that has just started. A job's flows go to the planner only once all its
+servers have reported, or have had time to, since half a picture would change plans for nothing.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from hocket.model.flows import MOST_DESTINATIONS
+from hocket.model.job import Outflows
+from hocket.model.messages import FLOWS_REPEATED_S, Flows
+from hocket.model.planning import FlowsMeasured
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import Changes
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.peers import FlowsSeen, Peers
+from hocket.scheduler.timeouts import now_s
+
+SHARED_AT_ONCE = 64
+AWAITED_S = 1.25 * FLOWS_REPEATED_S
+
+
+@dataclass(slots=True)
+class _JobFlows:
+    attempt: int
+    servers: frozenset[int]
+    first_s: float
+    by_source: dict[int, Outflows] = field(default_factory=dict)
+    untold: set[int] = field(default_factory=set)  # sources with news for the planner
+
+    @property
+    def is_whole(self) -> bool:
+        return len(self.by_source) == len(self.servers) or now_s() - self.first_s > AWAITED_S
+
+
+class MeasuredFlows:
+    def __init__(self, mirror: Mirror, peers: Peers) -> None:
+        self._mirror = mirror
+        self._peers = peers
+        self._jobs: dict[str, _JobFlows] = {}
+        self._untold: dict[str, _JobFlows] = {}
+        self._unshared: list[Flows] = []
+
+    def of(self, job: str) -> tuple[Outflows, ...]:
+        return tuple(self._jobs[job].by_source.values()) if job in self._jobs else ()
+
+    def from_agent(self, server: int, flows: Flows) -> None:
+        if flows.outflows.source == server and self._record(flows):
+            self._unshared.append(flows)
+        if len(self._unshared) >= SHARED_AT_ONCE:
+            self.share()
+
+    def from_peer(self, seen: Iterable[Flows]) -> None:
+        for flows in seen:
+            self._record(flows)
+
+    def share(self) -> None:
+        if self._unshared:
+            self._peers.broadcast(FlowsSeen(self._unshared))
+            self._unshared = []
+
+    def take_news(self) -> list[FlowsMeasured]:
+        news = []
+        for name in [name for name, job in self._untold.items() if job.is_whole]:
+            job = self._untold.pop(name)
+            if not self._mirror.state.jobs[name].disbanded:
+                news.append(
+                    FlowsMeasured(name, tuple(map(job.by_source.__getitem__, sorted(job.untold))))
+                )
+            job.untold.clear()
+        return news
+
+    def take_all(self) -> list[FlowsMeasured]:
+        """For a planner that knows nothing yet."""
+        self._untold = dict(self._jobs)
+        for job in self._jobs.values():
+            job.untold = set(job.by_source)
+        return self.take_news()
+
+    def changed(self, changes: Changes | None) -> None:
+        for name in changes.ended if changes else list(self._jobs):
+            if name in self._jobs and not self._running(name, self._jobs[name].attempt):
+                del self._jobs[name]
+                self._untold.pop(name, None)
+
+    def _running(self, name: str, attempt: int) -> Job | None:
+        job = self._mirror.state.jobs.get(name)
+        return job if job and job.is_placed and job.attempt == attempt else None
+
+    def _record(self, flows: Flows) -> bool:
+        """Whether it could be true."""
+        if (job := self._running(flows.job, flows.attempt)) is None:
+            return False
+        known = self._jobs.get(job.id) or _JobFlows(
+            job.attempt, frozenset(job.placement.servers), now_s()
+        )
+        outflows = flows.outflows
+        if known.by_source.get(outflows.source) != outflows:
+            if not _plausible(outflows, known.servers, self._mirror.state.ledger.cluster.spines):
+                return False
+            known.by_source[outflows.source] = outflows
+            known.untold.add(outflows.source)
+            self._jobs[job.id] = self._untold[job.id] = known
+        return True
+
+
+def _plausible(outflows: Outflows, servers: frozenset[int], spines: int) -> bool:
+    peers = set(outflows.destinations) - {outflows.source}
+    return (
+        len(peers) == len(outflows.destinations) == len(outflows.shares) == len(outflows.spines)
+        and len(peers) <= MOST_DESTINATIONS
+        and outflows.source in servers
+        and peers <= servers
+        and all(share > 0 for share in outflows.shares)
+        and sum(outflows.shares) < 1.01
+        and all(-1 <= spine < spines for spine in outflows.spines)
+    )

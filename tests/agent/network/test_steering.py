@@ -1,0 +1,168 @@
+"""A real agent on the kernel's ECMP, and a job that is told nothing of spines."""
+
+import shlex
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from bench.ecmp.switches import SpineCounters
+from bench.fabric import bare_fabric
+from hocket.lab import wiring
+from hocket.lab.fabric import Fabric, tool
+from hocket.lab.lab import lab_cluster
+from hocket.model.messages import Peer
+from hocket.model.plan import Pin, Plan
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler
+from tests.waiting import eventually
+
+CLUSTER = lab_cluster(2, 1, spines=8, routing="probed", link_gbps=1)
+PEERS = tuple(Peer(server, wiring.address(server), 29_500, rack=server) for server in (0, 1))
+SPINE = 5
+
+RECEIVER = """
+import socket, threading
+def drain(connection):
+    while connection.recv(1 << 16): pass
+def serve(listener):
+    while True: threading.Thread(target=drain, args=[listener.accept()[0]]).start()
+for listener in [socket.create_server(("", port)) for port in (7000, 7001)]:
+    threading.Thread(target=serve, args=[listener]).start()
+print(flush=True)
+"""
+SENDER = f"""
+import os, pathlib, socket, sys, time
+print(os.environ.get("HOCKET_ROCE_PORTS", "none"))
+folder, connections = pathlib.Path(sys.argv[1]), []
+while not (folder / "end").exists():
+    if len(connections) < int((folder / "connections").read_text() or 0):
+        port = 7000 + len(connections) % 2
+        connections.append(socket.create_connection(({PEERS[1].address!r}, port)))
+        print("connected")
+    for connection in connections:
+        connection.sendall(bytes(20_000))
+    time.sleep(0.02)
+"""
+
+
+@dataclass
+class Scene:
+    fabric: Fabric
+    agent: AgentProcess
+    scheduler: Scheduler
+    folder: Path
+
+    def start_agent(self) -> None:
+        enter = shlex.join(self.fabric.enter("server0"))
+        self.agent.start(self.scheduler, f"--launcher={enter}", f"--enter-network={enter}")
+
+    def start_job(self) -> None:
+        self.want_connections(0)
+        command = sys.executable, "-c", SENDER, str(self.folder)
+        plan = Plan(pins=(Pin(0, 1, SPINE),))
+        steered = launch(command=command, peers=PEERS, plan=plan, spines=8, steered=True)
+        self.scheduler.desire(steered)
+
+    def want_connections(self, count: int) -> None:
+        (self.folder / "connections").write_text(str(count))
+
+    def await_connections(self, count: int) -> None:
+        self.want_connections(count)
+        log = self.agent.data / "logs"
+        eventually(lambda: _text_under(log).count("connected") == count)
+
+    def busy_spines(self) -> set[int]:
+        before = self.fabric.sent_bytes()
+
+        def carried() -> list[int]:
+            now = self.fabric.sent_bytes()
+            links = [CLUSTER.uplink(0, spine) for spine in range(CLUSTER.spines)]
+            return [now[link] - before[link] for link in links]
+
+        eventually(lambda: sum(carried()) > 500_000)
+        return {spine for spine, sent_bytes in enumerate(carried()) if sent_bytes > 15_000}
+
+    def run(self, namespace: str, *command: str) -> str:
+        return subprocess.check_output([*self.fabric.enter(namespace), *command], text=True)
+
+    def rules(self) -> str:
+        return self.run("server0", tool("nft"), "list", "ruleset")
+
+
+def _text_under(folder: Path) -> str:
+    return "".join(file.read_text() for file in folder.rglob("*") if file.is_file())
+
+
+@pytest.fixture
+def scene(
+    nftables: None, unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> Iterator[Scene]:
+    with bare_fabric(CLUSTER) as bare:
+        command = [*bare.fabric.enter("server1"), sys.executable, "-c", RECEIVER]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as receiver:
+            try:
+                assert receiver.stdout
+                receiver.stdout.readline()
+                scene = Scene(bare.fabric, unstarted, scheduler, tmp_path)
+                scene.start_agent()
+                yield scene
+            finally:
+                receiver.kill()
+
+
+def test_connections_take_the_planned_spine_through_a_crash_and_no_rule_is_left(
+    scene: Scene,
+) -> None:
+    scene.start_job()
+    scene.await_connections(4)
+    assert scene.busy_spines() == {SPINE}
+
+    scene.agent.kill()
+    assert scene.busy_spines() == {SPINE}
+    scene.scheduler.flows = None
+    scene.start_agent()
+    assert eventually(lambda: scene.scheduler.flows).outflows.spines == (SPINE,)
+    scene.await_connections(8)
+    assert scene.busy_spines() == {SPINE}
+
+    scene.agent.kill()
+    (scene.folder / "end").touch()
+    assert scene.rules()
+    scene.start_agent()
+    assert scene.scheduler.exit_of("1").code == 0
+    eventually(lambda: not scene.rules())
+
+
+def test_the_roce_port_takes_the_planned_spine_and_a_hung_agent_blocks_nothing(
+    scene: Scene,
+) -> None:
+    scene.start_job()
+    address, port = eventually(lambda: scene.scheduler.log("1")).strip().split("=")
+    counters = SpineCounters(CLUSTER, scene.fabric)
+    send = f"s = socket(type=2); s.bind(('', {port})); s.sendto(bytes(2000), ({address!r}, 4791))"
+    scene.run("server0", sys.executable, "-c", f"from socket import socket; {send}")
+    assert eventually(counters.spines) == {(0, 1): SPINE}
+
+    assert scene.agent.process
+    scene.agent.process.send_signal(signal.SIGSTOP)
+    scene.await_connections(1)
+    scene.agent.process.send_signal(signal.SIGCONT)
+    (scene.folder / "end").touch()
+    assert scene.scheduler.exit_of("1").code == 0
+    eventually(lambda: not scene.rules())
+
+
+def test_a_fabric_that_answers_no_probe_is_left_to_its_hash(scene: Scene) -> None:
+    silence = "table ip quiet { chain out { type filter hook output priority 0; policy drop; }; }"
+    for spine in range(CLUSTER.spines):
+        scene.run(f"spine{spine}", tool("nft"), silence)
+    scene.start_job()
+    scene.await_connections(2)
+    assert eventually(lambda: scene.scheduler.flows).outflows.spines == (-1,)
+    assert scene.scheduler.log("1").startswith("none")
+    assert not scene.rules()
