@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo browser network-tools test lint format lock
+.PHONY: setup demo browser network-tools fence-agents test lint format lock
 
 setup: .venv/ready .venv/compiled
 
@@ -45,7 +45,13 @@ network-tools:
 		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends iproute2 nftables; } >/dev/null; \
 	} || echo "The lab's network needs more: sudo apt-get install iproute2 nftables" >&2
 
-test: lint .venv/torch browser network-tools
+# One test drives a standard fence agent, and is skipped without it.
+fence-agents:
+	@[ -x /usr/sbin/fence_dummy ] || { \
+		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends fence-agents; } >/dev/null; \
+	} || echo "There is no fence_dummy, so its test is skipped: sudo apt-get install fence-agents"
+
+test: lint .venv/torch browser network-tools fence-agents
 	$(BIN)/pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
 
 lint: setup

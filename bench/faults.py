@@ -19,6 +19,7 @@ from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
 from tests.faults.schedules import (
+    FENCING,
     FORGETTING,
     HOSTILE,
     SCHEDULES,
@@ -26,6 +27,7 @@ from tests.faults.schedules import (
     WITH_CGROUPS,
     WITH_TWO_PORTERS,
 )
+from tests.faults.schedules.fencing import SHORT_SILENCE_S
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 from tests.faults.tally import tally
 
@@ -35,7 +37,9 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    apart = "16", *RANDOM, *WAIVES, *FORGETTING, *WITH_TWO_PORTERS, *HOSTILE, *WITH_CGROUPS
+    apart = {"16"}.union(
+        RANDOM, WAIVES, FORGETTING, WITH_TWO_PORTERS, HOSTILE, WITH_CGROUPS, FENCING
+    )
     named = [name for name in SCHEDULES if name not in apart] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
@@ -51,8 +55,9 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     forgetting = Campaign([*FORGETTING] * 2, seed + clusters + 2, history_s=SHORT_HISTORY_S)
     staffed = Campaign(WITH_TWO_PORTERS * 2, seed + clusters + 3, 60 * minutes, two_porters=True)
     attacked = Campaign(HOSTILE * 2, seed + clusters + 4, 60 * minutes)
+    fenced = Campaign(FENCING, seed + clusters + 5, 60 * minutes, fence_after_s=SHORT_SILENCE_S)
     crowded = Campaign(["16"], seed, crowd=CROWD)
-    return [[*of_three, of_five, operated, forgetting, staffed, attacked], [crowded]]
+    return [[*of_three, of_five, operated, forgetting, staffed, attacked, fenced], [crowded]]
 
 
 def main() -> int:
@@ -73,6 +78,8 @@ def main() -> int:
         only = replace(
             only, cgroups=has_cgroups() and not set(WITH_CGROUPS).isdisjoint(options.only)
         )
+        if set(FENCING).intersection(options.only):
+            only = replace(only, fence_after_s=SHORT_SILENCE_S)
         rounds = [[replace(only, history_s=history_s, two_porters="lost-porter" in options.only)]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)

@@ -51,6 +51,7 @@ class Campaign(Struct, frozen=True):
     history_s: float | None = None  # how long finished jobs are remembered; none: as in production
     cgroups: bool = False  # for its jobs, which needs root
     two_porters: bool = False  # in each replica, however few the servers
+    fence_after_s: float | None = None  # of silence; none: there is no power command
 
 
 def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
@@ -67,7 +68,9 @@ def _run(campaign: Campaign, folder: Path) -> None:
     end_s = time.monotonic() + campaign.random_for_s
     racks = (campaign.servers + campaign.crowd) // SERVERS_A_RACK
     cluster = lab_cluster(racks, SERVERS_A_RACK, accelerators_per_server=SLOTS)
-    rig = Rig(folder, cluster, campaign.replicas, campaign.servers, campaign.bug)
+    rig = Rig(
+        folder, cluster, campaign.replicas, campaign.servers, campaign.bug, campaign.fence_after_s
+    )
     for replica in rig.lab.replicas:
         if campaign.history_s:
             replica.environment[HISTORY_VARIABLE] = str(campaign.history_s)
@@ -105,9 +108,14 @@ def _play(scene: Scene, name: str) -> Episode:
         SCHEDULES[name](scene)
     except Missed as error:
         missed = str(error)
-    crashed = scene.faults.heal()
+    crashed = scene.faults.heal(began_s)
     healed_s = time.monotonic()
-    ailing = await_recovery(rig.ailing)
+
+    def look() -> str:
+        scene.faults.restart(*(rig.lab.agents[n] for n in rig.power.switched_off(began_s)))
+        return rig.ailing()
+
+    ailing = await_recovery(look)
     episode = Episode(name, began_s, healed_s, time.monotonic(), ailing, crashed, missed)
     with suppress(Missed):  # the checkers say so, if nothing runs
         for job in list(scene.load.unfinished.values()):

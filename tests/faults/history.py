@@ -22,6 +22,7 @@ from tests.faults.records import (
     Setting,
     Setup,
     Started,
+    SwitchedOff,
     Verdict,
     Window,
     WindowKind,
@@ -53,6 +54,7 @@ class History:
         self.challenges: list[Challenge] = by_type[Challenge]
         self.settings: list[Setting] = by_type[Setting]
         self.faults: list[Fault] = by_type[Fault]
+        self.power_offs: list[SwitchedOff] = by_type[SwitchedOff]
         self.episodes: list[Episode] = by_type[Episode]
         self._windows: list[Window] = by_type[Window]
         self.calls_of = grouped(self.calls, lambda call: call.key)
@@ -74,9 +76,12 @@ class History:
     ) -> list[Fault]:
         """The faults of these kinds in force on one of the servers at some time in between."""
         wanted = set(servers)
+        cuts = (
+            Fault("power cut", off.at_s, off.at_s + 1, (off.server,)) for off in self.power_offs
+        )
         return [
             fault
-            for fault in self.faults
+            for fault in (*self.faults, *cuts)
             if fault.kind in kinds
             and fault.began_s <= to_s + self.setup.slack_s
             and fault.ended_s >= from_s - self.setup.slack_s
@@ -113,6 +118,7 @@ def read_history(folder: Path) -> History:
     records += _read(folder / "clients.jsonl", Call)
     records += _read(folder / "challenges.jsonl", Challenge)
     records += _read(folder / "settings.jsonl", Setting)
+    records += read_power_offs(folder)
     origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
     for name, kinds in ("processes", _Sign), ("audit", Verdict):
         for path in folder.glob(f"{name}-*.jsonl"):
@@ -128,6 +134,15 @@ def read_starts(folder: Path, key: str = "") -> list[Started]:
     lines = (line for path in files for line in _whole_lines(path).splitlines())
     wanted = (line for line in lines if b'"Started"' in line and key.encode() in line)
     return [msgspec.json.decode(line, type=Started) for line in wanted]
+
+
+def has_looped(folder: Path, started: Started) -> bool:
+    line = f'"Looped", "process": "{started.process}"'
+    return line.encode() in _whole_lines(folder / f"processes-{started.server}.jsonl")
+
+
+def read_power_offs(folder: Path) -> list[SwitchedOff]:
+    return _read(folder / "power.jsonl", SwitchedOff)
 
 
 def read_verdicts(folder: Path, server: int) -> list[Verdict]:

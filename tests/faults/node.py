@@ -29,8 +29,9 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     from hocket.scheduler.log import Log, decode_entry
     from hocket.scheduler.porters import staff
     from hocket.scheduler.store.opening import open_store
+    from hocket.site.power import Power
 
-    append = Log.append
+    append, switch_off = Log.append, Power.switch_off
 
     async def wired_append(log: Log, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
         commands = [proposal.command for proposal in decode_entry(entry).proposals]
@@ -45,7 +46,13 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
         options["quota_bytes"] = STORE_QUOTA_BYTES
         return open_store(*arguments, **options)
 
+    async def wired_switch_off(power: Power, server: str) -> None:
+        wires.cross("before power-off", name, server)
+        await switch_off(power, server)
+        wires.cross("after power-off", name, server)
+
     patch.object(Log, "append", wired_append).start()
+    patch.object(Power, "switch_off", wired_switch_off).start()
     patch.object(service, "open_store", open_small_store).start()
     compaction.LEAST_LOG_BYTES //= 10
     admission.HISTORY_S = float(os.environ.get(HISTORY_VARIABLE, admission.HISTORY_S))

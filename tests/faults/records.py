@@ -4,6 +4,7 @@
     challenges.jsonl    single tries at single replicas, most of which must be refused
     settings.jsonl      what operators set, and what they were then shown
     faults.jsonl        what was done to the cluster, and what had to hold meanwhile
+    power.jsonl         what the power command switched off
     processes-N.jsonl   what the jobs' processes on server N wrote about themselves
     audit-N.jsonl       what the agent of server N accepted and rejected
     origin-N            on separate machines, the Unix time at which N's monotonic clock was 0
@@ -153,6 +154,14 @@ class Exited(Record, frozen=True):
     code: int  # over 128 if it was told to stop
 
 
+class SwitchedOff(Record, frozen=True):
+    """The power command is about to kill all that runs on a server."""
+
+    server: int
+    at_s: float
+    silent_s: float  # for which the settings say that it must have been silent
+
+
 class Verdict(Struct, frozen=True):
     """A line of an agent's audit file."""
 
@@ -181,6 +190,7 @@ FaultKind = Literal[
     "kill job",
     "pause job",
     "hostile user",
+    "broken power command",
 ]
 
 
@@ -200,6 +210,8 @@ WindowKind = Literal[
     "no excuse",  # no fault that is already in force may make a new job fail
     "full store",  # etcd refuses every write, and nothing else is wrong
     "one leader",  # nothing is wrong but a hostile user, who must not bring about an election
+    "no power-offs",  # the limits of automatic fencing forbid any
+    "dead server",  # from a server's death until its job loops again
     "calm",  # no job of several servers arrives, leaves or is switched
     "storm",  # some gangs that take turns with each other stay throughout
     "lied to",  # gangs stay throughout, and some of them lie about their loops
@@ -229,6 +241,7 @@ class Episode(Record, frozen=True):
 class Setup(Record, frozen=True):
     rack_of: tuple[int, ...]
     slack_s: float = 0.0  # how far apart the clocks of separate machines may be
+    fencing: bool = False  # the replicas have a power command, and nobody fences by hand
 
 
 class RecordFile:

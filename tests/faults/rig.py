@@ -20,6 +20,7 @@ from tests.faults import health, network, node, tap
 from tests.faults.challenges import INTRUDER, OUTCAST, Challenger
 from tests.faults.clients import PYTHON_PATH, Clients
 from tests.faults.disks import Disk
+from tests.faults.power import PowerStrip
 from tests.faults.records import RecordFile, Setup
 from tests.faults.settings import Settings
 from tests.faults.tripwires import Tripwires
@@ -46,12 +47,20 @@ def expect(what: str, look: Callable[[], Value | None], within_s: float = PATIEN
 
 
 class Rig:
-    def __init__(self, folder: Path, cluster: Cluster, replicas: int, agents: int, bug: str):
+    def __init__(
+        self,
+        folder: Path,
+        cluster: Cluster,
+        replicas: int,
+        agents: int,
+        bug: str,
+        fence_after_s: float | None,
+    ):
         """Only the first servers get real agents, if `agents` is less than the cluster has."""
         self.records = folder / "records"
         (self.records / "locks").mkdir(parents=True)
         self.journal = RecordFile(self.records / "faults.jsonl")
-        self.journal.append(Setup(cluster.rack_of))
+        self.journal.append(Setup(cluster.rack_of, fencing=bool(fence_after_s)))
         self.network = network.Network(replicas)
         addresses = [Replica(network.host_of(number)) for number in range(replicas)]
         self.lab = lab = Lab(
@@ -64,6 +73,9 @@ class Rig:
         )
         del lab.agents[agents:]
         self.expected_servers = agents
+        self.power = PowerStrip(lab, self.records)
+        if fence_after_s:
+            self.power.configure(fence_after_s)
         self.tap = tap.Tap(lab.site)
         self.wires = Tripwires(self.records)
         self.clients = Clients(lab.site, self.records)

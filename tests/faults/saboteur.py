@@ -22,6 +22,7 @@ from tests.faults import ballast, hostile
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
 from tests.faults.network import both_ways
+from tests.faults.power import Defect
 from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.tap import Hold
@@ -42,7 +43,7 @@ class Saboteur:
         self._undos: list[Callable[[], object]] = []
         self._killed: set[Node] = set()
 
-    def heal(self) -> tuple[str, ...]:
+    def heal(self, began_s: float) -> tuple[str, ...]:
         """Returns the nodes that had ended by themselves."""
         rig = self._rig
         rig.wires.disarm()
@@ -50,6 +51,7 @@ class Saboteur:
         rig.tap.heal()
         while self._undos:
             self._undos.pop()()
+        self._killed.update(self._lab.agents[n] for n in rig.power.switched_off(began_s))
         crashed = [node for node in self._lab.nodes if not (node.alive or node in self._killed)]
         last_words = tuple(f"{node.name} ({node.last_words()})" for node in crashed)
         self.restart(*self._lab.nodes)
@@ -228,6 +230,11 @@ class Saboteur:
         self.note("hostile user", detail=attack)
         attacker = hostile.start(self._lab.site, attack, job)
         self._undos += attacker.wait, attacker.kill
+
+    def break_power(self, defect: Defect) -> None:
+        self.note("broken power command", detail=defect)
+        self._rig.power.set_defect(defect)
+        self._undos.append(partial(self._rig.power.set_defect, None))
 
     def lose_telemetry(self) -> None:
         self.note("no telemetry")

@@ -17,6 +17,7 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
     return {
         "faults": len(faults),
         "acknowledged": sum(len(history.acknowledged) for history in histories),
+        "power_offs": sum(len(history.power_offs) for history in histories),
         "timed_jobs": len(timed),
         "plan_changes": sum(len(versions) - 1 for versions in timed),
         "healings": len(episodes),

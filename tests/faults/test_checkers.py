@@ -26,6 +26,7 @@ from tests.faults.records import (
     Setting,
     Setup,
     Started,
+    SwitchedOff,
     Verdict,
     Window,
 )
@@ -72,6 +73,8 @@ FAILED = shown(100.5, "failed")
 OTHER = replace(FIRST, process="c", key="other", job="2", at_s=6.0)
 RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
+FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
+OFF = SwitchedOff(0, 19.0, silent_s=12.0)
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
 AGENT_KILLED = Fault("kill", 1.5, 2.5, servers=(2,))
@@ -183,6 +186,21 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
         [],
         [Window("one leader", 1, 9), *(replace(view(n, n), epoch=n) for n in (2, 3))],
     ),
+    ("power", "its agent lived", GOOD[:1], [FENCING, replace(accept(3.0), incarnation="boot.1")]),
+    ("power", "kept it silent", GOOD[:1], [FENCING, CUT_OFF, replace(OFF, at_s=14.0)]),
+    ("power", "the limits", GOOD[:1], [FENCING, CUT_OFF, OFF, Window("no power-offs", 2, 20)]),
+    (
+        "power",
+        "under a new job",
+        GOOD[:1],
+        [
+            FENCING,
+            CUT_OFF,
+            OFF,
+            replace(SUBMIT, key="other", sent_s=18.0),
+            replace(OTHER, at_s=18.5),
+        ],
+    ),
     ("quotas", "to 2 accelerators", [], [QUOTA]),
 ]
 
@@ -191,6 +209,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P1", [END], [FAILED, POWER_CUT]),
     ("P1", [END, RUNNING], [FAILED, CUT_OFF]),
     ("P3", [], [OTHER]),
+    ("power", GOOD[:1], [FENCING, CUT_OFF, OFF]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
     ("P8", [SUBMIT], [replace(SUBMIT, outcome="unknown", job="")]),

@@ -11,6 +11,8 @@ from pathlib import Path
 from typing import Literal
 
 Point = Literal[
+    "before power-off",
+    "after power-off",
     "before commit",  # of the job's submission
     "after commit",
     "before placing",  # any job: the leader has checked that it leads, and has yet to append

@@ -19,6 +19,8 @@ def validate(state: State) -> None:
             assert (job.attempt, job.placement.servers[rank.rank]) == (rank.attempt, number)
             ranks_of[job.id] += 1
             held[job.spec.tenant] += job.disbanded * len(rank.slots)
+        assert (number in state.silent) == (server.state == "silent")
+        assert (number in state.with_power_orders) == bool(server.power_orders)
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
     present = [server for server in state.servers if not server.removed]
     width, census = state.ledger.cluster.accelerators_per_server, state.census

@@ -19,6 +19,7 @@ from hocket.agent.clock import ClockError
 from hocket.agent.connection import Connection
 from hocket.agent.events import (
     Audit,
+    CheckHealth,
     Disconnected,
     Event,
     Leave,
@@ -26,6 +27,7 @@ from hocket.agent.events import (
     RankInstruction,
     Survivor,
 )
+from hocket.agent.health_check import HealthCheck
 from hocket.agent.state import AgentState
 from hocket.model.messages import (
     FLOWS_REPEATED_S,
@@ -87,6 +89,7 @@ class Agent:
         audit: Callable[[Audit], None],
         launch_table: str = "",
         network: Network | None = None,
+        health_check: HealthCheck | None = None,
     ) -> None:
         self._replicas = random.sample(replicas, len(replicas))
         self._tls = tls
@@ -96,7 +99,11 @@ class Agent:
         self._flows_sent: Sequence[Flows] = ()
         self._flows_sent_s = 0.0
         self._rack_check: asyncio.Task[None] | None = None
-        self.state = AgentState(secrets.token_hex(8), address, first_port, launch_table)
+        self.state = AgentState(
+            secrets.token_hex(8), address, first_port, launch_table, health_check is not None
+        )
+        self._health_check = health_check
+        self._tasks = asyncio.TaskGroup()
         self._clock_error = ClockError()
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
@@ -108,6 +115,12 @@ class Agent:
     async def run(self) -> NoReturn:
         """Until cancelled, which leaves the jobs running."""
         self.state.adopt(await self._runner.adopt(self._handle))
+        async with self._tasks:
+            if self._health_check:
+                self._tasks.create_task(self._health_check.remind(self._handle))
+            await self._stay_connected()
+
+    async def _stay_connected(self) -> NoReturn:
         replicas = itertools.cycle(self._replicas)
         while True:
             await self._visit(*self._choose(replicas))
@@ -196,6 +209,9 @@ class Agent:
                 case Status():
                     assert self._connection
                     self._connection.send(instruction)
+                case CheckHealth(accelerators):
+                    assert self._health_check
+                    self._tasks.create_task(self._health_check.run(accelerators, self._handle))
                 case Leave(why):
                     assert self._connection
                     self._connection.close(why)

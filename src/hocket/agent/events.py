@@ -60,8 +60,17 @@ class Unaccounted(Struct, frozen=True):
     what: str
 
 
+class HealthCheckDue(Struct, frozen=True):
+    pass
+
+
+class HealthChecked(Struct, frozen=True):
+    failure: str  # what the check printed; empty if it passed
+
+
+HealthEvent = HealthCheckDue | HealthChecked
 RankEvent = RankStarted | RankPutOff | RankGone
-Event = Desired | Pong | NewEpoch | Disconnected | RankEvent | Unready | Unaccounted
+Event = Desired | Pong | NewEpoch | Disconnected | RankEvent | Unready | Unaccounted | HealthEvent
 
 
 class StartRank(Struct, frozen=True):
@@ -81,6 +90,10 @@ class ForgetRank(Struct, frozen=True):
     """Nobody needs its exit any more."""
 
     rank: RankId
+
+
+class CheckHealth(Struct, frozen=True):
+    accelerators: int  # that the server should have
 
 
 class Leave(Struct, frozen=True):
@@ -109,4 +122,4 @@ class Audit(Struct, frozen=True):
 
 
 RankInstruction = StartRank | ApplyPlan | StopRank | ForgetRank
-Instruction = RankInstruction | Status | Leave | Audit  # a status is to be sent
+Instruction = RankInstruction | CheckHealth | Status | Leave | Audit  # a status is to be sent

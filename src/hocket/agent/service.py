@@ -15,6 +15,7 @@ from hocket.agent.accounts import Accounts
 from hocket.agent.agent import Agent
 from hocket.agent.cgroups import Cgroup, own_cgroup
 from hocket.agent.disk import AuditFile, Disk
+from hocket.agent.health_check import HealthCheck
 from hocket.agent.launch_table import LaunchTable
 from hocket.agent.launcher import find_launcher
 from hocket.agent.marks import name_of
@@ -48,6 +49,7 @@ class Settings:
     route_hook: Sequence[str] = ()
     enter_network: Sequence[str] = ()
     spine_addresses: Sequence[str] = ()
+    health_check: HealthCheck | None = None
 
 
 async def serve(settings: Settings) -> None:
@@ -72,6 +74,7 @@ async def serve(settings: Settings) -> None:
             audit.append,
             host.table.id,
             network=runner,
+            health_check=settings.health_check,
         )
         await agent.run()
 

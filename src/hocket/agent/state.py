@@ -20,6 +20,7 @@ from hocket.agent.events import (
     ApplyPlan,
     Audit,
     AuditedLaunch,
+    CheckHealth,
     Disconnected,
     Event,
     ForgetRank,
@@ -35,6 +36,7 @@ from hocket.agent.events import (
     Unaccounted,
     Unready,
 )
+from hocket.agent.health import Health
 from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, RankStatus, Status
 from hocket.model.spec import as_line
 
@@ -51,7 +53,14 @@ class _Rank:
 
 
 class AgentState:
-    def __init__(self, boot: str, address: str, first_port: int, launch_table: str = "") -> None:
+    def __init__(
+        self,
+        boot: str,
+        address: str,
+        first_port: int,
+        launch_table: str = "",
+        checks_health: bool = False,
+    ) -> None:
         """`boot` must be random, and never the same for two runs of an agent."""
         self.epoch = 0
         self.position = 0
@@ -61,6 +70,7 @@ class AgentState:
         self._first_port = first_port
         self._launch_table = launch_table
         self._unready = self._unaccounted = ""
+        self._health = Health(checks_health)
         self._desired: Desired | None = None  # the last accepted by this incarnation
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._sent: Status | None = None  # on this connection
@@ -90,6 +100,7 @@ class AgentState:
 
     def handle(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
+        self._health.hear(event)
         match event:
             case Pong() | NewEpoch():
                 return self._hear_epoch(event.epoch)
@@ -109,6 +120,8 @@ class AgentState:
                 self._unaccounted = what
         if self._desired is not None:
             instructions += self._reconcile(self._desired)
+            if self._health.begin_check():
+                instructions.append(CheckHealth(self._desired.accelerators))
         return [*instructions, *self._report()]
 
     def validate(self) -> None:
@@ -182,7 +195,7 @@ class AgentState:
                 continue
             if launch.stop:
                 self._ranks[name] = _Rank(launch.slots, launch.version, Exit("unstarted"))
-            elif self._has_room_for(launch):
+            elif self._has_room_for(launch) and not self._health.problem:
                 self._ranks[name] = _Rank(launch.slots, launch.version, starting=True, listed=False)
                 yield StartRank(launch)
 
@@ -208,7 +221,7 @@ class AgentState:
         if self._replaces is None:
             return []
         ranks = tuple(
-            RankStatus(name.job, name.attempt, rank.exit)
+            RankStatus(name.job, name.attempt, None if self._health.holds_back(name) else rank.exit)
             for name, rank in self._ranks.items()
             if rank.listed
         )
@@ -219,7 +232,7 @@ class AgentState:
             self._first_port,
             ranks,
             launch_table=self._launch_table,
-            problem=as_line(self._unaccounted or self._unready),
+            problem=as_line(self._unaccounted or self._unready or self._health.problem),
             incomplete=bool(self._unaccounted),
         )
         if status == self._sent:

@@ -67,6 +67,16 @@ def agent(
         str,
         typer.Option(help="A command that enters the jobs' network namespace, if they have one."),
     ] = "",
+    health_check: Annotated[
+        str,
+        typer.Option(
+            help="A command to run after jobs and at intervals. Failing drains the server."
+        ),
+    ] = "",
+    health_every: Annotated[float, typer.Option(min=1, help="That interval, in seconds.")] = 60,
+    health_timeout: Annotated[
+        float, typer.Option(min=1, help="After this many seconds, the check has failed.")
+    ] = 30,
     audit: Annotated[
         Path | None,
         typer.Option(help="The file of accepts and rejects. By default in the data folder."),
@@ -75,9 +85,11 @@ def agent(
     """Run this server's agent. Its jobs outlive it, and the next agent adopts them."""
     import uvloop
 
+    from hocket.agent.health_check import HealthCheck
     from hocket.agent.service import Settings, serve_until_signalled
 
     found, uid = find_site(site), os.geteuid()
+    check = _words(health_check)
     settings = Settings(
         site=found,
         server=found.only("server") if server is None else server,
@@ -93,6 +105,7 @@ def agent(
         route_hook=_words(route_hook),
         enter_network=_words(enter_network),
         spine_addresses=_ipv4_addresses(spine_addresses),
+        health_check=HealthCheck(check, health_every, health_timeout) if check else None,
     )
     start_logging(Identity.server(settings.server))
     uvloop.run(serve_until_signalled(settings))

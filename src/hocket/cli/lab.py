@@ -46,6 +46,7 @@ def up(
     It needs no root. Ctrl-C or `hocket down` ends it and deletes its folder.
     """
     from hocket.lab.lab import Lab, lab_cluster
+    from hocket.lab.power import enable_fencing
     from hocket.site.cluster_file import load_cluster
 
     link_gbps = link_mbps / 1000
@@ -58,7 +59,9 @@ def up(
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     note(f"Starting a lab of {shape.servers} servers in {shape.racks} racks...")
     try:
-        with Lab(shape, site_folder(site), policy=policy, loopback=loopback) as lab:
+        lab = Lab(shape, site_folder(site), policy=policy, loopback=loopback)
+        enable_fencing(lab.site, shape)
+        with lab:
             note(_welcome(lab, "" if site is None else f"export HOCKET_SITE={lab.folder}"))
             if let_go:
                 let_go()

@@ -41,6 +41,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "agent": ["agent"],
         "store": ["store"],
         "doctor": ["doctor"],
+        "checks": ["check-nvidia"],
     },
     "Try it on one machine": {"lab": ["demo", "up", "down"]},
     "Simulate": {

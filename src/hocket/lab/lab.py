@@ -8,7 +8,6 @@ the jobs' processes enter their servers' namespaces and send over the fabric.
 """
 
 import shlex
-import shutil
 import sys
 import time
 from collections.abc import Sequence
@@ -19,10 +18,9 @@ from typing import Self
 import psutil
 
 from hocket.client import Client, OutcomeUnknown, Refused
-from hocket.lab import wiring
+from hocket.lab import power, wiring
 from hocket.lab.fabric import Fabric
 from hocket.lab.node import Node
-from hocket.lab.processes import is_alive, power_off, variable_of, with_descendants
 from hocket.lab.teardown import claim_folder
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
@@ -32,7 +30,6 @@ from hocket.site.create import create_site, local_replicas
 
 READY_TIMEOUT_S = 180.0
 
-_SERVER_VARIABLE = "HOCKET_SERVER"
 _HOCKET = [sys.executable, "-P", "-m", "hocket"]
 
 
@@ -139,13 +136,7 @@ class Lab:
     def power_off(self, server: int) -> None:
         """Kill a server's agent and all its jobs' processes. Its disk stays as it is."""
         self.agents[server].kill()
-        while theirs := [
-            process
-            for process in self.processes()
-            if variable_of(process, _SERVER_VARIABLE) == str(server) and is_alive(process)
-        ]:
-            power_off(with_descendants(theirs))
-        shutil.rmtree(self.agents[server].runtime, ignore_errors=True)
+        power.switch_off(self.folder, server)
 
     def agent_for(self, server: int) -> Node:
         """Not yet started. On loopback it may be for a server that was added later."""
@@ -162,7 +153,7 @@ class Lab:
             }
         node = self._node(f"server{server}", "agent", server=server, **network)
         node.command += ["--single-user", "--no-cgroups", f"--runtime={node.runtime}"]
-        node.environment[_SERVER_VARIABLE] = str(server)
+        node.environment[power.SERVER_VARIABLE] = str(server)
         return node
 
     def _missing(self, client: Client) -> str | None:

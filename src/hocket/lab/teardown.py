@@ -31,7 +31,7 @@ def take_down(folder: Path) -> bool:
     """End the lab in this folder, even one that has lost its warden. False if there is none."""
     if not (folder / _MARKER).exists():
         return False
-    while processes := _marked_processes(folder) + store_members(folder):
+    while processes := marked_processes(folder) + store_members(folder):
         power_off(with_descendants(processes))
     shutil.rmtree(folder, ignore_errors=True)
     return True
@@ -49,6 +49,6 @@ def _lab_environment(folder: Path) -> dict[str, str]:
     return {"PATH": path, _LAB_VARIABLE: str(folder.resolve())}
 
 
-def _marked_processes(folder: Path) -> list[psutil.Process]:
+def marked_processes(folder: Path) -> list[psutil.Process]:
     mark = str(folder.resolve())
     return [each for each in psutil.process_iter() if variable_of(each, _LAB_VARIABLE) == mark]

@@ -82,6 +82,7 @@ class Desired(Struct, frozen=True, tag=True, gc=False):
     incarnation: str  # empty until an agent has registered
     launches: tuple[Launch, ...] = ()
     spared: tuple[str, ...] = ()  # after a restore, jobs that the backup had not placed may finish
+    accelerators: int = 0  # that the cluster file gives a server, for its health check
 
 
 class Pong(Struct, frozen=True, tag=True):

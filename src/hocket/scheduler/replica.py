@@ -19,6 +19,7 @@ from hocket.scheduler.core.commands import Command, Refused, Result, Submit
 from hocket.scheduler.core.state import Changes, State
 from hocket.scheduler.core.watchdog import SWEEP_S, Watchdog
 from hocket.scheduler.explanations import EXPLAIN_S
+from hocket.scheduler.fencing import Fencing
 from hocket.scheduler.flows import MeasuredFlows
 from hocket.scheduler.leadership import Leadership
 from hocket.scheduler.log import Log
@@ -31,6 +32,7 @@ from hocket.scheduler.sessions import LOG_CHUNK_S, Sessions
 from hocket.scheduler.silences import Silences
 from hocket.scheduler.telemetry import Telemetry
 from hocket.scheduler.timeouts import now_s
+from hocket.site.power import Power
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +48,7 @@ class Replica:
         play: Callable[[Round], Awaitable[Outcome]],
         clock: Callable[[], float],
         nonce: int,
+        power: Power | None = None,
     ) -> None:
         """The nonce keeps this life's tickets and questions apart from any other's."""
         self.peers = others
@@ -66,6 +69,7 @@ class Replica:
         self._explanations = Questions[Explanation | None](nonce)
         self._log_chunks = Questions[LogChunk](nonce)
         self._tasks = asyncio.TaskGroup()
+        self.fencing = Fencing(power, others, self.silences, self.write, self._tasks)
         self._in_touch_s = -math.inf
         self._calm_since_s = -math.inf
         self._epoch = 0
@@ -204,6 +208,7 @@ class Replica:
             return
         self.sessions.sweep()
         self.silences.watch(now_s())
+        self.fencing.sweep(self.state, self.leadership.leading)
         self._spread_agents()
         if self.leadership.leading:
             lost = [peer for peer in self.peers.others if not self.peers.reaches(peer)]

@@ -38,6 +38,7 @@ from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.door import Door
 from hocket.site.identity import Identity
+from hocket.site.power import load_power
 from hocket.site.tls import client_context, peer_context
 
 logger = logging.getLogger(__name__)
@@ -87,7 +88,9 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
     site, me = settings.site, settings.replica
     planner, mesh = PlannerProcess(settings.policy), Mesh()
     peers = Peers(me, len(site.replicas), mesh.send)
-    replica = Replica(cluster, Log(store), peers, planner.play, time.time, secrets.randbits(61))
+    replica = Replica(
+        cluster, Log(store), peers, planner.play, time.time, secrets.randbits(61), load_power(site)
+    )
     mesh.deliver = replica.receive
     async with AsyncExitStack() as stack:
         stack.push_async_callback(planner.close)

@@ -3,6 +3,7 @@
 site.toml                      where the replicas and the store are
 cluster.toml                   racks, servers and links
 revoked.toml                   credentials that replicas refuse, if there are any
+fencing.toml                   the command by which replicas switch servers off, if there is one
 ca.pem                         the certificate that vouches for the replicas
 callers-ca.pem, store-ca.pem   those that vouch for people and agents, and for the store
 credentials/user-alice.pem     a key with its certificate; also operator-, server-, replica-
@@ -72,6 +73,10 @@ class Site(Struct, frozen=True):
     @property
     def revoked_file(self) -> Path:
         return self.folder / "revoked.toml"
+
+    @property
+    def fencing_file(self) -> Path:
+        return self.folder / "fencing.toml"
 
     @property
     def ca_file(self) -> Path:

@@ -58,6 +58,7 @@ def export_site(site: Site, identity: Identity, folder: Path) -> Site:
         public += [site.cluster_file, site.callers_ca_file, site.store_ca_file]
         public += filter(Path.exists, [site.revoked_file])
         secret += [site.token_key_file, site.store_credentials_file(identity.number)]
+        secret += filter(Path.exists, [site.fencing_file])
     for file in secret:
         write_secret(folder / file.relative_to(site.folder), file.read_bytes())
     for file in public:

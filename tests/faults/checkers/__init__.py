@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Container, Iterator
 
-from tests.faults.checkers import answers, fine_print, jobs, plans, progress, settings
+from tests.faults.checkers import answers, fine_print, jobs, plans, power, progress, settings
 from tests.faults.history import History
 
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
@@ -22,6 +22,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "permissions": fine_print.permissions_hold,
     "keys": fine_print.keys_stay_expired,
     "fences": fine_print.live_servers_are_not_fenced,
+    "power": power.no_wrong_fence,
     "floods": fine_print.no_user_deposes_a_leader,
     "answers": fine_print.answers_come_in_time,
     "full store": fine_print.a_full_store_is_read,

@@ -10,6 +10,7 @@ from functools import partial
 from tests.faults.schedules import (
     agents,
     crowd,
+    fencing,
     fine_print,
     hostility,
     leaders,
@@ -75,6 +76,20 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "fence-behind-logs": hostility.fence_behind_logs,
     "flush-history": hostility.flush_history,
     "mistyped-tenant": hostility.mistyped_tenant,
+    "power-rate": fencing.rate_limit,
+    "dead-server": partial(fencing.dead_server, depose=False),
+    "dead-server-and-leader": partial(fencing.dead_server, depose=True),
+    "paused-agent": partial(fencing.unreachable_server, how="pause"),
+    "dead-agent": partial(fencing.unreachable_server, how="kill"),
+    "cut-off-server": partial(fencing.unreachable_server, how="partition"),
+    "brief-silences": fencing.brief_silences,
+    "cut-off-rack": fencing.cut_off_rack,
+    "many-cut-off": partial(fencing.many_silent, how="partition"),
+    "many-paused": partial(fencing.many_silent, how="pause"),
+    "silent-in-outage": fencing.outage,
+    "late-power-off": fencing.late_power_off,
+    "back-before-fence": fencing.back_before_the_fence,
+    "broken-power": fencing.broken_power_command,
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
@@ -96,6 +111,13 @@ HOSTILE = ["flood", "fence-behind-logs", "mistyped-tenant", "flush-history", "fl
 
 # Its promise holds only with cgroups, which need root.
 WITH_CGROUPS = ["forged-marks"]
+
+# They need a cluster with a power command.
+FENCING = [
+    name
+    for name, play in SCHEDULES.items()
+    if getattr(play, "func", play).__module__ == fencing.__name__
+]
 
 # It needs a cluster that forgets jobs within seconds, where P1 and P9 would miss them.
 FORGETTING = {"expired-keys": {"P1", "P9"}}

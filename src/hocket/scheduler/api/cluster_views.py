@@ -11,7 +11,8 @@ from hocket.scheduler.sessions import CLOCKS_NAMED
 from hocket.site.identity import Identity
 
 
-async def servers(state: State) -> api.ServerList:
+async def servers(replica: Replica) -> api.ServerList:
+    state, outlook = replica.state, replica.fencing.outlook
     cluster, names = state.ledger.cluster, cache(_name)
     views = [
         api.ServerView(
@@ -19,7 +20,7 @@ async def servers(state: State) -> api.ServerList:
             name=cluster.server_name(number),
             rack=cluster.rack_of[number],
             state=server.state,
-            reason=server.fenced or server.drained or server.problem,
+            reason=server.fenced or server.drained or outlook(state, number) or server.problem,
             busy_slots=server.busy_slots,
             jobs=[rank.job for rank in server.ranks],
             strays=len(server.strays),

@@ -35,7 +35,8 @@ async def cluster(call: Call[api.Input]) -> api.ClusterView:
 
 @handlers.of(routes.SERVERS)
 async def servers(call: Call[api.Input]) -> api.ServerList:
-    return await cluster_views.servers(await call.replica.read())
+    await call.replica.read()
+    return await cluster_views.servers(call.replica)
 
 
 @handlers.of(routes.USAGE)

@@ -11,6 +11,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Status
 from hocket.model.planning import Decision
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.records import PowerOrder
 
 
 class _Command(Struct, frozen=True, tag=True, array_like=True):
@@ -89,6 +90,30 @@ class Fence(_Command, frozen=True):
     silent_since_s: float = 0.0  # likewise, so that it cannot hit a server that came back meanwhile
 
 
+class OrderPowerOff(_Command, frozen=True):
+    """A replica is about to switch a silent server off, if the limits in its settings allow."""
+
+    server: int
+    incarnation: str
+    silent_since_s: float
+    replica: int
+    most_at_once: int
+    most_an_hour: int
+
+
+class ClosePowerOrder(_Command, frozen=True):
+    """The power command that an order allowed has ended, or will never run."""
+
+    server: int
+    order: PowerOrder
+
+
+class PowerOffFailed(_Command, frozen=True):
+    server: int
+    silent_since_s: float
+    why: str
+
+
 class Drain(_Command, frozen=True):
     server: int
     reason: str | None  # none: undrain
@@ -147,6 +172,9 @@ Command = (
     | Reported
     | Detached
     | Fence
+    | OrderPowerOff
+    | ClosePowerOrder
+    | PowerOffFailed
     | Drain
     | AddServer
     | RemoveServer

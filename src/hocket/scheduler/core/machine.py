@@ -10,6 +10,7 @@ from hocket.scheduler.core import (
     commands,
     lifecycle,
     operations,
+    power_orders,
     presence,
     restore,
 )
@@ -43,6 +44,9 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Reported: presence.report,
     commands.Detached: presence.detach,
     commands.Fence: presence.fence,
+    commands.OrderPowerOff: power_orders.open_order,
+    commands.ClosePowerOrder: power_orders.close_order,
+    commands.PowerOffFailed: power_orders.note_failure,
     commands.Restored: restore.begin_again,
     commands.Found: operations.found,
     commands.Drain: operations.drain,

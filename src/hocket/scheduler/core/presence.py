@@ -17,7 +17,8 @@ def desired(state: State, number: int) -> Desired:
     server, ledger = state.servers[number], state.ledger
     launches = tuple(_launch(state, rank) for rank in server.ranks)
     spared = tuple(job for job in server.strays if server.restored and not _cancelled(state, job))
-    return Desired(ledger.epoch, ledger.position, number, server.incarnation, launches, spared)
+    stamp, width = (ledger.epoch, ledger.position), ledger.cluster.accelerators_per_server
+    return Desired(*stamp, number, server.incarnation, launches, spared, accelerators=width)
 
 
 def _cancelled(state: State, job_id: str) -> bool:
@@ -61,7 +62,7 @@ def report(state: State, command: Reported) -> None:
         return
     if status.problem and status.problem != server.problem:
         state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
-    server = replace(server, problem=status.problem)
+    server = replace(server, problem=status.problem, incomplete=status.incomplete)
     if status.incomplete:
         state.put_server(number, server)
         return
@@ -107,6 +108,7 @@ def _register(state: State, number: int, status: Status) -> Server:
         first_port=status.first_port,
         launch_table=status.launch_table,
         problem=status.problem,
+        incomplete=False,
         strays=tuple(sorted(strays)),
         fenced=None,
     )
@@ -127,7 +129,7 @@ def detach(state: State, command: Detached) -> None:
     silent = [number for number in command.servers if number in state.attached[command.replica]]
     for number in silent:
         server = replace(state.servers[number], replica=None, silent_since_s=state.ledger.uptime_s)
-        state.put_server(number, server)
+        state.put_server(number, replace(server, power_failure=""))
     if silent:
         more = f" and {len(silent) - 1} more" if silent[1:] else ""
         state.changes.notes.append(
@@ -136,13 +138,18 @@ def detach(state: State, command: Detached) -> None:
         )
 
 
+def check_still_silent(state: State, number: int, incarnation: str, since_s: float) -> Server:
+    server, name = state.servers[number], state.server_name(number)
+    if server.incarnation != incarnation:
+        raise Refused("conflict", f"{name} has just registered or been fenced; look again")
+    if server.replica is not None or server.silent_since_s != since_s:
+        raise Refused("conflict", f"{name} is not off, since its agent has just been heard")
+    return server
+
+
 def fence(state: State, command: Fence) -> Done:
     number, name = command.server, state.server_name(command.server)
-    server = state.servers[number]
-    if server.incarnation != command.incarnation:
-        raise Refused("conflict", f"{name} has just registered or been fenced; look again")
-    if server.replica is not None or server.silent_since_s != command.silent_since_s:
-        raise Refused("conflict", f"{name} is not off, since its agent has just been heard")
+    server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
     account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for rank in server.ranks:
         lifecycle.rank_gone(state, number, rank, _FENCED)

@@ -115,12 +115,28 @@ class Rank(Struct, frozen=True, array_like=True, gc=False):
     started: bool = False
 
 
+class PowerOrder(Struct, frozen=True, array_like=True, gc=False):
+    """A replica may be running the power command for this server. See `power_orders`."""
+
+    replica: int
+    position: int  # of the entry that opened it
+
+
+class PowerOff(Struct, frozen=True, array_like=True, gc=False):
+    """One that counts against the limit for an hour."""
+
+    server: int
+    silent_since_s: float
+    uptime_s: float
+
+
 class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     incarnation: str = ""
     address: str = ""
     first_port: int = 0
     launch_table: str = ""  # the id of its agent's record of the ranks that have begun
     problem: str = ""  # why its agent wants no new jobs
+    incomplete: bool = False  # its agent last said that it cannot account for some processes
     replica: int | None = None  # the one its agent is connected to
     silent_since_s: float = 0.0  # the uptime when it last fell silent, which names that silence
     ranks: tuple[Rank, ...] = ()
@@ -129,6 +145,8 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     drained: str | None = None  # the reason
     fenced: str | None = None  # the reason
     removed: bool = False
+    power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
+    power_failure: str = ""  # why it could not be switched off, in its latest silence
 
     @property
     def state(self) -> ServerState:
@@ -140,7 +158,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
             return "silent" if self.address else "unregistered"
         if self.drained is not None:
             return "drained"
-        return "unready" if self.problem else "up"
+        return "unready" if self.problem or self.power_orders else "up"
 
     @property
     def usable(self) -> bool:
@@ -192,5 +210,6 @@ class Ledger(Struct):
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}
+    power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     answers: dict[str, dict[bytes, str]] = {}  # by role, to its latest changes, oldest first

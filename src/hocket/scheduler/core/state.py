@@ -40,6 +40,8 @@ class State:
         self.partly_gone: set[str] = set()  # jobs that could be disbanded
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
+        self.silent: set[int] = set()  # servers
+        self.with_power_orders: set[int] = set()  # servers
         self.strays: dict[int, tuple[str, ...]] = {}  # by server, where there are any
         self.census = Census()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
@@ -104,7 +106,12 @@ class State:
             self.attached[old.replica].discard(number)
         if server.replica is not None:
             self.attached[server.replica].add(number)
-        (self.unheard.add if server.unheard else self.unheard.discard)(number)
+        for index, belongs in (
+            (self.unheard, server.unheard),
+            (self.silent, server.state == "silent"),
+            (self.with_power_orders, server.power_orders),
+        ):
+            (index.add if belongs else index.discard)(number)
         self.strays.pop(number, None)
         if server.strays:
             self.strays[number] = server.strays

@@ -1,0 +1,59 @@
+"""The lab's power command: `python -m hocket.lab.power`, with a fence agent's interface.
+
+It reads `lab=FOLDER`, `plug=SERVER` and `action=off` or `action=status`. A server is off when its
+agent and all its jobs' processes are dead.
+"""
+
+import json
+import shutil
+import sys
+from pathlib import Path
+
+import psutil
+
+from hocket.lab.processes import is_alive, power_off, variable_of, with_descendants
+from hocket.lab.teardown import marked_processes
+from hocket.model.cluster import Cluster
+from hocket.site.config import Site
+from hocket.site.files import write_secret
+
+SERVER_VARIABLE = "HOCKET_SERVER"
+
+
+def enable_fencing(site: Site, cluster: Cluster, **settings: object) -> None:
+    """The settings are those of `fencing.toml`. Replicas read it when they start."""
+    settings = {"command": [sys.executable, "-P", "-m", __name__], "timeout_s": 10} | settings
+    lines = [f"{name} = {json.dumps(value)}" for name, value in settings.items()]
+    lines += "[options]", f"lab = {json.dumps(str(site.folder))}", "[servers]"
+    lines += (f'"{cluster.server_name(n)}" = {{plug = "{n}"}}' for n in range(cluster.servers))
+    write_secret(site.fencing_file, "\n".join(lines).encode() + b"\n")
+
+
+def processes_of(lab: Path, server: int) -> list[psutil.Process]:
+    everyone = with_descendants(marked_processes(lab))
+    ours = (each for each in everyone if variable_of(each, SERVER_VARIABLE) == str(server))
+    return list(filter(is_alive, with_descendants(ours)))
+
+
+def switch_off(lab: Path, server: int) -> None:
+    while processes := processes_of(lab, server):
+        power_off(processes)
+    shutil.rmtree(lab / "nodes" / f"server{server}" / "run", ignore_errors=True)
+
+
+def obey(options: dict[str, str]) -> int:
+    lab, server = Path(options["lab"]), int(options["plug"])
+    if options["action"] == "status":
+        return 0 if processes_of(lab, server) else 2
+    if options["action"] != "off":
+        return 1
+    switch_off(lab, server)
+    return 0
+
+
+def read_options() -> dict[str, str]:
+    return dict(line.rstrip("\n").split("=", 1) for line in sys.stdin)
+
+
+if __name__ == "__main__":
+    sys.exit(obey(read_options()))

@@ -1,0 +1,60 @@
+"""A site's power command, which switches servers off, and the file `fencing.toml` that names it.
+
+The command follows the interface of the ClusterLabs fence agents, such as `fence_ipmilan`. It reads
+`name=value` lines. For `action=off` it exits with 0 once the server is off. For `action=status` it
+exits with 0 if the server is on, and with 2 if it is off.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from hocket.site.config import Site
+from hocket.site.files import bad_field, read_toml
+from hocket.site.programs import Finished, run_program
+
+TIMEOUT_S = 60.0
+_OFF = 2
+
+_Options = dict[Annotated[str, Meta(pattern=r"^[\w-]+\Z")], Annotated[str, Meta(pattern=r"^.*\Z")]]
+
+
+class PowerFailed(Exception):
+    pass
+
+
+class Power(Struct, frozen=True, forbid_unknown_fields=True):
+    command: Annotated[tuple[str, ...], Meta(min_length=1)]
+    options: _Options = {}  # `{name}` in a value stands for the server's name
+    servers: dict[str, _Options] = {}  # by name, options that differ
+    silent_s: Annotated[float, Meta(ge=12, le=86_400)] = 30.0
+    timeout_s: Annotated[float, Meta(ge=1, le=3600)] = TIMEOUT_S  # for one run of the command
+    most_at_once: Annotated[int, Meta(ge=1)] = 2  # if more fall silent together, none is touched
+    most_an_hour: Annotated[int, Meta(ge=1)] = 6
+
+    async def is_off(self, server: str) -> bool:
+        finished = await self._run("status", server)
+        if finished.code not in (0, _OFF):
+            raise PowerFailed(f"the power command gave no status: {finished.output}")
+        return finished.code == _OFF
+
+    async def switch_off(self, server: str) -> None:
+        """Both steps, since a command that is merely broken may well exit with 2 every time."""
+        if (finished := await self._run("off", server)).code != 0:
+            raise PowerFailed(f"the power command failed: {finished.output}")
+        if not await self.is_off(server):
+            raise PowerFailed("the power command says that it is still on")
+
+    async def _run(self, action: str, server: str) -> Finished:
+        options = {"nodename": server, **self.options, **self.servers.get(server, {})}
+        lines = (f"{key}={value.replace('{name}', server)}\n" for key, value in options.items())
+        return await run_program(self.command, self.timeout_s, f"{''.join(lines)}action={action}\n")
+
+
+def load_power(site: Site) -> Power | None:
+    if not site.fencing_file.exists():
+        return None
+    power = read_toml(site.fencing_file, Power)
+    if any("action" in options for options in (power.options, *power.servers.values())):
+        raise bad_field(site.fencing_file, ["action"], "Hocket chooses the action")
+    return power

@@ -1,0 +1,52 @@
+"""Running a program that an operator has supplied, such as a health check or a fence agent."""
+
+import asyncio
+import os
+import signal
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import BinaryIO, NamedTuple
+
+OUTPUT_BYTES = 4096
+
+
+class Finished(NamedTuple):
+    code: int | None  # none: it could not be started, was killed, or ran out of time
+    output: str  # the end of what it printed; if nothing, how it ended
+
+
+async def run_program(
+    command: Sequence[str], limit_s: float, stdin: str = "", variables: Mapping[str, str] = {}
+) -> Finished:
+    """`timeout` enforces the limit, so it holds even if this process is paused or dies."""
+    loop = asyncio.get_running_loop()
+    began_s = loop.time()
+    try:
+        with _file_in_memory() as given, _file_in_memory() as printed:
+            os.pwrite(given.fileno(), stdin.encode(), 0)
+            process = await asyncio.create_subprocess_exec(
+                *("timeout", "--signal=KILL", f"{limit_s:f}", *command),
+                stdin=given,
+                stdout=printed,
+                stderr=printed,
+                env={**os.environ, **variables},
+                start_new_session=True,
+            )
+            try:
+                code = await process.wait()
+            finally:
+                with suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+            printed.seek(max(0, printed.seek(0, os.SEEK_END) - OUTPUT_BYTES))
+            output = " ".join(printed.read().decode(errors="replace").split())
+    except OSError as error:
+        return Finished(None, f"it could not be started: {error}")
+    if code >= 0:
+        return Finished(code, output or f"it exited with code {code}")
+    late = loop.time() - began_s >= 0.9 * limit_s
+    return Finished(None, f"it did not end within {limit_s:g} s" if late else "it was killed")
+
+
+def _file_in_memory() -> BinaryIO:
+    """Not a pipe, which a child that is stuck in a driver would hold open for ever."""
+    return os.fdopen(os.memfd_create("hocket"), "r+b")
