@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "{{ $value }} servers cannot start jobs."
           runbook: A server is unready
+      - alert: HocketJobsAreHung
+        expr: max(hocket_hung_jobs) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} jobs hold their servers and have stopped looping."
+          runbook: A job is hung
       - alert: HocketJobsAreHeld
         expr: max(hocket_jobs{state="held"}) > 0
         for: 10m

@@ -104,6 +104,8 @@ class Clients:
             priority=order.priority,
             tenant=order.tenant,
             restarts=order.restarts,
+            restart_if_hung=order.restart_if_hung,
+            hung_after_s=1.0,
             grace_s=1.0,
         )
 
@@ -120,7 +122,7 @@ def _find(key: str, client: Client) -> dict[str, Any]:
 
 
 def _shown(job: api.JobSummary) -> dict[str, Any]:
-    seen = Seen(job.state, job.attempt, job.cancelled, job.reason)
+    seen = Seen(job.state, job.attempt, job.cancelled, job.reason, job.hung_since_s is not None)
     if isinstance(job, api.JobDetail):
         servers = tuple(rank.server for rank in job.ranks)
         seen = msgspec.structs.replace(

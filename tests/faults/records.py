@@ -40,6 +40,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     priority: int = 0
     tenant: str = DEFAULT_TENANT
     restarts: int = 0
+    restart_if_hung: bool = False
     failures: int = 0  # this many attempts end with code 1
     orphan: bool = False  # it leaves behind a child that ignores the warning signal
     unmarked: bool = False  # it changes the limit by which an agent without cgroups knows it
@@ -55,6 +56,7 @@ class Seen(Struct, frozen=True, omit_defaults=True):
     attempt: int = 1
     cancelled: bool = False
     reason: str = ""
+    hung: bool = False
     version: int | None = None
     turns: Turns | None = None
     profile: Profile | None = None

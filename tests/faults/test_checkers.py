@@ -72,6 +72,7 @@ CANCEL = replace(shown(3.5, "stopping", cancelled=True), verb="cancel")
 FAILED = shown(100.5, "failed")
 OTHER = replace(FIRST, process="c", key="other", job="2", at_s=6.0)
 RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
+WATCHED = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1, restart_if_hung=True))
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
 OFF = SwitchedOff(0, 19.0, silent_s=12.0)
@@ -115,6 +116,8 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P2", "one placement", [SECOND], [replace(SECOND, servers=(1, 2))]),
     ("P2", "earlier attempt", [], [replace(FIRST, process="c", at_s=4.0, attempt=2)]),
     ("P2", "earlier attempt", [], [replace(OTHER, key="k", attempt=2, survivors=(1,))]),
+    ("hangs", "shown as hung", [], [shown(4.0, "running", hung=True)]),
+    ("hangs", "restarted", [SUBMIT], [WATCHED, replace(FIRST, process="c", at_s=30.0, attempt=2)]),
     ("P3", "slot 0", [], [replace(OTHER, at_s=4.0)]),
     ("P3", "slot 0", [], [OTHER, Lingered("a", 7.0)]),
     ("P3", "slot 0", [], [replace(OTHER, occupied=(0,))]),

@@ -39,6 +39,7 @@ def validate(state: State) -> None:
     assert (
         sum(map(len, state.by_state.values())) == sum(map(len, state.by_key.values())) == len(jobs)
     )
+    assert state.hung == {job.id for job in jobs if job.is_hung}
     assert set(state.finished) == {job.id for job in jobs if job.is_finished}
     assert state.finished_bytes == sum(job.size_bytes for job in jobs if job.is_finished)
     assert state.finished_bytes == state.finished_bytes_of.total()

@@ -40,6 +40,7 @@ def told(
         submitted_s=10.0,
         started_s=20.0,
         finished_s=None,
+        hung_since_s=None,
         spec=JobSpec(("true",), 16),
         ranks=list(ranks),
         slots=tuple(range(8)),

@@ -28,6 +28,7 @@ from hocket.agent.events import (
     Survivor,
 )
 from hocket.agent.health_check import HealthCheck
+from hocket.agent.stalls import Stalls
 from hocket.agent.state import AgentState
 from hocket.model.messages import (
     FLOWS_REPEATED_S,
@@ -90,6 +91,7 @@ class Agent:
         launch_table: str = "",
         network: Network | None = None,
         health_check: HealthCheck | None = None,
+        stalls: Stalls | None = None,
     ) -> None:
         self._replicas = random.sample(replicas, len(replicas))
         self._tls = tls
@@ -104,6 +106,7 @@ class Agent:
         )
         self._health_check = health_check
         self._tasks = asyncio.TaskGroup()
+        self._stalls = stalls
         self._clock_error = ClockError()
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
@@ -158,6 +161,7 @@ class Agent:
         answer_s = REPLICA_SILENT_S - PING_EVERY_S
         while not connection.closed.done():
             connection.heard = False
+            self._look_for_stalls()
             ranks = self.state.ranks_to_measure(next(self._pings) % PINGS_A_FULL_REPORT == 0)
             loops = tuple(filter(None, map(self._runner.measure, ranks)))
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
@@ -175,6 +179,11 @@ class Agent:
             return ()
         self._flows_sent, self._flows_sent_s = flows, now_s
         return flows
+
+    def _look_for_stalls(self) -> None:
+        if self._stalls and self.state.registered:
+            for event in self._stalls.look(self.state.launches, time.monotonic()):
+                self._handle(event)
 
     def _receive(self, connection: Connection, message: ToAgent) -> None:
         match message:

@@ -41,6 +41,11 @@ class RankPutOff(Struct, frozen=True):
     rank: RankId
 
 
+class RankStalled(Struct, frozen=True):
+    rank: RankId
+    stalled_s: float  # it has made no loop for this long at least; 0: it goes on again
+
+
 class RankGone(Struct, frozen=True):
     """Every process of the rank is proven gone. It may never have started."""
 
@@ -69,7 +74,7 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-RankEvent = RankStarted | RankPutOff | RankGone
+RankEvent = RankStarted | RankPutOff | RankStalled | RankGone
 Event = Desired | Pong | NewEpoch | Disconnected | RankEvent | Unready | Unaccounted | HealthEvent
 
 

@@ -4,9 +4,12 @@ The job can write anything there, or cut the file short, so it is read with care
 """
 
 import os
-from collections.abc import Sequence
+import struct
+import zlib
+from collections.abc import Hashable, Sequence
 from contextlib import suppress
 from statistics import fmean
+from typing import NamedTuple
 
 from msgspec.structs import astuple
 
@@ -27,9 +30,17 @@ from hocket.gate.channel import (
 from hocket.model.job import Report
 from hocket.model.messages import MAX_LOOPS, Launch, Measurement
 
+LOOPS_TO_A_HABIT = 10
+
 _LARGEST = 1e15
 _MOST_BEHIND = 2  # loops; a process further behind has stopped passing through its gate
 _EMPTY_RING = bytes(RING_BYTES)
+_LONGEST_PAUSE = struct.Struct("d")  # kept behind the gates' part, where the next agent finds it
+
+
+class Progress(NamedTuple):
+    token: Hashable  # changes whenever the rank gets on
+    is_habit: bool  # it has looped often enough to be expected to go on
 
 
 def timing_of(launch: Launch) -> Timing:
@@ -46,6 +57,26 @@ def write_timing(channel: int, timing: Timing) -> None:
 def read_version(channel: int) -> int:
     timing = unpack_timing(os.pread(channel, TIMING_BYTES, 0))
     return timing.version if timing else 0
+
+
+def gate_progress(channel: int) -> Progress | None:
+    """None until a gate has told of a loop, or if the job has damaged the file."""
+    rings = os.pread(channel, CHANNEL_BYTES - RING_OFFSET, RING_OFFSET)
+    if len(rings) < CHANNEL_BYTES - RING_OFFSET or rings == bytes(len(rings)):
+        return None
+    numbers = memoryview(rings).cast("d")[:: LOOP_BYTES // struct.calcsize("d")]
+    return Progress(zlib.crc32(rings), max(numbers) >= LOOPS_TO_A_HABIT)
+
+
+def read_longest_pause(channel: int) -> float:
+    record = os.pread(channel, _LONGEST_PAUSE.size, CHANNEL_BYTES)
+    (pause_s,) = _LONGEST_PAUSE.unpack(record.ljust(_LONGEST_PAUSE.size, b"\0"))
+    return float(pause_s) if 0 <= pause_s < _LARGEST else 0.0
+
+
+def write_longest_pause(channel: int, pause_s: float) -> None:
+    with suppress(OSError):
+        os.pwrite(channel, _LONGEST_PAUSE.pack(pause_s), CHANNEL_BYTES)
 
 
 class LoopReader:

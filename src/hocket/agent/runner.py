@@ -121,6 +121,10 @@ class ProcessRunner:
             return Cgroup(rank.entry.cgroup).pids()
         return rank.keeper.descendants() if rank and rank.keeper else set()
 
+    def channel_of(self, name: RankId) -> int | None:
+        rank = self._ranks.get(name)
+        return rank.keeper.channel if rank and rank.keeper else None
+
     def measure(self, name: RankId) -> Measurement | None:
         rank = self._ranks.get(name)
         loops = rank.loops.new_loops() if rank and rank.loops else []

@@ -25,6 +25,7 @@ from hocket.agent.orders import Host, agent_marks
 from hocket.agent.routes import Routes
 from hocket.agent.runner import ProcessRunner
 from hocket.agent.shm import new_tmpfs
+from hocket.agent.stalls import Stalls
 from hocket.model.errors import HocketError
 from hocket.site.config import Site
 from hocket.site.identity import Identity
@@ -75,6 +76,7 @@ async def serve(settings: Settings) -> None:
             host.table.id,
             network=runner,
             health_check=settings.health_check,
+            stalls=Stalls(processes.channel_of, runner.progress),
         )
         await agent.run()
 

@@ -29,6 +29,7 @@ from hocket.agent.events import (
     RankGone,
     RankId,
     RankPutOff,
+    RankStalled,
     RankStarted,
     StartRank,
     StopRank,
@@ -50,6 +51,7 @@ class _Rank:
     listed: bool = True  # in the status; a rank that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
     stopping: bool = False
+    stalled_s: float = 0.0
 
 
 class AgentState:
@@ -89,12 +91,15 @@ class AgentState:
     def registered(self) -> bool:
         return self._desired is not None
 
+    @property
+    def launches(self) -> tuple[Launch, ...]:
+        return self._desired.launches if self._desired else ()
+
     def ranks_to_measure(self, all_of_them: bool) -> list[RankId]:
         """Most jobs are within one server, and no plan rests on their loops."""
-        launches = self._desired.launches if self._desired else ()
         return [
             RankId(launch.job, launch.attempt)
-            for launch in launches
+            for launch in self.launches
             if all_of_them or len(launch.peers) > 1
         ]
 
@@ -112,6 +117,8 @@ class AgentState:
                 self._ranks[name].starting, self._ranks[name].listed = False, True
             case RankPutOff(name):
                 del self._ranks[name]
+            case RankStalled(name, stalled_s) if name in self._ranks:
+                self._ranks[name].stalled_s = stalled_s
             case RankGone(name, exit):
                 self._ranks[name].exit, self._ranks[name].listed = exit, True
             case Unready(why):
@@ -221,7 +228,12 @@ class AgentState:
         if self._replaces is None:
             return []
         ranks = tuple(
-            RankStatus(name.job, name.attempt, None if self._health.holds_back(name) else rank.exit)
+            RankStatus(
+                name.job,
+                name.attempt,
+                None if self._health.holds_back(name) else rank.exit,
+                0.0 if rank.exit else rank.stalled_s,
+            )
             for name, rank in self._ranks.items()
             if rank.listed
         )

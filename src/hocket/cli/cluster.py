@@ -135,6 +135,7 @@ def _summary(view: ClusterView) -> dict[str, object]:
         "Accelerators": f"{view.busy_accelerators:,} busy of {view.accelerators:,}",
         "Servers": _counts(view.servers),
         "Jobs": _counts(view.jobs),
+        "Hung": view.hung_jobs and words.count(view.hung_jobs, "running job"),
         "Network": f"{words.count(len(view.racks), 'rack')}, {words.count(view.spines, 'spine')}, "
         f"{view.routing} routing",
         "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",

@@ -166,8 +166,13 @@ def _row(job: JobSummary) -> list[object]:
     remark = _printable(job.reason) or (
         "takes turns" if job.timed and job.state == "running" else ""
     )
-    state = coloured(job.state)
+    state = _state(job)
     return [job.job, job.name, job.user, state, job.accelerators, job.priority, _time(job), remark]
+
+
+def _state(job: JobSummary) -> str:
+    hung = "" if job.hung_since_s is None else f", {coloured('hung')}"
+    return coloured(job.state) + hung
 
 
 def _job_fields(job: JobDetail) -> dict[str, object]:
@@ -177,6 +182,8 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
         "State": f"{coloured(job.state)} {when} {_time(job)}",
+        "Hung": job.hung_since_s
+        and f"no loop for {words.duration(time.time() - job.hung_since_s)}",
         "Reason": _printable(job.reason),
         "Exit code": None if job.exit_code is None else str(job.exit_code),
         "Attempt": job.attempt > 1 and str(job.attempt),

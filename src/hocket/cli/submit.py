@@ -65,6 +65,12 @@ def submit(
         float | None, _duration("Stop it after, say, 90m or 1d12h.", "--time-limit", "-t")
     ] = None,
     restarts: Annotated[int | None, _option(STOP, "Run it again this often if it fails.")] = None,
+    restart_if_hung: Annotated[
+        bool, _option(STOP, "Use a restart if it stops looping.", "--restart-if-hung")
+    ] = False,
+    hung_after: Annotated[
+        float | None, _duration("No shorter pause counts as a hang. By default 40s.")
+    ] = None,
     signal: Annotated[
         str | None, _option(STOP, "The warning before a stop: TERM, INT, HUP, USR1 or USR2.")
     ] = None,
@@ -98,6 +104,8 @@ def submit(
         tenant=tenant,
         time_limit_s=time_limit,
         restarts=restarts,
+        restart_if_hung=restart_if_hung or None,
+        hung_after_s=hung_after,
         warning_signal=signal and "SIG" + signal.upper().removeprefix("SIG"),
         grace_s=grace,
         recipe=recipe,

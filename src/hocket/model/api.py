@@ -155,6 +155,7 @@ class JobSummary(Struct, frozen=True):
     submitted_s: float
     started_s: float | None  # when its latest attempt was placed
     finished_s: float | None
+    hung_since_s: float | None  # it is running, but has made no loop since about then
 
     @property
     def outcome(self) -> str:
@@ -343,6 +344,7 @@ class ClusterView(Struct, frozen=True):
     clock_errors_ms: dict[str, float]  # the worst few servers
     racks_confirmed: int = 0  # pairs of servers of which probes and the cluster file agree
     rack_mismatches: list[RackMismatch] = []  # a few
+    hung_jobs: int = 0  # of those that are running
 
 
 class UsageRow(Struct, frozen=True):

@@ -130,6 +130,7 @@ class RankStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     job: Name
     attempt: Natural
     exit: Exit | None = None  # none: it has started, and some process may still be alive
+    stalled_s: Annotated[float, Meta(ge=0, le=1e10)] = 0.0  # so long with no loop; 0: not stalled
 
 
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):

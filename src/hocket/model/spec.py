@@ -59,6 +59,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     tenant: Name = DEFAULT_TENANT
     time_limit_s: Annotated[float, Meta(ge=0.1, le=366 * 86_400)] | None = None  # of each attempt
     restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure
+    restart_if_hung: bool = False  # a hang counts as a failure, and is not just reported
+    hung_after_s: Annotated[float, Meta(ge=1, le=366 * 86_400)] = 40.0  # with no loop, at least
     warning_signal: WarningSignal = "SIGTERM"
     grace_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0
     recipe: Name | None = None  # shared by jobs that run alike; none: judged from the command
@@ -66,6 +68,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):
             raise ValueError("the command is empty")
+        if self.restart_if_hung and not self.restarts:
+            raise ValueError("to be restarted if it hangs, a job must allow some restarts")
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Container, Iterator
 
-from tests.faults.checkers import answers, fine_print, jobs, plans, power, progress, settings
+from tests.faults.checkers import answers, fine_print, hangs, jobs, plans, power, progress, settings
 from tests.faults.history import History
 
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
@@ -30,6 +30,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "revocations": settings.the_revoked_stay_out,
     "settings": settings.confirmed_settings_stay,
     "drains": settings.drained_servers_take_nothing,
+    "hangs": hangs.only_the_still_are_hung,
     "quotas": settings.quotas_hold,
 }
 

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
+from hocket.agent.loops import Progress
 from hocket.agent.network.conntrack import Conntrack
 from hocket.agent.network.counters import Connection, PortCounters, TcpCounters
 from hocket.agent.network.packets import Ends
@@ -54,6 +55,7 @@ class Meter:
         self._rhythm = Rhythm(time.time())
         self._sampled: dict[Counter, int] = {}  # with their latest counts
         self._scale = 1.0
+        self._sent_bytes = 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -62,6 +64,10 @@ class Meter:
 
     def report(self) -> tuple[Report, float] | None:
         return self._rhythm.report(self._scale) if self.wants_rhythm else None
+
+    def progress(self) -> Progress:
+        """A trickle, such as heartbeats, is no progress."""
+        return Progress(self._sent_bytes // LEAST_BYTES, is_habit=self._rhythm.loop_s is not None)
 
     async def _keep_looking(self) -> NoReturn:
         pause_s = FIRST_LOOK_S
@@ -76,7 +82,8 @@ class Meter:
         """Whether the job has begun to send."""
         tcp = _since(self._tcp_before, self._tcp.survey(self._servers))
         rdma = _since(self._rdma_before, self._ports.survey())
-        if max(sum(tcp.values()), sum(rdma.values())) < LEAST_BYTES:
+        self._sent_bytes = max(sum(tcp.values()), sum(rdma.values()))
+        if self._sent_bytes < LEAST_BYTES:
             return False
         if sum(rdma.values()) > sum(tcp.values()):
             self._choose_samples(rdma)

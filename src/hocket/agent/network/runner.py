@@ -24,6 +24,7 @@ from hocket.agent.events import (
     StartRank,
     Survivor,
 )
+from hocket.agent.loops import Progress
 from hocket.agent.network import netlink
 from hocket.agent.network.counters import PortCounters, TcpCounters
 from hocket.agent.network.meter import Meter
@@ -106,6 +107,15 @@ class NetworkRunner:
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         return await self._inner.read_log(request)
+
+    def progress(self, name: RankId) -> Progress | None:
+        """None unless its traffic is being measured."""
+        watched = self._watched.get(name)
+        return (
+            watched.meter.progress()
+            if watched and watched.meter and not watched.task.done()
+            else None
+        )
 
     def flows(self) -> list[Flows]:
         return [

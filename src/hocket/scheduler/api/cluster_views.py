@@ -56,6 +56,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         clock_errors_ms=_clock_errors_ms(replica),
         racks_confirmed=sum(found.agreeing for found in probed),
         rack_mismatches=[_mismatch(state, *pair) for found in probed for pair in found.mismatches],
+        hung_jobs=len(state.hung),
     )
 
 

@@ -182,6 +182,7 @@ def summary(job: Job) -> api.JobSummary:
         submitted_s=job.submitted_s,
         started_s=job.placed_s if job.placements else None,
         finished_s=job.finished_s,
+        hung_since_s=job.last_loop_s if job.is_hung else None,
     )
 
 

@@ -50,6 +50,7 @@ class Metrics(Collector):
             ("timing", "Whether timing is on", view.timing),
             ("accelerators", "Accelerators in the cluster", view.accelerators),
             ("busy_accelerators", "Accelerators that jobs hold", view.busy_accelerators),
+            ("hung_jobs", "Running jobs that have stopped looping", view.hung_jobs),
             ("clock_error_seconds", "The worst clock error of any server", worst_clock_ms / 1000),
         ):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)

@@ -43,6 +43,8 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield f"Job {job.job} is stopping: {job.reason}."
         yield _awaited(job)
     else:
+        if job.hung_since_s is not None:
+            yield _hung(job, cluster.now_s - job.hung_since_s)
         yield _place(why)
         if len(why.racks) > 1:
             yield from _network(why, cluster)
@@ -89,6 +91,19 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             )
         case _:
             return f"{opening} for the planner to look at it."
+
+
+def _hung(job: JobDetail, quiet_s: float) -> str:
+    sequel = (
+        "It will be stopped, and run again if it has a restart left."
+        if job.spec.restart_if_hung
+        else "It keeps its servers until it goes on or is cancelled. "
+        "A job that is submitted with --restart-if-hung would be restarted."
+    )
+    return (
+        f"Job {job.job} is hung: it has made no loop for {words.duration(quiet_s)}, "
+        f"which is far longer than any earlier pause of it. {sequel}"
+    )
 
 
 def _place(why: Why) -> str:

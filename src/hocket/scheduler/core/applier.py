@@ -82,6 +82,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         placed_uptime_s=ledger.uptime_s,
         started_ranks=0,
         gone_ranks=0,
+        stalled_ranks=0,
         exit_code=None,
         stop_cause=None,
         loss=0.0,

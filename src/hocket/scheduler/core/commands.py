@@ -64,6 +64,13 @@ class AbortGang(_Command, frozen=True):
     attempt: int
 
 
+class RestartHung(_Command, frozen=True):
+    """The job has been hung for a while, with all its servers connected."""
+
+    job: str
+    attempt: int
+
+
 class Disband(_Command, frozen=True):
     """Some ranks are gone and others linger, so the planner may have the freed servers back."""
 
@@ -168,6 +175,7 @@ Command = (
     | SwitchTiming
     | Decided
     | AbortGang
+    | RestartHung
     | Disband
     | Reported
     | Detached

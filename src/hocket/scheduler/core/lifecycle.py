@@ -71,7 +71,7 @@ def _doubt(state: State, job: Job) -> str | None:
 
 
 def rank_started(state: State, number: int, rank: Rank) -> None:
-    _put_rank(state, number, rank, replace(rank, started=True))
+    put_rank(state, number, rank, replace(rank, started=True))
     job = state.jobs[rank.job]
     job = replace(job, started_ranks=job.started_ranks + 1)
     if job.state == "starting" and job.started_ranks == len(job.placement.servers):
@@ -81,7 +81,7 @@ def rank_started(state: State, number: int, rank: Rank) -> None:
 
 
 def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.0) -> None:
-    _put_rank(state, number, rank, None)
+    put_rank(state, number, rank, None)
     job = state.jobs[rank.job]
     if job.disbanded:
         state.changes.facts.append(RankLeft(number))
@@ -146,7 +146,7 @@ def lingering(state: State, job: Job) -> list[RankLingers]:
     return [RankLingers(number, job.spec.tenant) for number in held]
 
 
-def _put_rank(state: State, number: int, old: Rank, new: Rank | None) -> None:
+def put_rank(state: State, number: int, old: Rank, new: Rank | None) -> None:
     server = state.servers[number]
     ranks = (new if rank.job == old.job else rank for rank in server.ranks)
     state.put_server(number, replace(server, ranks=tuple(filter(None, ranks))))

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import Done
 from hocket.model.messages import Desired, Exit, Launch, RankStatus, Status
-from hocket.scheduler.core import lifecycle
+from hocket.scheduler.core import hangs, lifecycle
 from hocket.scheduler.core.commands import Detached, Fence, Refused, Reported
 from hocket.scheduler.core.records import Rank, Server
 from hocket.scheduler.core.state import State
@@ -50,9 +50,13 @@ def has_news(server: Server, replica: int, status: Status) -> bool:
     if status.incarnation != server.incarnation:
         is_current = status.replaces == server.incarnation and not server.removed
         return is_current and (not status.incomplete or status.problem != server.problem)
-    progress = any(seen and (seen.exit or not rank.started) for rank, seen in _pair(server, status))
+    progress = any(seen and _differs(rank, seen) for rank, seen in _pair(server, status))
     strays_gone = bool(server.strays) and not _strays(server, status).issuperset(server.strays)
     return server.replica != replica or progress or strays_gone or status.problem != server.problem
+
+
+def _differs(rank: Rank, seen: RankStatus) -> bool:
+    return bool(seen.exit) or not rank.started or rank.stalled != bool(seen.stalled_s)
 
 
 def report(state: State, command: Reported) -> None:
@@ -84,6 +88,8 @@ def report(state: State, command: Reported) -> None:
             lifecycle.rank_started(state, number, rank)
         if seen.exit:
             lifecycle.rank_gone(state, number, rank, seen.exit, command.losses.get(rank.job, 0.0))
+        elif rank.started and _differs(rank, seen):
+            hangs.rank_stalled(state, number, rank, seen.stalled_s)
 
 
 def account_for(state: State, number: int, server: Server) -> None:

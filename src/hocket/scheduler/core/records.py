@@ -18,7 +18,7 @@ from hocket.model.spec import JobSpec
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
 StopCause = Literal[
-    "cancellation", "time_limit", "withdrawal", "failure"
+    "cancellation", "time_limit", "withdrawal", "hang", "failure"
 ]  # `transitions` says what follows each
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
@@ -49,6 +49,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     placed_uptime_s: float = 0.0
     started_ranks: int = 0
     gone_ranks: int = 0
+    stalled_ranks: int = 0
+    last_loop_s: float = 0.0  # while it is hung, about when it last looped
     exit_code: int | None = None
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     failed_uptime_s: float = 0.0  # when a rank of it first failed
@@ -67,6 +69,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def is_placed(self) -> bool:
         return self.state in PLACED
+
+    @property
+    def is_hung(self) -> bool:
+        """Not once a rank has ended, since the others may well be saving the result."""
+        whole = self.state == "running" and not self.gone_ranks
+        return whole and self.stalled_ranks == len(self.placement.servers)
 
     @property
     def is_finished(self) -> bool:
@@ -113,6 +121,7 @@ class Rank(Struct, frozen=True, array_like=True, gc=False):
     rank: int
     slots: tuple[int, ...]
     started: bool = False
+    stalled: bool = False  # its agent says that it has stopped looping
 
 
 class PowerOrder(Struct, frozen=True, array_like=True, gc=False):

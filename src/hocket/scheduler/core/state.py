@@ -38,6 +38,7 @@ class State:
         self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
         self.finished_of: dict[str, OrderedDict[str, None]] = defaultdict(OrderedDict)  # by user
         self.partly_gone: set[str] = set()  # jobs that could be disbanded
+        self.hung: set[str] = set()  # jobs
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
         self.silent: set[int] = set()  # servers
@@ -89,6 +90,7 @@ class State:
             self.partly_gone.add(job.id)
         else:
             self.partly_gone.discard(job.id)
+        (self.hung.add if job.is_hung else self.hung.discard)(job.id)
         if more := job.held_accelerators - (old.held_accelerators if old else 0):
             self.held_by[job.spec.tenant] += more
         return job

@@ -47,6 +47,7 @@ SEQUELS: dict[StopCause, Sequel] = {
     "cancellation": "cancel",
     "time_limit": "fail",
     "failure": "restart",
+    "hang": "restart",
     "withdrawal": "requeue",  # it becomes a failure unless every rank proves to be unstarted
 }
 

@@ -2,12 +2,18 @@
 
 from collections.abc import Collection, Iterator
 
-from hocket.scheduler.core.commands import AbortGang, Command, Detached, Disband
+from hocket.scheduler.core.commands import AbortGang, Command, Detached, Disband, RestartHung
+from hocket.scheduler.core.hangs import is_due_for_restart
 from hocket.scheduler.core.lifecycle import launch_obstacle
 from hocket.scheduler.core.state import State
 
 SWEEP_S = 1.0  # how often a leader that is in touch looks
-PATIENCE_S: dict[type[Command], float] = {Disband: 1.0, Detached: 1.0, AbortGang: 15.0}
+PATIENCE_S: dict[type[Command], float] = {
+    Disband: 1.0,
+    Detached: 1.0,
+    AbortGang: 15.0,
+    RestartHung: 10.0,  # by when a server whose word is stale has corrected it or gone silent
+}
 
 
 class Watchdog:
@@ -37,6 +43,9 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
             yield Detached(replica, tuple(sorted(servers)))
     for job_id in sorted(state.partly_gone):
         yield Disband(job_id, state.jobs[job_id].attempt)
+    for job in map(state.jobs.__getitem__, sorted(state.hung)):
+        if is_due_for_restart(state, job):
+            yield RestartHung(job.id, job.attempt)
     for job in state.by_state["starting"].values():
         if launch_obstacle(state, job):
             yield AbortGang(job.id, job.attempt)

@@ -5,7 +5,7 @@ import { chart } from "./chart.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
-import { badge, card, empty, facts, heading, jobTime, legend } from "./parts.js";
+import { card, empty, facts, heading, jobBadge, jobTime, legend } from "./parts.js";
 
 const CIRCLES = 3;
 const LOG_BYTES = 32 * 1024;
@@ -17,7 +17,7 @@ export async function jobPage({ id, rank = "0" }) {
   const links = onePerGroup(why.shared_links).slice(0, CIRCLES).map(({ link }) => link);
   const [circles, log] = await Promise.all([gallery(links), job.attempt > 0 && logCard(job, rank)]);
   return [
-    heading(`Job ${job.job}`, badge(job.state), job.name),
+    heading(`Job ${job.job}`, jobBadge(job), job.name),
     h("div", { class: links.length > 0 && "columns" },
       card("Why", null, why.words.map((paragraph) => h("p", paragraph))),
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),

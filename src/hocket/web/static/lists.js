@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
-import { badge, card, choices, empty, jobLink, jobTime, table } from "./parts.js";
+import { badge, card, choices, empty, jobBadge, jobLink, jobTime, table } from "./parts.js";
 
 const ROWS = 100;
 const STRAYS = "takes no jobs while a forgotten one runs";
@@ -22,7 +22,7 @@ export function jobTable(jobs, moreColumns = {}) {
     Job: (job) => jobLink(job.job),
     Name: (job) => job.name || null,
     User: (job) => job.user,
-    State: (job) => badge(job.state),
+    State: (job) => jobBadge(job),
     "Accelerators#": (job) => format.number(job.accelerators),
     "Priority#": (job) => job.priority,
     "Time#": jobTime,

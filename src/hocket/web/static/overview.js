@@ -51,7 +51,9 @@ function clusterCard(cluster) {
       "Jobs queued": format.number(cluster.jobs.queued ?? 0),
       "Accelerators in use": outOf(cluster.busy_accelerators, cluster.accelerators),
       "Servers up": outOf(cluster.servers.up ?? 0, servers),
-    })));
+    })),
+    cluster.hung_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=running" },
+      `Hung: ${format.count(cluster.hung_jobs, "running job")}`)));
 }
 
 // The busiest links, half of them with turns and half without where there are enough of each.

@@ -12,6 +12,8 @@ export const empty = (text) => h("p.empty", text);
 
 export const badge = (state) => h("span.badge", { class: state }, state);
 
+export const jobBadge = (job) => badge(job.hung_since_s ? "hung" : job.state);
+
 export const swatch = (kind) => h("span.swatch", { class: kind });
 
 export const jobLink = (job) => h("a", { href: `#/jobs/${job}` }, job);

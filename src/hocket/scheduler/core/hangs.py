@@ -1,0 +1,37 @@
+"""Hung jobs: those of which every server has said that its rank has stopped looping.
+
+`agent.stalls` has how a server knows. A hung job is only reported, unless its user asked for a
+restart. That needs every server to be connected, so that their word is known to be fresh.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.scheduler.core import lifecycle
+from hocket.scheduler.core.commands import RestartHung
+from hocket.scheduler.core.records import Job, Rank
+from hocket.scheduler.core.state import State
+
+
+def rank_stalled(state: State, number: int, rank: Rank, stalled_s: float) -> None:
+    """With 0, it loops again."""
+    lifecycle.put_rank(state, number, rank, replace(rank, stalled=bool(stalled_s)))
+    old = state.jobs[rank.job]
+    job = replace(old, stalled_ranks=old.stalled_ranks + (1 if stalled_s else -1))
+    if job.is_hung:
+        job = replace(job, last_loop_s=state.ledger.at_s - stalled_s)
+        state.put_job(job, f"is hung: it has made no loop for {words.duration(stalled_s)}")
+    else:
+        state.put_job(job, "no longer counts as hung" if old.is_hung else None)
+
+
+def is_due_for_restart(state: State, job: Job) -> bool:
+    servers = (state.servers[number] for number in job.placement.servers)
+    return job.is_hung and job.spec.restart_if_hung and all(s.replica is not None for s in servers)
+
+
+def restart(state: State, command: RestartHung) -> None:
+    job = state.jobs.get(command.job)
+    if job and job.attempt == command.attempt and is_due_for_restart(state, job):
+        quiet = words.duration(state.ledger.at_s - job.last_loop_s)
+        lifecycle.stop(state, job, "hang", f"it hung, and made no loop for {quiet}")

@@ -1,0 +1,73 @@
+"""When the log takes a job to be hung, and what it then does."""
+
+import pytest
+
+from hocket.model.messages import RankStatus, Status
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.watchdog import Watchdog
+from tests.scheduler.core.driver import OK, Driver
+
+REPORTED = JobSpec(("true",), accelerators=16, restarts=1)
+RESTARTED = JobSpec(("true",), accelerators=16, restarts=1, restart_if_hung=True)
+
+
+def stall(site: Driver, job: str, *servers: int, stalled_s: float = 40.0) -> None:
+    for server in servers:
+        ranks = (RankStatus(job, 1, stalled_s=stalled_s),)
+        site.do(commands.Reported(server, 0, Status("boot", "boot", "host", 9000, ranks)))
+
+
+def watch(site: Driver, seconds: int) -> None:
+    watchdog = Watchdog()
+    for now_s in range(seconds):
+        site.do(*watchdog.overdue(site.state, (), now_s))
+
+
+def test_a_job_is_hung_while_all_its_servers_say_so_and_is_left_running(site: Driver) -> None:
+    job = site.run(REPORTED, 0, 1)
+    stall(site, job, 0)
+    assert not site.state.hung
+    stall(site, job, 1)
+    watch(site, 60)
+    assert site.state.hung == {job} and site.state_of(job) == "running"
+    stall(site, job, 0, stalled_s=0)
+    assert not site.state.hung
+
+
+def test_a_hung_job_that_asked_is_restarted_with_a_clean_slate(site: Driver) -> None:
+    job = site.run(RESTARTED, 0, 1)
+    stall(site, job, 0, 1)
+    watch(site, 9)
+    assert site.state_of(job) == "running"
+    watch(site, 12)
+    assert "it hung" in site.state.jobs[job].reason
+    for server in 0, 1:
+        site.report(server, job, OK)
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 1)
+    site.now_s += 3600
+    watch(site, 60)
+    site.place(job, 2, 3)
+    for server in 2, 3:
+        site.report(server, job, attempt=2)
+    assert site.state_of(job) == "running" and not site.state.hung
+
+
+@pytest.mark.parametrize("change", ["silent", "loops again", "a rank ends"])
+def test_a_restart_that_is_under_way_is_judged_again(site: Driver, change: str) -> None:
+    job = site.run(RESTARTED, 0, 1)
+    stall(site, job, 0, 1)
+    match change:
+        case "silent":
+            site.do(commands.Detached(0, (1,)))
+        case "loops again":
+            stall(site, job, 1, stalled_s=0)
+        case _:
+            site.report(1, job, OK)
+    site.do(commands.RestartHung(job, 1))
+    assert site.state_of(job) == "running"
+
+
+def test_a_restart_needs_restarts() -> None:
+    with pytest.raises(ValueError, match="must allow some restarts"):
+        JobSpec(("true",), restart_if_hung=True)
