@@ -1,3 +1,4 @@
+import pytest
 from msgspec.structs import replace
 
 from hocket.agent.events import RankId
@@ -27,7 +28,25 @@ def test_servers_that_take_turns_at_being_slow_make_a_job_slower_than_any_of_the
     report = merged.report
     assert (report.loops, report.compute_ms, report.compute_sd_ms) == (3, 300, 0)
     assert (report.burst_ms, report.hold_ms, report.sent_bytes) == (BURST_MS, 0, 7)
-    assert [merger.by_rank[rank].last_loop for rank in range(3)] == [3, 4, 4]
+
+
+@pytest.mark.parametrize(
+    ("computes_ms", "named"),
+    [
+        ([[200] * 40, [250] * 40, [200] * 40], (1, 0.25)),
+        ([[200] * 30, [250] * 30, [200] * 30], None),  # too few loops
+        ([[200] * 40, [202] * 40, [200] * 40], None),  # by too little
+        ([[200, 260] * 20, [250] * 40, [200] * 40], None),  # only half the time
+        ([[200] * 40, [250] * 40], None),  # the third is not heard from
+    ],
+)
+def test_a_server_is_named_only_if_it_is_always_the_slowest(
+    computes_ms: list[list[float]], named: tuple[int, float] | None
+) -> None:
+    merger = Merger(servers=3)
+    for rank, own_ms in enumerate(computes_ms):
+        merger.add(measured(rank, 1, own_ms))
+    assert merger.stragglers.find() == named
 
 
 def test_a_silent_server_only_delays_the_others_reports() -> None:

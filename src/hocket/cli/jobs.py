@@ -216,4 +216,6 @@ def _loop_fields(job: JobDetail) -> dict[str, object]:
             f"hold {words.ms(loop.hold_ms)}, burst {words.ms(loop.burst_ms)}"
         )
         fields["Drift"] = turns and words.ms(loop.drift_ms)
+    if slow := job.straggler:
+        fields["Slowest"] = f"{slow.server_name}, by {words.percent(slow.slower_by)}"
     return fields

@@ -181,6 +181,14 @@ class RankView(Struct, frozen=True):
     silent: bool  # its slots stay reserved until its agent is back or its server is fenced
 
 
+class Straggler(Struct, frozen=True):
+    """A server that is nearly always the last of its job to be ready for the burst."""
+
+    server: int
+    server_name: str
+    slower_by: float  # the share by which its compute is longer than the others'
+
+
 class JobDetail(JobSummary, frozen=True):
     spec: JobSpec
     ranks: list[RankView]  # of its latest attempt
@@ -193,6 +201,7 @@ class JobDetail(JobSummary, frozen=True):
     history: list[JobEvent]  # oldest first
     restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
     recipe: str = ""  # its user's jobs with this recipe are expected to run and send alike
+    straggler: Straggler | None = None
 
 
 class SharedLink(Struct, frozen=True):

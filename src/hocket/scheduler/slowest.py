@@ -12,19 +12,12 @@ from itertools import count
 from msgspec.structs import replace
 
 from hocket.model.messages import MAX_LOOPS, Measurement
+from hocket.scheduler.stragglers import Stragglers
 
 MOST_WAITING = 2  # reports of the first server, for which the other servers have yet to speak
 MOST_LOOPS_KEPT = 4 * MAX_LOOPS
-SMOOTHING = 0.2  # the weight of a server's latest report in its mean
 
-
-@dataclass(slots=True)
-class ServerLoops:
-    """How one server of a job is getting on."""
-
-    last_loop: int  # a gate tells of a loop when it reaches the next burst; 0 if it has no gate
-    last_burst_s: float
-    compute_ms: float  # a mean over its latest reports
+_Loop = tuple[float, float, int, int, float]  # compute, burst, servers, slowest rank, all computes
 
 
 @dataclass(slots=True)
@@ -32,21 +25,19 @@ class Merger:
     """For one attempt of a job that spans servers."""
 
     servers: int
-    by_rank: dict[int, ServerLoops] = field(default_factory=dict)
+    stragglers: Stragglers = field(default_factory=Stragglers)
     _waiting: list[Measurement] = field(default_factory=list)
-    _loops: dict[int, tuple[float, float, int]] = field(default_factory=dict)  # compute, burst, n
+    _loops: dict[int, _Loop] = field(default_factory=dict)
 
     def add(self, measurement: Measurement) -> list[Measurement]:
         """Returns those reports of the first server that are now complete, or can wait no more."""
-        self._note_progress(measurement)
         if not measurement.burst_ms:
             return [] if measurement.rank else [measurement]
         loops = self._loops
         for number, compute_ms, burst_ms in zip(
             count(measurement.first_loop), measurement.compute_ms, measurement.burst_ms
         ):
-            longest_ms, shortest_ms, servers = loops.get(number) or (compute_ms, burst_ms, 0)
-            loops[number] = max(longest_ms, compute_ms), min(shortest_ms, burst_ms), servers + 1
+            self._add_loop(number, measurement.rank, compute_ms, burst_ms)
         if measurement.rank == 0:
             self._waiting.append(measurement)
         ready = []
@@ -56,21 +47,24 @@ class Merger:
             loops.clear()
         return ready
 
-    def _note_progress(self, measurement: Measurement) -> None:
-        compute_ms = measurement.report.compute_ms
-        if before := self.by_rank.get(measurement.rank):
-            compute_ms += (1 - SMOOTHING) * (before.compute_ms - compute_ms)
-        progress = ServerLoops(measurement.last_loop, measurement.last_burst_s, compute_ms)
-        self.by_rank[measurement.rank] = progress
+    def _add_loop(self, number: int, rank: int, compute_ms: float, burst_ms: float) -> None:
+        known = self._loops.get(number) or (compute_ms, burst_ms, 0, rank, 0.0)
+        longest_ms, shortest_ms, servers, slowest, total_ms = known
+        if compute_ms > longest_ms:
+            longest_ms, slowest = compute_ms, rank
+        servers, total_ms = servers + 1, total_ms + compute_ms
+        self._loops[number] = longest_ms, min(shortest_ms, burst_ms), servers, slowest, total_ms
+        if servers == self.servers:
+            self.stragglers.add(slowest, longest_ms, (total_ms - longest_ms) / (servers - 1))
 
     def _is_complete(self) -> bool:
         return self._loops.get(self._waiting[0].last_loop, (0, 0, 0))[2] >= self.servers
 
     def _merged(self, first: Measurement) -> Measurement:
         own = zip(count(first.first_loop), first.compute_ms, first.burst_ms)
-        loops = [self._loops.pop(number, (compute, burst, 1)) for number, compute, burst in own]
+        loops = [self._loops.pop(number, (compute, burst))[:2] for number, compute, burst in own]
         self._loops = {n: loop for n, loop in self._loops.items() if n > first.last_loop}
-        computes_ms, bursts_ms, _ = zip(*loops, strict=True)
+        computes_ms, bursts_ms = zip(*loops, strict=True)
         compute_ms, burst_ms = sum(computes_ms) / len(loops), sum(bursts_ms) / len(loops)
         report = replace(
             first.report,

@@ -12,7 +12,7 @@ from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.mirror import Mirror
 from hocket.scheduler.peers import Measured, Peers
-from hocket.scheduler.slowest import Merger, ServerLoops
+from hocket.scheduler.slowest import Merger
 
 SAMPLES_KEPT = 90
 SAMPLES_KEPT_IN_ONE_SERVER = 18  # as many minutes of them, since such jobs report less often
@@ -80,9 +80,9 @@ class Telemetry:
             self._peers.broadcast(Measured(self._unshared))
             self._unshared = []
 
-    def by_rank(self, job: str) -> dict[int, ServerLoops]:
-        """For a job that spans servers, how each of those that have reported is getting on."""
-        return merger.by_rank if (merger := self._mergers.get(job)) else {}
+    def straggler(self, job: str) -> tuple[int, float] | None:
+        """The rank that is nearly always a job's slowest, and by what share."""
+        return merger.stragglers.find() if (merger := self._mergers.get(job)) else None
 
     def loss(self, job: str) -> float | None:
         """The share of a job's measured time that went to collisions and holds."""

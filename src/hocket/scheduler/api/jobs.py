@@ -202,7 +202,16 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         history=[api.JobEvent(job.submitted_s, f"was submitted by {job.user}"), *job.history],
         restarts_used=job.restarts_used,
         recipe=job.recipe,
+        straggler=_straggler(replica, job),
     )
+
+
+def _straggler(replica: Replica, job: Job) -> api.Straggler | None:
+    if (found := replica.telemetry.straggler(job.id)) is None:
+        return None
+    rank, slower_by = found
+    server = job.placement.servers[rank]
+    return api.Straggler(server, replica.state.server_name(server), slower_by)
 
 
 def _rank_view(state: State, job: Job, number: int) -> api.RankView:

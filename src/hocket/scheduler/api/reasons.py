@@ -48,6 +48,11 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield _place(why)
         if len(why.racks) > 1:
             yield from _network(why, cluster)
+        if slow := job.straggler:
+            yield (
+                f"In nearly every loop the others wait for {slow.server_name}, whose compute takes "
+                f"{words.percent(slow.slower_by)} longer. Either it is slow, or it has more to do."
+            )
         if job.state == "starting" or any(rank.silent for rank in job.ranks):
             yield _awaited(job)
     if why.measured_loss is not None:
