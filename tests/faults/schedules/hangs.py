@@ -23,7 +23,9 @@ def false_hang(scene: Scene) -> None:
     faults.hold(lambda _: True, [second.server])
     scene.depose()
     scene.wait(BEYOND_A_RESTART_S)
-    faults.heal()
+    faults.release()
+    for started in alone, first:
+        faults.resume(scene.rig.lab.agents[started.server])
     scene.wait(BEYOND_A_RESTART_S / 2)
 
 
