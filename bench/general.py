@@ -1,46 +1,34 @@
-"""How much of the gap from `best-fit` to `ideal` Hocket closes, on fresh workloads of each kind."""
+"""How much of the loss from `best-fit` to the limit Hocket wins back, on each kind of workload."""
 
 import json
 from pathlib import Path
-from statistics import mean
 
-from bench.runs import losses_text, parser, run_all
+from bench.runs import losses_text, parser, standings, summary_of
 from hocket.cli.output import print_table
+from hocket.sim import SimulatedPolicy
 from hocket.sim.presets import VARIED
-from hocket.sim.score import guard_use
 
-SMALLEST_GAP = 0.002  # below this, the share closed is only noise
+SHOWN: list[SimulatedPolicy] = ["best-fit", "switches", "hocket"]
 
 
 def main() -> None:
-    options = parser(__doc__, list(VARIED), seeds=2).parse_args()
+    table = standings(parser(__doc__, list(VARIED), seeds=3).parse_args(), ["hocket"])
     rows = []
-    closed: dict[str, float] = {}
-    leads: list[float] = []
-    breached = []
-    for workload, by_policy in run_all(options, ["hocket", "best-fit", "ideal"]).items():
-        name, runs, rivals = Path(workload).name, by_policy["hocket"], by_policy["best-fit"]
-        ours, best_fit, ideal = (mean(run.goodput for run in each) for each in by_policy.values())
-        if ideal - best_fit >= SMALLEST_GAP:
-            closed[name] = round((ours - best_fit) / (ideal - best_fit), 3)
-        leads += (run.goodput - rival.goodput for run, rival in zip(runs, rivals, strict=True))
-        guard = max(map(guard_use, runs, rivals))
-        if guard > 1:
-            breached.append(name)
-        goodputs = [f"{goodput:.1%}" for goodput in (best_fit, ours, ideal)]
-        slowest_ms = round(max(run.decision_ms.p99 for run in runs))
+    for workload, (by_policy, limit) in table.items():
+        ours, won = by_policy["hocket"], by_policy["hocket"].loss_won_back
         rows.append(
-            [name, *goodputs, closed.get(name), f"{guard:.2f}", slowest_ms, losses_text(runs)]
+            [
+                Path(workload).name,
+                *(f"{by_policy[policy].median.goodput:.1%}" for policy in SHOWN),
+                f"{limit:.1%}",
+                None if won is None else f"{won:z.0%}",
+                f"{ours.guard_use:.2f}",
+                f"{ours.median.decision_ms.p99:.0f}",
+                losses_text([ours.median]),
+            ]
         )
-    header = ["best-fit", "hocket", "ideal", "closed", "guard use", "p99 ms", "lost to"]
-    print_table(["workload", *header], rows)
-    result = {
-        "gap_closed": round(mean(closed.values()), 3) if closed else None,
-        "least_lead_over_best_fit": round(min(leads), 4),
-        "guard_broken_on": breached,
-        "by_workload": closed,
-    }
-    print(json.dumps(result))
+    print_table(["workload", *SHOWN, "limit", "won back", "guard use", "p99 ms", "lost to"], rows)
+    print(json.dumps(summary_of("hocket", table)))
 
 
 if __name__ == "__main__":

@@ -3,16 +3,22 @@
 import json
 from pathlib import Path
 from statistics import median
-from typing import get_args
 
 from bench.runs import losses_text, median_losses, middle_and_range, parser, run_all
 from hocket.cli.output import print_table
 from hocket.sim import SimulatedPolicy
-from hocket.sim.score import guard_breaches, guard_use
+from hocket.sim.score import guard_breaches, guard_use, median_of
 from hocket.sim.simulation import Summary
 
-WORKLOADS = ["tallow-full", "tallow-pinned", "narrow", "tallow-day"]
-POLICIES = ["hocket", "hocket-untimed", "best-fit", "ideal"]
+WORKLOADS = [
+    "tallow-blind",
+    "tallow-probed",
+    "tallow-full",
+    "tallow-pinned",
+    "narrow",
+    "tallow-day",
+]
+POLICIES: list[SimulatedPolicy] = ["hocket", "hocket-untimed", "switches", "best-fit"]
 
 
 def figures(runs: list[Summary], best_fit: list[Summary]) -> dict[str, object]:
@@ -22,7 +28,7 @@ def figures(runs: list[Summary], best_fit: list[Summary]) -> dict[str, object]:
         "efficiency": round(median(run.efficiency for run in runs), 4),
         "slowdown_p99": round(median(run.slowdown_p99 for run in runs), 3),
         "losses": median_losses(runs),
-        "guard_use": [round(use, 2) for use in map(guard_use, runs, best_fit)],
+        "guard_use": round(guard_use(median_of(runs), median_of(best_fit)), 2),
         "decision_p99_ms": round(max(run.decision_ms.p99 for run in runs), 1),
         "wall_s": round(max(run.wall_s for run in runs)),
     }
@@ -33,17 +39,14 @@ def row(runs: list[Summary], best_fit: list[Summary]) -> list[str]:
         middle_and_range([100 * run.goodput for run in runs], ".1f"),
         f"{100 * median(run.efficiency for run in runs):.1f}",
         middle_and_range([run.slowdown_p99 for run in runs], ".2f"),
-        middle_and_range(list(map(guard_use, runs, best_fit)), ".2f"),
+        f"{guard_use(median_of(runs), median_of(best_fit)):.2f}",
         f"{max(run.decision_ms.p99 for run in runs):.0f}",
         losses_text(runs),
     ]
 
 
 def main() -> None:
-    arguments = parser(__doc__, WORKLOADS, seeds=5)
-    choices = get_args(SimulatedPolicy)
-    arguments.add_argument("--policies", nargs="+", default=POLICIES, choices=choices)
-    options = arguments.parse_args()
+    options = parser(__doc__, WORKLOADS, 5, POLICIES).parse_args()
     table = run_all(options, dict.fromkeys([*options.policies, "best-fit"]))
 
     result: dict[str, dict[str, object]] = {}
@@ -53,9 +56,9 @@ def main() -> None:
         for policy, runs in by_policy.items():
             result.setdefault(name, {})[policy] = figures(runs, best_fit)
             rows.append([name, policy, *row(runs, best_fit)])
-        for seed, run in enumerate(by_policy.get("hocket", [])):
-            for breach in guard_breaches(run, best_fit[seed]):
-                print(f"{name}, seed {options.first_seed + seed}, breaks the guard: {breach}")
+        if ours := by_policy.get("hocket"):
+            for breach in guard_breaches(median_of(ours), median_of(best_fit)):
+                print(f"{name} breaks the guard: {breach}")
     header = ["goodput %", "efficiency %", "p99 slowdown", "guard use", "p99 ms", "lost to"]
     print_table(["workload", "policy", *header], rows)
     print(json.dumps(result))

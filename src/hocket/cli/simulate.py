@@ -1,5 +1,6 @@
 """Commands that run the planner against a modelled cluster."""
 
+import textwrap
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -14,10 +15,19 @@ from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
 from hocket.sim.presets import PRESETS
 
 if TYPE_CHECKING:
+    from hocket.sim.comparison import Comparison
     from hocket.sim.score import Score
     from hocket.sim.workload import Workload
 
 Settings = TypeVar("Settings", bound=Struct)
+
+COMPARED: list[SimulatedPolicy] = [
+    "hocket",
+    "hocket-no-stops",
+    "hocket-untimed",
+    "switches",
+    "best-fit",
+]
 
 WorkloadFolder = Annotated[
     Path, typer.Argument(metavar="WORKLOAD", help="A folder with cluster.toml and jobs.jsonl.")
@@ -73,31 +83,41 @@ def compare(
     out: Annotated[Path, typer.Option(help="The HTML report.")] = Path("comparison.html"),
     policies: Annotated[
         list[str] | None,
-        typer.Option("--policy", help="Repeat it for each policy to run.", show_default="all"),
+        typer.Option("--policy", help="Repeat it for each.", show_default=", ".join(COMPARED)),
     ] = None,
-    seed: Seed = 0,
+    seeds: Annotated[int, typer.Option(min=1, max=100, help="Runs of each policy.")] = 5,
+    seed: Annotated[int, typer.Option(min=0, help="The first run's.")] = 0,
     stride: Stride = DEFAULT_STRIDE,
+    stops: Stops = True,
+    checkpoint_s: CheckpointS = None,
     as_json: AsJson = False,
 ) -> None:
-    """Simulate a workload under every policy, and write a report with plots."""
+    """Say what Hocket would gain over other policies on a workload, and write a report."""
     from hocket.sim import comparison
     from hocket.sim.report import report_html
-    from hocket.sim.workload import load_workload
+    from hocket.sim.workload import ASSUMPTIONS_FILE
 
     known = get_args(SimulatedPolicy)
     if unknown := set(policies or ()).difference(known):
         raise typer.BadParameter(f"{min(unknown)} is not a policy; there are {', '.join(known)}")
-    chosen = [policy for policy in known if not policies or policy in policies]
-    loaded = load_workload(folder)
+    loaded = _load(folder, stops, checkpoint_s)
+    stoppable = any(job.save_s is not None for job in loaded.jobs)
+    usual = [policy for policy in COMPARED if stoppable or policy != "hocket-no-stops"]
+    chosen = [policy for policy in known if policy in policies] if policies else usual
+    notes = folder / ASSUMPTIONS_FILE
+    assumptions = notes.read_text(encoding="utf-8") if notes.exists() else ""
     out.parent.mkdir(parents=True, exist_ok=True)
     with _progress("policies") as show:
-        outcomes = comparison.compare(loaded, chosen, seed=seed, stride=stride, on_progress=show)
-    out.write_text(report_html(folder.resolve().name, loaded, outcomes, seed), encoding="utf-8")
+        compared = comparison.compare(
+            loaded, chosen, seeds=range(seed, seed + seeds), stride=stride, on_progress=show
+        )
+    out.write_text(report_html(folder.resolve().name, compared, assumptions), encoding="utf-8")
     if as_json:
-        print_json({policy: outcome.summary for policy, outcome in outcomes.items()})
+        print_json({"limit": compared.limit, "policies": compared.standings})
     else:
-        rows = ([policy, *comparison.headline(outcomes, policy)] for policy in outcomes)
-        print_table(["policy", *comparison.COLUMNS], rows)
+        _print_comparison(
+            compared, f"This rests on the assumptions in {notes}." * bool(assumptions)
+        )
     note(f"Wrote the report to {out}.")
 
 
@@ -186,6 +206,16 @@ def _progress(title: str) -> Iterator[Callable[[float], None]]:
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
         task = progress.add_task(title, total=1)
         yield lambda share: progress.update(task, completed=share)
+
+
+def _print_comparison(compared: "Comparison", caveat: str) -> None:
+    from hocket.sim.conclusion import COLUMNS, conclusion, rows, terms
+
+    if opening := f"{conclusion(compared)} {caveat}".strip():
+        typer.echo(textwrap.fill(opening, 100, break_on_hyphens=False) + "\n")
+    print_table(["policy", *COLUMNS], rows(compared))
+    typer.echo()
+    print_fields(terms(compared))
 
 
 def _print_score(score: "Score", **more: str) -> None:

@@ -7,6 +7,6 @@ from typing import Literal
 
 from hocket.model.planning import Policy
 
-SimulatedPolicy = Literal[Policy, "ideal"]
+SimulatedPolicy = Literal[Policy, "hocket-no-stops", "ideal"]
 
 DEFAULT_STRIDE = 8

@@ -1,4 +1,4 @@
-"""Several policies on one workload, each in a process of its own."""
+"""Several policies on one workload, over several seeds, each run in a process of its own."""
 
 import os
 from collections.abc import Callable, Sequence
@@ -9,61 +9,92 @@ import numpy as np
 from msgspec import Struct
 
 from hocket.sim import SimulatedPolicy
-from hocket.sim.score import guard_breaches, slowdowns
+from hocket.sim.limit import goodput_limit, loss_won_back
+from hocket.sim.playback import Playback
+from hocket.sim.score import guard_breaches, guard_use, median_of, slowdowns
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.workload import Workload
 
 MOMENTS = 240
-COLUMNS = ["goodput", "occupancy", "efficiency", "p99 slowdown", "mean wait", "wait guard"]
 
 
-class Outcome(Struct, frozen=True):
-    summary: Summary
+class Standing(Struct, frozen=True):
+    """How one policy did over the seeds."""
+
+    median: Summary
+    goodputs: list[float]  # by seed
+    loss_won_back: float | None
+    guard_use: float
+    guard_breaches: list[str]
+
+    @classmethod
+    def of(cls, runs: Sequence[Summary], best_fit: Sequence[Summary], limit: float) -> "Standing":
+        median, base = median_of(runs), median_of(best_fit)
+        return cls(
+            median=median,
+            goodputs=[run.goodput for run in runs],
+            loss_won_back=loss_won_back(median.goodput, base.goodput, limit),
+            guard_use=guard_use(median, base),
+            guard_breaches=guard_breaches(median, base),
+        )
+
+
+class Curves(Struct, frozen=True):
+    """What is plotted of a run."""
+
     slowdowns: list[float]  # in order of size
     queued: dict[float, int]  # jobs waiting, at evenly spaced moments in seconds
 
 
-Comparison = dict[SimulatedPolicy, Outcome]
+class Comparison(Struct, frozen=True):
+    workload: Workload
+    limit: float
+    standings: dict[SimulatedPolicy, Standing]
+    curves: dict[SimulatedPolicy, Curves]  # of the first seed
 
 
 def compare(
     workload: Workload,
     policies: Sequence[SimulatedPolicy],
     *,
-    seed: int,
+    seeds: Sequence[int],
     stride: int,
     on_progress: Callable[[float], object] = lambda share: None,
 ) -> Comparison:
     """`best-fit` is always among them, since the wait guard is measured against it."""
     everyone = dict.fromkeys([*policies, "best-fit"])
-    processes = min(len(everyone), os.cpu_count() or 1)
+    processes = min(len(everyone) * len(seeds), len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
-        runs = {policy: pool.submit(_run, workload, policy, seed, stride) for policy in everyone}
-        for done, _ in enumerate(as_completed(runs.values()), 1):
-            on_progress(done / len(runs))
-    return {policy: run.result() for policy, run in runs.items()}
+        runs = {
+            policy: [pool.submit(_run, workload, policy, seed, stride) for seed in seeds]
+            for policy in everyone
+        }
+        limit = goodput_limit(workload)
+        futures = [run for by_seed in runs.values() for run in by_seed]
+        for done, _ in enumerate(as_completed(futures), 1):
+            on_progress(done / len(futures))
+    summaries = {policy: [run.result()[0] for run in runs[policy]] for policy in runs}
+    return Comparison(
+        workload,
+        limit,
+        {policy: Standing.of(summaries[policy], summaries["best-fit"], limit) for policy in runs},
+        {policy: runs[policy][0].result()[1] for policy in runs},
+    )
 
 
-def headline(comparison: Comparison, policy: SimulatedPolicy) -> list[str]:
-    """A policy's row under `COLUMNS`."""
-    summary = comparison[policy].summary
-    return [
-        f"{summary.goodput:.1%}",
-        f"{summary.occupancy:.1%}",
-        f"{summary.efficiency:.1%}",
-        f"{summary.slowdown_p99:.2f}",
-        f"{summary.wait.mean_s / 60:.0f} min",
-        "broken" if guard_breaches(summary, comparison["best-fit"].summary) else "kept",
-    ]
-
-
-def _run(workload: Workload, policy: SimulatedPolicy, seed: int, stride: int) -> Outcome:
+def _run(
+    workload: Workload, policy: SimulatedPolicy, seed: int, stride: int
+) -> tuple[Summary, Curves]:
     result = simulate(workload, policy, seed=seed, stride=stride)
-    moments_s = np.linspace(0, workload.to_s, MOMENTS)
-    attempts = [attempt for attempts in result.playback.attempts for attempt in attempts]
-    joined_s = [job.submit_s for job in workload.jobs]
+    slowed = sorted(slowdowns(result.playback).tolist())
+    return result.summary, Curves(slowed, _queued(result.playback))
+
+
+def _queued(playback: Playback) -> dict[float, int]:
+    moments_s = np.linspace(0, playback.workload.to_s, MOMENTS)
+    attempts = [attempt for attempts in playback.attempts for attempt in attempts]
+    joined_s = [job.submit_s for job in playback.workload.jobs]
     joined_s += (attempt.released_s for attempt in attempts if attempt.stopped)
-    submitted = np.searchsorted(sorted(joined_s), moments_s, "right")
-    started = np.searchsorted(sorted(each.started_s for each in attempts), moments_s, "right")
-    queued = dict(zip(moments_s.tolist(), (submitted - started).tolist(), strict=True))
-    return Outcome(result.summary, sorted(slowdowns(result.playback).tolist()), queued)
+    joined = np.searchsorted(sorted(joined_s), moments_s, "right")
+    left = np.searchsorted(sorted(attempt.started_s for attempt in attempts), moments_s, "right")
+    return dict(zip(moments_s.tolist(), (joined - left).tolist(), strict=True))

@@ -10,13 +10,13 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter
 
-from hocket.sim.comparison import COLUMNS, Comparison, headline
-from hocket.sim.score import GUARDED, guard_breaches
-from hocket.sim.workload import Workload
+from hocket.sim.comparison import Comparison
+from hocket.sim.conclusion import COLUMNS, HOUR_S, conclusion, rows, terms
+from hocket.sim.score import GUARDED
 
-HOUR_S = 3600
 POLICY_COLOURS = {
     "hocket": "#0072b2",
+    "hocket-no-stops": "#332288",
     "hocket-untimed": "#56b4e9",
     "cassini": "#cc79a7",
     "switches": "#009e73",
@@ -38,6 +38,7 @@ body { font: 16px/1.5 system-ui, sans-serif; color: #222; max-width: 56rem; marg
        padding: 0 1rem; }
 h2 { margin: 2.2rem 0 0; font-size: 1.2rem; }
 p, li { color: #555; margin: .3rem 0; }
+.conclusion { color: #222; font-size: 1.2rem; margin: 1rem 0; }
 img { width: 100%; }
 table { border-collapse: collapse; width: 100%; margin: 1rem 0;
         font-variant-numeric: tabular-nums; }
@@ -46,47 +47,49 @@ th:first-child, td:first-child { text-align: left; }
 """
 
 
-def report_html(name: str, workload: Workload, comparison: Comparison, seed: int) -> str:
-    cluster = workload.cluster
-    rows = ([policy, *headline(comparison, policy)] for policy in comparison)
-    best_fit = comparison["best-fit"].summary
-    breaches = "".join(
-        f"<li>{policy} breaks the guard for {escape(breach)}.</li>"
-        for policy, outcome in comparison.items()
-        for breach in guard_breaches(outcome.summary, best_fit)
+def report_html(name: str, comparison: Comparison, assumptions: str) -> str:
+    workload, standings = comparison.workload, comparison.standings
+    cluster, seeds = workload.cluster, len(standings["best-fit"].goodputs)
+    assumed = f"<h2>What the import assumed</h2>{_list(assumptions.splitlines())}"
+    breaches = (
+        f"{policy} breaks the guard for {breach}."
+        for policy, standing in standings.items()
+        for breach in standing.guard_breaches
     )
     return f"""<!doctype html>
 <html lang="en"><head><meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <title>Hocket: {escape(name)}</title><style>{STYLE}</style></head><body>
 <h1>Policies compared on {escape(name)}</h1>
+<p class="conclusion">{escape(conclusion(comparison))}</p>
 <p>{cluster.servers:,} servers in {cluster.racks} racks, with {cluster.routing} routing.
 {len(workload.jobs):,} jobs, measured from hour {workload.from_s / HOUR_S:g} to hour
-{workload.to_s / HOUR_S:g}. One simulated run of each policy, with seed {seed}; another seed can
-move goodput by a point or two.</p>
-{_table(["policy", *COLUMNS], rows)}
+{workload.to_s / HOUR_S:g}. Simulated runs of each policy: {seeds}.</p>
+{_table(["policy", *COLUMNS], rows(comparison))}
+{_list(f"{term}: {meaning}." for term, meaning in terms(comparison).items())}
+{assumed if assumptions else ""}
 <h2>Where the rest of the time went</h2>
 <p>Goodput is the share of accelerator time that became training. These bars are the remainder.</p>
 {_picture(_plot_losses, comparison, "Lost time by cause, for each policy")}
 <h2>How much jobs were slowed</h2>
-<p>A job's mean loop over its unhindered loop, for the jobs that span servers.</p>
+<p>A job's mean loop over its unhindered loop, for the jobs that span servers, in the first run.</p>
 {_picture(_plot_slowdowns, comparison, "The share of jobs slowed by more than each factor")}
 <h2>The queue</h2>
 {_picture(_plot_queue, comparison, "Jobs waiting, over time")}
 <h2>Waits</h2>
 <p>Mean / 99th percentile, in minutes. Goodput that is won by starving someone does not count, so
 the guard holds each of these close to best-fit's.</p>
-{_table(["jobs", *comparison], _wait_rows(comparison))}
-<ul>{breaches}</ul>
+{_table(["jobs", *standings], _wait_rows(comparison))}
+{_list(breaches)}
 </body></html>
 """
 
 
 def _plot_losses(axes: Axes, comparison: Comparison) -> None:
-    left = np.zeros(len(comparison))
+    left = np.zeros(len(comparison.standings))
     for cause, colour in LOSS_COLOURS.items():
-        lost = [max(0, each.summary.losses.by_cause()[cause]) for each in comparison.values()]
-        axes.barh(list(comparison), lost, left=left, color=colour, label=cause)
+        lost = [max(0, s.median.losses.by_cause()[cause]) for s in comparison.standings.values()]
+        axes.barh(list(comparison.standings), lost, left=left, color=colour, label=cause)
         left += lost
     axes.invert_yaxis()
     axes.set(xlabel="share of accelerator time", xlim=(0, 1.05 * max(0.01, *left)))
@@ -94,17 +97,17 @@ def _plot_losses(axes: Axes, comparison: Comparison) -> None:
 
 
 def _plot_slowdowns(axes: Axes, comparison: Comparison) -> None:
-    for policy, outcome in comparison.items():
-        shares = np.linspace(1, 0, len(outcome.slowdowns), endpoint=False)
-        axes.step(outcome.slowdowns, shares, label=policy, color=POLICY_COLOURS[policy])
+    for policy, curves in comparison.curves.items():
+        shares = np.linspace(1, 0, len(curves.slowdowns), endpoint=False)
+        axes.step(curves.slowdowns, shares, label=policy, color=POLICY_COLOURS[policy])
     axes.set(xlabel="slowdown", ylabel="jobs slowed this much or more", yscale="log")
     axes.yaxis.set_major_formatter(lambda share, _: f"{100 * share:g}%")
 
 
 def _plot_queue(axes: Axes, comparison: Comparison) -> None:
-    for policy, outcome in comparison.items():
-        hours = [moment_s / HOUR_S for moment_s in outcome.queued]
-        axes.plot(hours, list(outcome.queued.values()), label=policy, color=POLICY_COLOURS[policy])
+    for policy, curves in comparison.curves.items():
+        hours = [moment_s / HOUR_S for moment_s in curves.queued]
+        axes.plot(hours, list(curves.queued.values()), label=policy, color=POLICY_COLOURS[policy])
     axes.set(xlabel="hour", ylabel="jobs waiting")
 
 
@@ -121,15 +124,20 @@ def _picture(plot: Callable[[Axes, Comparison], None], comparison: Comparison, a
 
 
 def _wait_rows(comparison: Comparison) -> Iterable[list[str]]:
+    medians = {policy: each.median for policy, each in comparison.standings.items()}
     for kind in GUARDED:
-        for group in comparison["best-fit"].summary.waits.get(kind, {}):
-            waits = (each.summary.waits.get(kind, {}).get(group) for each in comparison.values())
+        for group in medians["best-fit"].waits.get(kind, {}):
+            waits = (each.waits.get(kind, {}).get(group) for each in medians.values())
             cells = (f"{w.mean_s / 60:.0f} / {w.p99_s / 60:.0f}" if w else "-" for w in waits)
             yield [f"{kind}: {group}", *cells]
 
 
-def _table(header: list[str], rows: Iterable[list[str]]) -> str:
+def _list(items: Iterable[str]) -> str:
+    return f"<ul>{''.join(f'<li>{escape(item)}</li>' for item in items)}</ul>"
+
+
+def _table(header: list[str], body: Iterable[list[str]]) -> str:
     def row(tag: str, cells: list[str]) -> str:
         return f"<tr>{''.join(f'<{tag}>{escape(cell)}</{tag}>' for cell in cells)}</tr>"
 
-    return f"<table>{row('th', header)}{''.join(row('td', cells) for cells in rows)}</table>"
+    return f"<table>{row('th', header)}{''.join(row('td', cells) for cells in body)}</table>"

@@ -65,6 +65,8 @@ def simulate(
     on_progress: Callable[[float], object] = lambda share: None,
 ) -> Result:
     """Run to the end of the window. `hocket.sim.network.network` explains the stride."""
+    if planner == "hocket-no-stops":
+        planner, stops = "hocket", False
     if not stops:
         workload = workload.without_stops()
     if isinstance(planner, Planner):
