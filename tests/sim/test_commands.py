@@ -33,12 +33,21 @@ def test_a_simulation_writes_a_log_that_scores_as_its_summary_says(
     assert replayed["goodput"] == pytest.approx(summary["goodput"], abs=0.01)
 
 
-def test_a_comparison_is_one_page_that_loads_nothing(
+def test_a_comparison_opens_with_its_conclusion_and_its_page_loads_nothing(
     workload: Path, tmp_path: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:
     report = tmp_path / "report.html"
-    assert run(["compare", str(workload), "--policy", "ideal", "--out", str(report)]) == 0
-    assert re.findall(r"^(\S+) +\d", capsys.readouterr().out, re.M) == ["ideal", "best-fit"]
+    options = ["--policy", "hocket", "--seeds", "2", "--out", str(report)]
+    assert run(["compare", str(workload), *options]) == 0
+    opening, table, terms = capsys.readouterr().out.split("\n\n")
+    goodput = {name: float(share) for name, share in re.findall(r"^(\S+) +(\S+)%", table, re.M)}
+    assert list(goodput) == ["hocket", "best-fit", "limit"]
+    gained, accelerators, hours = map(int, re.findall(r"\d+", opening)[:3])
+    assert gained == pytest.approx((goodput["hocket"] - goodput["best-fit"]) * 3.84, abs=1)
+    assert accelerators == 384
+    assert hours == pytest.approx(gained * 1.5, abs=2)
+    assert "loss won back" in terms
+    assert " ".join(opening.split()) in report.read_text()
     assert re.findall(r'(?:src|href)="(\w+)', report.read_text()) == ["data"] * 3
 
 

@@ -10,7 +10,8 @@ from hocket.model.flows import link_shares
 from hocket.model.job import Pattern
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.sim.network.network import Network
-from hocket.sim.workload import Change, Checkpoint, JobSpec
+from hocket.sim.network.routing import Router
+from hocket.sim.workload import Change, Checkpoint, JobSpec, Overlap
 from tests.sim import reference
 
 ONE_LINK = Cluster.regular(2, 2, oversubscription=2)
@@ -91,6 +92,42 @@ def test_a_stride_does_not_round_the_length_of_a_job(iterations: int) -> None:
 def test_stalls_and_a_changed_loop_take_their_time() -> None:
     job = replace(JOB, jitter=0, checkpoint=Checkpoint(100, 3000), change=Change(4000, 500, 0.2))
     assert finish_times_s(on_one_link([job])) == pytest.approx([4000 + 3000 + 300])
+
+
+def test_an_overlapped_job_is_seen_for_its_span_but_sends_for_less() -> None:
+    network = on_one_link([replace(JOB, comm_fraction=0.8, overlap=Overlap(0.25), jitter=0)])
+    network.run(60)
+    [(_, report)] = network.reports()
+    assert (report.compute_ms, report.burst_ms) == pytest.approx((200, 800))
+    assert report.sent_bytes == pytest.approx(400e9 / 8 * 0.2)
+
+
+@pytest.mark.parametrize(("wire_share", "burst_ms"), [(0.25, 825), (0.75, 1200)])
+def test_overlap_hides_a_slow_link_until_the_buckets_queue_up(
+    wire_share: float, burst_ms: float
+) -> None:
+    job = replace(JOB, comm_fraction=0.8, overlap=Overlap(wire_share), jitter=0)
+    expected_s = JOB.iterations * (200 + burst_ms) / 1000
+    assert finish_times_s(on_one_link([job, job])) == pytest.approx([expected_s] * 2)
+    alone = on_one_link([replace(job, gbps=800)])
+    assert finish_times_s(alone) == pytest.approx([expected_s])
+    assert alone.totals[0]["own_ms"] == pytest.approx(JOB.iterations * (burst_ms - 800))
+
+
+@pytest.mark.parametrize("routing", ["hashed", "probed", "sprayed"])
+@pytest.mark.parametrize(
+    ("pattern", "stages"), [("ring", 1), ("grid", 1), ("grid", 4), ("all_to_all", 1)]
+)
+def test_flows_as_arrays_load_the_links_as_flows_one_by_one(
+    routing: Routing, pattern: Pattern, stages: int
+) -> None:
+    cluster = Cluster.regular(480, 25, spines=7, routing=routing)
+    servers = [3, 7, 42, 99, 100, 512, 999, 1000, 1001, 9999, 10_000, 11_999]
+    pins = (Pin(99, 100, 6), Pin(999, 1000, 0))
+    router = Router(cluster)
+    shares = router.link_shares(router.flows(servers, pattern, stages, pins))
+    loaded = {link: share for link, share in enumerate(shares.tolist()) if share}
+    assert loaded == pytest.approx(link_shares(cluster, servers, pattern, stages, pins))
 
 
 def test_holds_are_split_into_padding_and_skips() -> None:

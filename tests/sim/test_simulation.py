@@ -12,10 +12,11 @@ from hocket.planner.planner import Planner
 from hocket.sim import SimulatedPolicy
 from hocket.sim.events import Finished, Planned
 from hocket.sim.generator import generate
+from hocket.sim.limit import goodput_limit
 from hocket.sim.playback import BadDecision
 from hocket.sim.presets import PRESETS
 from hocket.sim.replay import replay
-from hocket.sim.score import Wait, guard_breaches
+from hocket.sim.score import Wait, guard_breaches, median_of
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import JobSpec, Workload
 
@@ -55,10 +56,42 @@ def test_the_guard_allows_a_quarter_more_and_five_minutes() -> None:
     assert breaches(1800, 7260) == ["pattern ring: p99 wait 121 min, limit 120"]
 
 
+def test_the_guard_is_judged_on_the_median_seed_for_classes_of_20_jobs() -> None:
+    base = simulate(Workload(SMALL, (JOB,), 0, 200), "best-fit").summary
+
+    def broken(jobs: int, *means_s: float) -> bool:
+        runs = [replace(base, waits={"burst": {"long": Wait(jobs, s, 0)}}) for s in means_s]
+        return bool(guard_breaches(median_of(runs), base))
+
+    assert broken(20, 0, 301, 9999)
+    assert not broken(20, 0, 299, 9999)
+    assert not broken(19, 0, 301, 9999)
+
+
+def test_the_limit_splits_jobs_and_serves_them_in_order_of_arrival() -> None:
+    # "b" has a third of its size until 100 s, and then all of it for the 66.7 s that are left.
+    jobs = (replace(JOB, accelerators=24), replace(JOB, name="b", accelerators=24))
+    assert goodput_limit(Workload(SMALL, jobs, 10, 90)) == pytest.approx(1)
+    assert goodput_limit(Workload(SMALL, jobs, 100, 200)) == pytest.approx(0.75 * 2 / 3)
+
+
 @pytest.mark.parametrize("policy", get_args(SimulatedPolicy))
 def test_the_same_seed_gives_the_same_log(policy: SimulatedPolicy) -> None:
     first, again, other = (simulate(TINY, policy, seed=seed).playback.events for seed in (1, 1, 2))
     assert first == again != other
+
+
+@pytest.mark.parametrize("policy", get_args(SimulatedPolicy))
+def test_no_policy_consults_a_hash_that_is_unknown(
+    policy: SimulatedPolicy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def hashed_spine(cluster: Cluster, source: int, destination: int) -> int:
+        assert cluster.hash_known
+        return known(cluster, source, destination)
+
+    known = Cluster.hashed_spine
+    monkeypatch.setattr(Cluster, "hashed_spine", hashed_spine)
+    simulate(generate(replace(PRESETS["tiny"], spines=4, hash_known=False, measured_h=0.1)), policy)
 
 
 def test_policies_come_in_the_expected_order() -> None:

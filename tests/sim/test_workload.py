@@ -67,6 +67,7 @@ def test_the_window_runs_from_the_first_submission_to_the_last_unless_given(tmp_
         ({"accelerators": 12}, "accelerators: must be at most 8, or a multiple"),
         ({"accelerators": 72}, "accelerators: the cluster has only 64"),
         ({"pattern": "grid", "stages": 3}, "stages: must divide"),
+        ({"save_s": 30}, "save_s: save_s and load_s go together"),
         ('{"name": "second"}', "submit_s: object missing"),
         ('{"name": ', "Input data was truncated"),
     ],
@@ -117,6 +118,17 @@ def test_a_workload_starts_full_offers_its_load_and_is_uneven() -> None:
     recipes = Counter((job.comm_fraction, job.gbps) for job in later)
     assert tenants["team00"] / len(later) == pytest.approx(0.25, abs=0.04)
     assert sum(n for _, n in recipes.most_common(12)) / len(later) == pytest.approx(0.5, abs=0.05)
+
+
+def test_the_usual_preset_declares_nothing_and_its_recipes_mostly_tell_the_truth() -> None:
+    workload = generate(PRESETS["tallow-blind"])
+    requests = [job.request for job in workload.jobs]
+    assert not workload.cluster.hash_known
+    assert {(each.pattern, each.stages, each.declared) for each in requests} == {(None, 1, None)}
+    assert sum(each.stoppable for each in requests) / len(requests) == pytest.approx(0.7, abs=0.03)
+    [(commonest, _)] = Counter(job.recipe for job in workload.jobs).most_common(1)
+    traffic = Counter((j.comm_fraction, j.gbps) for j in workload.jobs if j.recipe == commonest)
+    assert 0.85 < max(traffic.values()) / traffic.total() < 1
 
 
 def test_arrivals_follow_the_daily_rhythm() -> None:

@@ -9,7 +9,7 @@ from hocket.model.cluster import Cluster
 from hocket.sim import habits
 from hocket.sim.habits import Traffic
 from hocket.sim.presets import Preset
-from hocket.sim.workload import Change, Checkpoint, Declared, JobSpec, Workload
+from hocket.sim.workload import Change, Checkpoint, Declared, JobSpec, Overlap, Workload
 
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
@@ -102,6 +102,8 @@ class _Users:
             priority=int(self._chance(preset.urgent_share)),
             tenant=habits.popular(random, TENANTS),
         )
+        if preset.overlap_share:
+            job = _overlapped(job, preset.overlap_share)
         return self._restless(job) if preset.restless else job
 
     def _fresh_traffic(self) -> Traffic:
@@ -145,3 +147,12 @@ class _Users:
 
     def _chance(self, probability: float) -> bool:
         return self._random.random() < probability
+
+
+def _overlapped(job: JobSpec, share: float) -> JobSpec:
+    """Jobs that send alike also overlap alike. Small models leave their links mostly idle."""
+    random = Random(f"{job.comm_fraction} {job.gbps}")
+    if random.random() >= share:
+        return job
+    span, wire_share = round(random.uniform(0.55, 0.89), 2), round(random.uniform(0.1, 0.9), 2)
+    return replace(job, comm_fraction=span, overlap=Overlap(wire_share))

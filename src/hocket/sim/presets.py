@@ -48,6 +48,7 @@ class Preset(Struct, frozen=True):
     pattern_declared: bool = False
     recipes: bool = True  # the scheduler sees which jobs are probably alike
     stoppable_share: float = 0.7
+    overlap_share: float = 0.0  # of jobs: their traffic is spread over the backward pass
     restless: bool = False  # correlated jitter, checkpoints, and some loops that change
 
 
@@ -122,6 +123,7 @@ VARIED = {
     "narrow-blind": _NARROW,
     "narrow-wrong-profiles": replace(_NARROW, wrong_profile_share=0.4, no_profile_share=0.4),
     "narrow-jittery": replace(_NARROW, jitter=(0.02, 0.08)),
+    "narrow-overlapped": replace(_NARROW, overlap_share=0.7),
     "narrow-restless": replace(_NARROW, restless=True),
 }
 

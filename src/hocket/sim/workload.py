@@ -48,6 +48,13 @@ class Change(_Entry, frozen=True):
     comm_fraction: Share
 
 
+class Overlap(_Entry, frozen=True):
+    """The burst is spread over the backward pass, in buckets that are sent as they are ready."""
+
+    wire_share: Annotated[float, Meta(gt=0, le=1)]  # of an unhindered burst, spent sending
+    buckets: Annotated[int, Meta(ge=2, le=1000)] = 8
+
+
 class JobSpec(_Entry, frozen=True):
     name: Annotated[str, Meta(min_length=1)]
     submit_s: Seconds
@@ -62,6 +69,7 @@ class JobSpec(_Entry, frozen=True):
     jitter_correlation: Annotated[float, Meta(ge=0, lt=1)] = 0.0
     checkpoint: Checkpoint | None = None
     change: Change | None = None
+    overlap: Overlap | None = None
     time_limit_s: Annotated[float, Meta(gt=0)] | None = None
     declared: Declared | None = Declared()
     pattern_declared: bool = True

@@ -52,11 +52,21 @@ class InOrder(Planner):
         super()._run(job)
         insort(self._limits, _freed_by_limit(job))
 
+    def _front(self, depth: int) -> list[Request]:
+        """The first jobs in the queue that could start if there were room."""
+        most = self.slots.usable_servers * self.slots.width
+        fitting = (request for request in self.queue if request.accelerators <= most)
+        return list(islice(filter(self.within_quota, fitting) if self._quotas else fitting, depth))
+
     def _backfill(self, first: Request, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
         reserved_s, spare = self._reservation(first, now_s)
-        for request in list(islice(filter(self._may_start, self.queue), 1, BACKFILL_DEPTH + 1)):
-            if not (self.slots.fits(request.accelerators) and self.within_quota(request)):
+        too_large = first.accelerators
+        for request in self._front(BACKFILL_DEPTH + 1)[1:]:
+            if request.accelerators >= too_large or not self.within_quota(request):
+                continue
+            if not self.slots.fits(request.accelerators):
+                too_large = request.accelerators
                 continue
             if now_s + _limit_s(request) > reserved_s:
                 if request.accelerators > spare:

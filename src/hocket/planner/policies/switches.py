@@ -4,8 +4,6 @@ A job starts only in the fewest racks that could ever hold it, the largest such 
 first in the queue has been passed over for four hours, best-fit's rules apply until it has started.
 """
 
-from itertools import islice
-
 import numpy as np
 
 from hocket.model.cluster import Cluster
@@ -24,7 +22,7 @@ class Switches(BestFit):
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
         self.busy = False
-        while not self.busy and (front := self._front(now_s)):
+        while not self.busy and (front := self._look(now_s)):
             if now_s - self._seen_s[front[0].name] < PATIENCE_S:
                 chosen = self._largest_compact(front)
             elif self.slots.fits(front[0].accelerators):
@@ -37,8 +35,8 @@ class Switches(BestFit):
             self.busy = len(decisions) >= DECISIONS_PER_CALL
         return decisions
 
-    def _front(self, now_s: float) -> list[Request]:
-        front = list(islice(filter(self._may_start, self.queue), BACKFILL_DEPTH))
+    def _look(self, now_s: float) -> list[Request]:
+        front = self._front(BACKFILL_DEPTH)
         self._seen_s = {request.name: self._seen_s.get(request.name, now_s) for request in front}
         return front
 

@@ -99,9 +99,9 @@ def _collect(path: Path, rows: Rows, read: Reader, unit: str) -> Log:
         if isinstance(job, str):
             log.skipped[job] += 1
         elif job.run_s <= 0:
-            log.skipped["never ran"] += 1
+            log.skipped["that never ran"] += 1
         elif job.accelerators <= 0:
-            log.skipped[f"used no {unit}"] += 1
+            log.skipped[f"that used no {unit}"] += 1
         else:
             log.jobs.append(job)
     if not log.jobs:
@@ -120,6 +120,8 @@ def _read_sacct(path: Path, lines: Sequence[str]) -> Log:
         for number, line in enumerate(lines[1:], 2):
             if line.strip():  # a job's name may hold "|", so the last column takes the rest
                 cells = line.rstrip("\r").split("|", lines[0].count("|"))
+                if "|" in cells[-1] and header[-1] != "JobName":
+                    raise BadFile(f"{path}:{number}: a field holds a |; use `{SACCT_COMMAND}`")
                 yield number, dict(zip(header, cells, strict=False))
 
     return _collect(path, rows(), lambda row: _sacct_job(row, unit), unit)
@@ -127,9 +129,9 @@ def _read_sacct(path: Path, lines: Sequence[str]) -> Log:
 
 def _sacct_job(row: dict[str, str], unit: str) -> LoggedJob | str:
     if "." in row["JobID"]:
-        return "were steps of a job"
+        return "job steps"
     if row["Start"] in ("None", "Unknown"):
-        return "never ran"
+        return "that never ran"
     held = dict(re.findall(r"([^,=]+)=(\d+)", row["AllocTRES"]))
     typed = sum(int(count) for name, count in held.items() if name.startswith("gres/gpu:"))
     submit_s, limit = _moment_s(row["Submit"]), row.get("Timelimit", "")

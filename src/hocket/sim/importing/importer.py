@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from hocket.model.cluster import Cluster
 from hocket.model.errors import HocketError
+from hocket.model.words import count
 from hocket.sim import habits
 from hocket.sim.habits import Traffic
 from hocket.sim.importing.assumptions import Assumptions
@@ -44,12 +45,12 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     jobs = habits.with_recipes(list(_with_traffic(fitting, cluster, assumed, random)), random)
     jobs = habits.with_checkpoints(jobs, cluster, assumed.stoppable_share, random)
     workload = Workload(cluster, tuple(jobs), to_s * WARM_UP_SHARE, to_s)
-    left_out = log.skipped + Counter({"were larger than the cluster": len(sized) - len(fitting)})
+    left_out = log.skipped + Counter({"larger than the cluster": len(sized) - len(fitting)})
     notes = {
         "jobs": _jobs_note(workload, assumed),
-        "left out": ", ".join(f"{count:,} that {why}" for why, count in left_out.items()),
+        "left out": ", ".join(f"{number:,} {why}" for why, number in left_out.items()),
         "sizes": f"each {log.unit} in the log is taken as {scale:g} of the accelerators, {width} to"
-        f" a server; {rounded:,} jobs were rounded up to whole accelerators or servers",
+        f" a server; {count(rounded, 'job')} had to be rounded up",
         "fabric": _fabric_note(cluster, _load(fitting, cluster.accelerators, to_s), assumed),
         **_habit_notes(fitting, cluster, assumed),
     }
@@ -86,9 +87,11 @@ def _load(jobs: Sequence[LoggedJob], accelerators: int, to_s: float) -> float:
 
 
 def _cluster_for(jobs: Sequence[LoggedJob], to_s: float, assumed: Assumptions) -> Cluster:
-    racks = _load(jobs, assumed.servers_per_rack * USUAL_WIDTH, to_s) / assumed.load
+    rack = assumed.servers_per_rack * USUAL_WIDTH
+    racks = _load(jobs, rack, to_s) / assumed.load
+    largest = max(job.accelerators for job in jobs)
     return Cluster.regular(
-        max(1, round(racks)),
+        max(round(racks), math.ceil(largest / rack)),
         assumed.servers_per_rack,
         spines=assumed.spines,
         oversubscription=assumed.oversubscription,
@@ -151,7 +154,7 @@ def _fabric_note(cluster: Cluster, load: float, assumed: Assumptions) -> str:
     if assumed.cluster:
         return f"your cluster file's {cluster.servers:,} servers, {offered}"
     return (
-        f"assumed: {cluster.racks} racks of {assumed.servers_per_rack} servers at"
+        f"assumed: {count(cluster.racks, 'rack')} of {assumed.servers_per_rack} servers at"
         f" {cluster.server_gbps:g} Gbit/s, {assumed.oversubscription:g} to 1 over {cluster.spines}"
         f" spines, {cluster.routing}, {offered}. Give your own with --cluster"
     )

@@ -1,4 +1,8 @@
-"""A job's life as events: compute, wait at the gate, burst, and round again."""
+"""A job's life as events: compute, wait at the gate, burst, and round again.
+
+A burst is one bucket, unless it overlaps the backward pass. Then its buckets become ready at even
+steps, and each is sent once it is ready and the one before has gone.
+"""
 
 import math
 
@@ -8,7 +12,15 @@ from hocket.gate import rule
 from hocket.planner.compiled import entry_point, inlined
 from hocket.sim.network.agenda import ROOT, schedule
 from hocket.sim.network.sharing import begin_burst, end_burst
-from hocket.sim.network.state import ABSENT, BURSTING, COMPUTING, ENDING, HOLDING, State
+from hocket.sim.network.state import (
+    ABSENT,
+    BETWEEN_BUCKETS,
+    BURSTING,
+    COMPUTING,
+    ENDING,
+    HOLDING,
+    State,
+)
 
 NOBODY = -1
 NORMALS = 1 << 16  # evenly spaced quantiles, of which each loop draws one
@@ -30,14 +42,15 @@ def advance(state: State, until_ms: float) -> tuple[int, float]:
             return job, now_ms
         if phase == BURSTING:
             end_burst(state, job, now_ms)
-            _account_loop(state, job, now_ms)
-            _begin_loop(state, job, now_ms)
+            _bucket_sent(state, job, now_ms)
             continue
         if phase == COMPUTING:
             state.loops[job].at_gate_ms = now_ms
-        if phase == HOLDING or _pass_gate(state, job, now_ms):
-            state.loops[job].burst_began_ms = now_ms
-            begin_burst(state, job, state.loops[job].burst_ms, now_ms)
+            if not _pass_gate(state, job, now_ms):
+                continue
+        if phase != BETWEEN_BUCKETS:
+            state.loops[job].burst_began_ms, state.loops[job].buckets_sent = now_ms, 0
+        begin_burst(state, job, _bucket_ms(state, job), now_ms)
     return NOBODY, until_ms
 
 
@@ -102,12 +115,33 @@ def _pass_gate(state: State, job: int, now_ms: float) -> bool:
 
 
 @inlined
+def _bucket_ms(state: State, job: int) -> float:
+    loop = state.loops[job]
+    return float(loop.burst_ms * loop.wire_share / loop.buckets)
+
+
+@inlined
+def _bucket_sent(state: State, job: int, now_ms: float) -> None:
+    loop = state.loops[job]
+    loop.buckets_sent += 1
+    if loop.buckets_sent == loop.buckets:
+        _account_loop(state, job, now_ms)
+        _begin_loop(state, job, now_ms)
+        return
+    step_ms = (loop.burst_ms - _bucket_ms(state, job)) / (loop.buckets - 1)
+    state.bursts[job].phase = BETWEEN_BUCKETS
+    schedule(state, job, max(now_ms, loop.burst_began_ms + loop.buckets_sent * step_ms))
+
+
+@inlined
 def _account_loop(state: State, job: int, now_ms: float) -> None:
     loop, total, tally = state.loops[job], state.totals[job], state.tallies[job]
     compute_ms = loop.at_gate_ms - loop.began_ms
     hold_ms = loop.burst_began_ms - loop.at_gate_ms
     burst_ms = now_ms - loop.burst_began_ms
-    alone_ms = loop.burst_ms / state.bursts[job].top_speed
+    bucket_ms = _bucket_ms(state, job)
+    slowed_ms = bucket_ms / state.bursts[job].top_speed
+    alone_ms = max(loop.burst_ms - bucket_ms + slowed_ms, loop.buckets * slowed_ms)
     loop.done += 1
 
     total.elapsed_ms += now_ms - loop.began_ms
@@ -123,7 +157,7 @@ def _account_loop(state: State, job: int, now_ms: float) -> None:
     tally.burst_ms += burst_ms
     if tally.loops == 1 or burst_ms < tally.fastest_burst_ms:
         tally.fastest_burst_ms = burst_ms
-    tally.work_ms += loop.burst_ms
+    tally.work_ms += loop.burst_ms * loop.wire_share
     tally.hold_ms += hold_ms
     tally.skips += loop.skipped
     pacing = state.pacings[job]

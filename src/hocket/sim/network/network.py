@@ -131,6 +131,7 @@ class Network:
         loop["change_at"] = spec.change.after // self._stride if spec.change else -1
         loop["later_compute_ms"] = spec.last_profile.compute_ms
         loop["later_burst_ms"] = spec.last_profile.burst_ms
+        loop["wire_share"], loop["buckets"] = astuple(spec.overlap) if spec.overlap else (1.0, 1)
         if spec.checkpoint:
             loop["stall_every"], loop["stall_ms"] = spec.checkpoint.every, spec.checkpoint.stall_ms
 

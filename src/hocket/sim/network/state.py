@@ -8,7 +8,7 @@ import numpy as np
 from hocket.gate.rule import Pacing
 from hocket.planner.compiled import Floats, Ints, Records
 
-ABSENT, COMPUTING, HOLDING, BURSTING, ENDING = range(5)
+ABSENT, COMPUTING, HOLDING, BURSTING, BETWEEN_BUCKETS, ENDING = range(6)
 NO_LINK = -1
 
 
@@ -20,8 +20,8 @@ def _record(floats: str, integers: str = "") -> np.dtype[np.void]:
 # A job's loop, and how far it has got.
 LOOP = _record(
     "compute_ms burst_ms jitter correlation stall_ms later_compute_ms later_burst_ms last_share"
-    " noise began_ms at_gate_ms burst_began_ms",
-    "stall_every change_at loops done random skipped",
+    " wire_share noise began_ms at_gate_ms burst_began_ms",
+    "buckets buckets_sent stall_every change_at loops done random skipped",
 )
 
 # A job's turns, and its gate's budget.

@@ -1,0 +1,115 @@
+import gzip
+from pathlib import Path
+
+import pytest
+
+from hocket.cli.main import run
+from hocket.model.cluster import Cluster
+from hocket.sim.importing.assumptions import Assumptions
+from hocket.sim.importing.formats import LoggedJob, read_log
+from hocket.sim.importing.importer import import_log
+from hocket.sim.workload import load_workload
+
+SACCT = Path(__file__).parent / "samples" / "sacct.txt"  # as Slurm 22.05.8 printed it
+SWF = """; MaxProcs: 512
+1 100 50 3600 128 -1 -1 128 7200 -1 1 7 2 4 -1 -1 -1 -1
+2 130 -1 -1 -1 -1 -1 64 600 -1 5 7 2 -1 -1 -1 -1 -1
+3 160 -1 90 -1 -1 -1 20 -1 -1 1 -1 -1 -1 -1 -1 -1 -1
+"""
+DAY_S = 86_400
+
+
+def written(path: Path, text: str) -> Path:
+    path.write_bytes(gzip.compress(text.encode()) if path.suffix == ".gz" else text.encode())
+    return path
+
+
+def test_a_real_slurms_accounts_are_read() -> None:
+    log = read_log(SACCT)
+    assert [job[1:] for job in log.jobs[:4]] == [
+        (12, 32, 0, 7200, "ada", "vision", "resnet-"),
+        (12, 32, 2, 129_600, "ada", "vision", "resnet-"),
+        (6, 64, 14, None, "ben", "speech", "asr|big"),
+        (5, 1, 20, 14_400, "ben", "speech", "sweep"),
+    ]
+    assert len(log.jobs) == 10
+    assert log.skipped == {"job steps": 13, "that used no accelerator": 1, "that never ran": 1}
+
+
+def test_accounts_without_gpus_are_counted_in_servers(tmp_path: Path) -> None:
+    path = written(tmp_path / "log", SACCT.read_text().replace("gres/gpu", "gres/other"))
+    assert import_log(read_log(path), Assumptions()).workload.jobs[0].accelerators == 4 * 8
+
+
+def test_the_standard_workload_format_is_read(tmp_path: Path) -> None:
+    assert read_log(written(tmp_path / "log.swf.gz", SWF)).jobs == [
+        LoggedJob(100, 3600, 128, 50, 7200, "user7", "group2", "program4"),
+        LoggedJob(160, 90, 20),
+    ]
+
+
+def test_a_csv_may_have_the_usual_headers_or_its_own(tmp_path: Path) -> None:
+    text = "Submit_Time,took,gpus\n1970-01-01 00:02:00,1:00:00,8\n60,30.5,2\n"
+    log = read_log(written(tmp_path / "log.csv", text), columns={"run_s": "took"})
+    assert log.jobs == [LoggedJob(60, 30.5, 2), LoggedJob(120, 3600, 8)]
+
+
+def test_a_period_begins_with_what_was_left_of_earlier_jobs(tmp_path: Path) -> None:
+    rows = [
+        "submit_s,wait_s,run_s,time_limit_s,accelerators",
+        "0,0,100,,1",  # over before it
+        f"0,400,{DAY_S},{2 * DAY_S},2",  # running
+        f"0,{2 * DAY_S},500,600,3",  # queued
+        f"{DAY_S + 5},0,700,,12",
+        f"{DAY_S + 6},0,700,,64",  # too large
+        f"{3 * DAY_S},0,100,,1",  # after it
+    ]
+    log = read_log(written(tmp_path / "log.csv", "\n".join(rows)))
+    workload, notes = import_log(
+        log, Assumptions(from_day=1, days=1, cluster=Cluster.regular(2, 2))
+    )
+    assert [(job.submit_s, job.accelerators, job.time_limit_s) for job in workload.jobs] == [
+        (0, 2, DAY_S + 400),
+        (0, 3, 600),
+        (5, 16, None),
+    ]
+    assert [job.worth_ms / 1000 for job in workload.jobs] == pytest.approx([400, 500, 700], abs=2)
+    assert notes["left out"] == "1 larger than the cluster"
+    assert "1 job had to be rounded up" in notes["sizes"]
+
+
+def test_an_import_sizes_a_cluster_for_the_load_and_says_what_it_assumed(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    rows = "".join(f"{number * 100},4000,64,user{number % 9}\n" for number in range(2000))
+    log = written(tmp_path / "log.csv", f"submit_s,run_s,accelerators,user\n{rows}")
+    options = ["--out", str(tmp_path), "--servers-per-rack", "16", "--load", "1.25"]
+    assert run(["import", str(log), *options]) == 0
+    workload = load_workload(tmp_path)
+    assert (workload.cluster.accelerators, workload.cluster.hash_known) == (2560 / 1.25, False)
+    assert {(job.request.pattern, job.request.declared) for job in workload.jobs} == {(None, None)}
+    assert len({(job.tenant, job.iteration_ms, job.pattern) for job in workload.jobs}) == 9
+    for said in (capsys.readouterr().out, (tmp_path / "assumptions.txt").read_text()):
+        assumed = [line.split()[0].strip(":") for line in said.splitlines() if "assumed" in line]
+        assert assumed == ["fabric", "traffic", "recipes", "checkpoints"]
+
+
+@pytest.mark.parametrize(
+    ("text", "told"),
+    [
+        ("", "it is empty"),
+        ("hello", "this is not sacct output"),
+        ("JobID   JobName  Partition\n", "use `sacct --allusers"),
+        ("submit_s,run_s\n1,2", "name one of its columns with --column accelerators=HEADER"),
+        ("submit_s,run_s,gpus\n1,2,3\n4,nan,6", ":3: 'nan' is not a number"),
+        ("submit_s,run_s,gpus\n1,0,3", "no job in it ever ran"),
+        ("submit_s,run_s,gpus\n1,2,3", "no job arrives in that period"),
+        ("1 100 50 3600 128\n", ":1: field 9 is missing"),
+    ],
+)
+def test_a_bad_log_gets_one_line(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str], text: str, told: str
+) -> None:
+    assert run(["import", str(written(tmp_path / "log", text)), "--out", str(tmp_path)]) == 1
+    [line] = capsys.readouterr().err.splitlines()
+    assert told in line
