@@ -1,5 +1,8 @@
 # The PyTorch hook, and what timing gains with it
 
+The communication hook of this page has since been replaced: see
+[watching-the-backward-pass.md](watching-the-backward-pass.md).
+
 ## Where to hold
 
 DistributedDataParallel sends gradients in buckets while the backward pass still runs. The hook

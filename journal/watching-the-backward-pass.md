@@ -45,9 +45,12 @@ If one goes away, the job gets a warning and runs free.
   resharding, so it reports none, rather than a guess. Nor does DDP with a hook that may compress.
 - **The ranks no longer meet before the gate.** That collective is safe only if every rank makes it
   every time. One that has joined early, or has given up timing after an error, would hang the others.
-  The cost is the fault that the meeting cured, unless the planner hears from every server.
+  Every process now reports its own loops, which cures the fault that the meeting was for.
 
 ## Checks
+
+Watching costs about 2 µs for each parameter tensor. A backward pass through 300 tiny ones took 6.18,
+6.87 and 5.23 ms of processor time, against 5.57, 6.27 and 4.68 without (medians of 200, alternately).
 
 tests/gate/cases.py trains each setting twice on three ranks, and compares gradients bit for bit. It
 also counts the process group's collectives, to show that they fall inside the burst.

@@ -18,7 +18,6 @@ from tests.waiting import eventually
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 TRAIN = (str(EXAMPLES / "train.py"), "--steps=20", "--batch=64", "--accumulate=2", "--width=64")
-TRAIN_PARAMETERS = 128 * 16 + 257 * 64 + 65 * 64 + 65 * 128
 TORCHRUN = (sys.executable, "-m", "torch.distributed.run")
 
 
@@ -67,14 +66,22 @@ def test_the_example_without_a_framework_runs(scheduler: Scheduler) -> None:
 
 @needs("torch")
 @pytest.mark.usefixtures("agent")
-def test_a_pytorch_job_is_held_for_its_turns_and_reports_its_bytes(
+def test_a_pytorch_job_takes_turns_and_reports_its_slowest_rank(
     scheduler: Scheduler, peers: tuple[Peer, ...]
 ) -> None:
-    command = (sys.executable, *TRAIN, "--steps=100000")
-    plan = Plan(Turns(20, 0, 1))
+    program = """import time, torch
+from hocket.gate.pytorch import take_turns
+torch.distributed.init_process_group("gloo")
+model = take_turns(torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(64, 64)))
+for _ in range(10_000):
+    time.sleep(0.12 * torch.distributed.get_rank())
+    model(torch.ones(64)).sum().backward()"""
+    command, plan = (sys.executable, "-c", program), Plan(Turns(200, 0, 5))
     scheduler.desire(launch(command=command, slots=(0, 1), peers=peers, plan=plan))
     eventually(lambda: any(each.report.hold_ms for each in scheduler.measurements))
-    assert scheduler.measurements[-1].report.sent_bytes == 4 * TRAIN_PARAMETERS
+    report = scheduler.measurements[-1].report
+    assert report.sent_bytes == 4 * 65 * 64
+    assert report.compute_ms >= 120
 
 
 @needs("torch")
