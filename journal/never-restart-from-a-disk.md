@@ -44,7 +44,8 @@ on a stopped member is.
 **The price.** After a power cut, two machines of three do not come back by themselves. The third may
 hold the only true copy, so an operator must say `hocket store recover`, and that counts as a restore.
 The same goes for one member restarting while another is down. If most disks go back to the same old
-state, nobody can tell, and only the agents' floors notice.
+state, nobody can tell, and only the agents' floors notice. (Later, an operator could
+[vouch](vouching-for-disks.md) instead.)
 
 ## What the model found
 
@@ -54,7 +55,7 @@ rolls a minority of disks back and forth. Sixty seeds passed. Ten thousand did n
 | members | runs that lost a write | why | remedy (532d64d) |
 | --- | --- | --- | --- |
 | 3 | 5 | A member founded alone and was rolled back. The others used a lower number. It was rolled forward, and outranked them. | Each pledge is saved, as in Paxos. |
-| 5 | 14 | Two members rejoined at once, which left 3 voters. A write was on two disks, and both were rolled back. | One rejoins at a time. Adding the learner first is the lock. |
+| 5 | 14 | Two members rejoined at once, which left 3 voters. A write was on two disks, and both were rolled back. | One rejoins at a time. Adding the learner first is the lock, which [others may break](undoing-a-join.md). |
 
 After that, 10,000 runs of each size lost nothing, and all healed. With the wait for everyone's
 pledge taken out of the first version, 187 of 10,000 lost a write, so that step is needed.

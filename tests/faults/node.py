@@ -28,10 +28,12 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     from hocket.scheduler.core.commands import Decided
     from hocket.scheduler.log import Log, decode_entry
     from hocket.scheduler.porters import staff
+    from hocket.scheduler.store.member.membership import Membership
     from hocket.scheduler.store.opening import open_store
     from hocket.site.power import Power
 
     append, switch_off = Log.append, Power.switch_off
+    put_chunk, swap_member = Log.put_chunk, Membership.replace
 
     async def wired_append(log: Log, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
         commands = [proposal.command for proposal in decode_entry(entry).proposals]
@@ -41,6 +43,16 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
         if committed := await append(log, after, epoch, entry):
             wires.cross("after commit", name, entry)
         return committed
+
+    async def wired_put_chunk(*arguments: Any) -> bool:
+        stored = await put_chunk(*arguments)
+        wires.cross("in mid-snapshot", name, "")
+        return stored
+
+    async def wired_swap_member(*arguments: Any) -> str:
+        members = await swap_member(*arguments)
+        wires.cross("while joining", name, name)
+        return members
 
     def open_small_store(*arguments: Any, **options: Any) -> object:
         options["quota_bytes"] = STORE_QUOTA_BYTES
@@ -53,6 +65,8 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
 
     patch.object(Log, "append", wired_append).start()
     patch.object(Power, "switch_off", wired_switch_off).start()
+    patch.object(Log, "put_chunk", wired_put_chunk).start()
+    patch.object(Membership, "replace", wired_swap_member).start()
     patch.object(service, "open_store", open_small_store).start()
     compaction.LEAST_LOG_BYTES //= 10
     admission.HISTORY_S = float(os.environ.get(HISTORY_VARIABLE, admission.HISTORY_S))

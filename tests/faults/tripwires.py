@@ -16,6 +16,8 @@ Point = Literal[
     "before commit",  # of the job's submission
     "after commit",
     "before placing",  # any job: the leader has checked that it leads, and has yet to append
+    "in mid-snapshot",  # a leader has stored a chunk, and has yet to publish it
+    "while joining",  # a replica has added its learner and removed its voter, and has yet to run
     "before recording",
     "before spawning",
     "after spawning",

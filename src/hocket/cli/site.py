@@ -34,6 +34,14 @@ def init(
     store_endpoint: Annotated[
         list[str] | None, Option(help="The URL of a member of your own etcd. Give one for each.")
     ] = None,
+    trust_disks: Annotated[
+        bool,
+        Option(
+            "--trust-disks",
+            help="Promise that no replica's disk is ever rolled back. Then a majority of them "
+            "always goes on by itself.",
+        ),
+    ] = False,
     site: SiteFolder = None,
 ) -> None:
     """Make a site folder for real machines: settings, an authority and everyone's credentials."""
@@ -49,6 +57,7 @@ def init(
         [Replica(host) for host in hosts],
         operators=[_identity("operator", operator).name],
         store_endpoints=store_endpoint or (),
+        trust_disks=trust_disks,
     )
     made.new_store_file.unlink()  # copies of it could empty a store whose disks are only unmounted
     last = {"last_replica": len(hosts) - 1, "last_server": shape.servers - 1}

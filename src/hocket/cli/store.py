@@ -20,6 +20,10 @@ T = TypeVar("T")
 
 Yes = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first.")]
 HELD = "Jobs that may already have run are held: see `hocket jobs --state held`."
+VOUCHING = (
+    "You vouch that no running replica's disk has been put back from a snapshot or a copy, or has "
+    "lost synced writes. If one has, acknowledged jobs may be lost or run twice."
+)
 
 store = typer.Typer(help="Create, back up, restore and recover the store, on a replica's machine.")
 
@@ -71,8 +75,17 @@ def restore(
 
 
 @store.command()
+def vouch(yes: Yes = False, site: SiteFolder = None) -> None:
+    """Go on without the missing replicas, on your word that the others' disks are intact."""
+    _run(site, lambda operator: operator.check_vouching())
+    _confirm(VOUCHING, frozenset(), yes)
+    _run(site, lambda operator: operator.vouch())
+    typer.echo("The store is running, and no job is held. Missing replicas rejoin when they start.")
+
+
+@store.command()
 def recover(yes: Yes = False, site: SiteFolder = None) -> None:
-    """Go on from the best disk that is left, when the store waits for one that is gone."""
+    """Go on from the best disk that is left, when you cannot vouch for the disks."""
     absent = _run(site, lambda operator: operator.absent())
     _confirm("The last few acknowledged jobs may be lost.", absent, yes)
     _run(site, lambda operator: operator.recover(absent))

@@ -98,7 +98,7 @@ class Replica:
             async with asyncio.timeout(timeouts.REQUEST_S):
                 await self.mirror.barrier()
         except TimeoutError:
-            raise Refused("unavailable", "this replica cannot reach the store's quorum") from None
+            raise _cut_off("cannot reach the store's quorum") from None
         if not self.state.servers:
             raise Refused("unavailable", "the first leader has not been elected yet")
         return self.state
@@ -107,9 +107,7 @@ class Replica:
         if self.leadership.store_full:
             raise Refused("store_full", "the store is full, so nothing can be changed")
         if not self.ready:
-            raise Refused(
-                "unavailable", "this replica is out of touch with the store or the leader"
-            )
+            raise _cut_off("is out of touch with the store or the leader")
         if isinstance(command, Submit) and not self._compaction.admits(command):
             raise Refused("retry_later", "submissions must wait until the log has been shortened")
         result = await self.proposals.propose(command, timeouts.REQUEST_S)
@@ -221,6 +219,11 @@ class Replica:
             self._calm_since_s = now_s()
         elif now_s() - self._calm_since_s > CALM_S:
             self.sessions.shed(len(self.state.servers) // self.peers.replicas)
+
+
+def _cut_off(how: str) -> Refused:
+    advice = "if that lasts, an operator should run `hocket doctor` on a replica's machine"
+    return Refused("unavailable", f"this replica {how}; {advice}")
 
 
 async def _every(period_s: float, action: Callable[[], None]) -> None:

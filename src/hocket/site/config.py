@@ -49,6 +49,7 @@ class Replica(Struct, frozen=True, forbid_unknown_fields=True):
 class _File(Struct, forbid_unknown_fields=True):
     replicas: Annotated[tuple[Replica, ...], Meta(min_length=1)]
     store_endpoints: tuple[Annotated[str, Meta(pattern="^https://")], ...] = ()
+    trust_disks: bool = False
 
 
 class Site(Struct, frozen=True):
@@ -57,6 +58,7 @@ class Site(Struct, frozen=True):
     store_endpoints: tuple[
         str, ...
     ] = ()  # the site's own etcd; without, each replica runs a member
+    trust_disks: bool = False  # `hocket store vouch`, said in advance
 
     @property
     def store_urls(self) -> tuple[str, ...]:
@@ -137,7 +139,7 @@ def load_site(folder: Path) -> Site:
     file = read_toml(path, _File)
     if not file.store_endpoints and len(file.replicas) not in (1, 3, 5):
         raise bad_field(path, ["replicas"], "a store needs 3 or 5 replicas (or 1, for a trial)")
-    return Site(folder.absolute(), file.replicas, file.store_endpoints)
+    return Site(folder.absolute(), file.replicas, file.store_endpoints, file.trust_disks)
 
 
 def site_folder(given: Path | None = None) -> Path:

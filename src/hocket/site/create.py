@@ -29,9 +29,10 @@ def create_site(
     operators: Iterable[str] = ("admin",),
     users: Iterable[str] = (),
     store_endpoints: Sequence[str] = (),
+    trust_disks: bool = False,
 ) -> Site:
     """Write the configuration, and credentials for every replica, server and person."""
-    site = Site(folder.absolute(), tuple(replicas), tuple(store_endpoints))
+    site = Site(folder.absolute(), tuple(replicas), tuple(store_endpoints), trust_disks)
     if site.ca_file.exists():
         raise BadFile(f"{folder}: a site is here already")
     identities = [
@@ -70,6 +71,8 @@ def _format_site(site: Site) -> str:
     lines = []
     if site.store_endpoints:
         lines += [f"store_endpoints = {json.dumps(site.store_endpoints)}", ""]
+    if site.trust_disks:
+        lines += ["trust_disks = true", ""]
     for replica in site.replicas:
         settings = structs.asdict(replica).items()
         lines += ["[[replicas]]", *(f"{key} = {json.dumps(value)}" for key, value in settings), ""]

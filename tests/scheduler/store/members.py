@@ -23,8 +23,9 @@ DEADLINE_S = 90.0
 
 
 class Members:
-    def __init__(self, folder: Path, count: int, quota_bytes: int) -> None:
-        self.site = create_site(folder / "site", Cluster.regular(1, 1), local_replicas(count))
+    def __init__(self, folder: Path, count: int, quota_bytes: int, trust_disks: bool) -> None:
+        cluster, replicas = Cluster.regular(1, 1), local_replicas(count)
+        self.site = create_site(folder / "site", cluster, replicas, trust_disks=trust_disks)
         self.all = range(count)
         self.gateway = Gateway(store_context(self.site, 0))
         self.peers = Peers(self.gateway.session, self.site)
@@ -116,9 +117,9 @@ class Members:
 
 @contextlib.asynccontextmanager
 async def running_members(
-    folder: Path, count: int = 3, quota_bytes: int = QUOTA_BYTES
+    folder: Path, count: int = 3, quota_bytes: int = QUOTA_BYTES, trust_disks: bool = False
 ) -> AsyncIterator[Members]:
-    members = Members(folder, count, quota_bytes)
+    members = Members(folder, count, quota_bytes, trust_disks)
     async with members.gateway.session:
         try:
             await members.start(*members.all)

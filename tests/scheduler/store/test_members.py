@@ -15,6 +15,7 @@ from hocket.model.errors import HocketError
 from hocket.scheduler.store.client import Range, StoreReplaced
 from hocket.scheduler.store.gateway import OutcomeUnknown
 from hocket.scheduler.store.member.membership import Membership, new_peer_url
+from hocket.scheduler.store.member.process import Etcd
 from hocket.scheduler.store.operator import operate
 from tests.scheduler.store.members import Members, running_members
 
@@ -89,8 +90,9 @@ def test_a_machine_that_its_replica_has_left_may_not_join(tmp_path: Path) -> Non
         async with running_members(tmp_path) as members:
             left = replace(members.site.replicas[C], host="127.0.0.99")
             outdated = replace(members.site, replicas=(*members.site.replicas[:C], left))
+            membership = Membership(members.gateway, outdated, A)
             with pytest.raises(HocketError, match="does not list the store's member"):
-                await Membership(members.gateway, outdated, A).replace(C, new_peer_url(left))
+                await membership.replace(C, new_peer_url(left), lambda _: True)
 
     asyncio.run(story())
 
@@ -139,6 +141,63 @@ def test_two_of_five_rejoin_at_once_and_three_make_the_rest_stop(tmp_path: Path)
                 await members.start(*victims)
                 await members.until_voting(*members.all)
             assert await members.written() == [0, 1]
+
+    asyncio.run(story())
+
+
+def test_a_member_that_died_while_joining_blocks_nobody(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=5) as members:
+            await members.write(1)
+            await members.kill(4)
+            with patch.object(Etcd, "start", side_effect=OSError("the power is going")):
+                await members.start(4)
+                await members.until_saying(4, "the power is going")
+                await members.kill(4)
+            for rebooted in 3, 2:
+                await members.kill(rebooted)
+                await members.start(rebooted)
+                await members.until_voting(0, 1, 2, 3)
+            await members.write(2)
+            await members.start(4)
+            await members.until_voting(*members.all)
+            assert await members.written() == [1, 2]
+
+    asyncio.run(story())
+
+
+def test_the_operator_vouches_for_a_majority_and_nothing_is_forgotten(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            with pytest.raises(HocketError, match="nothing to vouch for"):
+                await operator.vouch()
+            members.signal(A, signal.SIGSTOP)
+            await members.write(1)
+            await members.kill(A, B, C)
+            await members.start(A)
+            with pytest.raises(HocketError, match="needs most replicas"):
+                await operator.vouch()
+            await members.start(B)
+            await members.until_saying(A, "hocket store vouch")
+            await operator.vouch()
+            await members.write(2)
+            assert members.store.restored_s == 0
+            await members.start(C)
+            await members.until_voting(A, B, C)
+            assert await members.written() == [1, 2]
+
+    asyncio.run(story())
+
+
+def test_a_site_that_trusts_its_disks_reboots_one_while_another_is_off(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, trust_disks=True) as members:
+            await members.write(1)
+            await members.kill(B, C)
+            await members.start(B)
+            await members.write(2)
+            assert members.store.restored_s == 0
+            assert await members.written() == [1, 2]
 
     asyncio.run(story())
 

@@ -19,9 +19,6 @@ from hocket.scheduler.store.member.rules import (
     Wait,
     decide,
 )
-from tests.scheduler.store.model import Rules, World
-
-SEEDS = range(60)
 
 
 def stopped(index: int | None, order: Order | None = None) -> Stopped:
@@ -94,26 +91,27 @@ def test_no_order_lets_a_minority_go_on() -> None:
     assert isinstance(decide(0, pledged(view), 0), Wait)
 
 
-def live_through(seed: int, count: int, deciding: Rules = decide) -> None:
-    world = World(seed, count, deciding)
-    world.run(3000)
-    world.calm = True
-    world.run(1000)
-    assert all(isinstance(m.status, Running) and m.status.led for m in world.members), seed
-    assert world.write(0)
+def test_a_majority_that_waits_names_the_command_that_fits() -> None:
+    assert "hocket store vouch" in why(decide(0, [Running(1), stopped(5), None], 99))
+    for view in [Running(1), stopped(None), None], [stopped(5), None, None]:
+        assert "vouch" not in why(decide(0, view, 99))
+        assert "hocket store recover" in why(decide(0, view, 99))
 
 
-@pytest.mark.parametrize("count", [3, 5])
-def test_no_run_loses_a_write_and_every_run_heals(count: int) -> None:
-    for seed in SEEDS:
-        live_through(seed, count)
+def test_a_majority_that_is_vouched_for_goes_on_with_nothing_held() -> None:
+    view = [stopped(5, Order("vouch")), stopped(9), None]
+    assert decide(1, pledged(view), 0) == Seed("disk", may_have_lost=False)
+    assert isinstance(decide(1, [view[0], Running(1), None], 99), Halt)
 
 
-def test_the_model_catches_rules_that_trust_a_majority_of_disks(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(rules, "missing", lambda view: [0] if view.count(None) > 1 else [])
-    monkeypatch.setattr(Roll, "is_whole", True)
-    with pytest.raises(AssertionError, match="serves without writes"):
-        for seed in SEEDS:
-            live_through(seed, 3)
+def test_vouching_counts_no_empty_disk_and_stops_no_member_in_vain() -> None:
+    vouching = stopped(None, Order("vouch"))
+    assert isinstance(decide(1, pledged([vouching, stopped(9), None]), 99), Wait)
+    assert isinstance(decide(1, pledged([vouching, stopped(9), stopped(None)]), 99), Wait)
+    assert isinstance(decide(1, [vouching, Running(1), None], 99), Wait)
+
+
+def test_a_site_that_trusts_its_disks_still_gives_the_last_replica_a_moment() -> None:
+    view = [stopped(5), stopped(9), None]
+    assert isinstance(decide(1, view, 1, trust_disks=True), Wait)
+    assert isinstance(decide(1, view, 2 * rules.PATIENCE_S, trust_disks=True), Pledge)

@@ -26,6 +26,7 @@ from hocket.scheduler.store.member.rules import (
     View,
     leading,
     majority,
+    most_have_data,
 )
 from hocket.scheduler.store.member.seed import unpack
 from hocket.scheduler.store.programs import find_programs
@@ -89,6 +90,21 @@ class Operator:
             if not isinstance(status, Stopped) or status.stop.disk:
                 raise HocketError(f"replica {member} has a store already, so nothing was done")
         await self._carry_out(Order("create"))
+
+    async def check_vouching(self) -> None:
+        """Raises unless the operator's word is all that the store waits for."""
+        view = await self._view()
+        if leading(view):
+            raise HocketError("the store has a leader, so there is nothing to vouch for")
+        if not most_have_data(view):
+            raise HocketError(
+                "vouching needs most replicas running with their disks, so nothing was done; "
+                "start them, mount the disks, or run `hocket store recover`"
+            )
+
+    async def vouch(self) -> None:
+        await self.check_vouching()
+        await self._carry_out(Order("vouch"))
 
     async def recover(self, without: frozenset[int]) -> None:
         view = await self._view()
@@ -172,7 +188,7 @@ class Operator:
             with contextlib.suppress(OutcomeUnknown):
                 await Store(self._gateway, [endpoint]).transact([], [])
                 return endpoint
-        raise HocketError("the store has no leader; see `hocket store status`")
+        raise HocketError("the store has no leader; `hocket store status` says what to do")
 
     async def _carry_out(self, order: Order, restored_since_s: int = 0) -> None:
         await self._peers.give(self._me, order)

@@ -1,24 +1,34 @@
 """Changing the store's list of members, through a voter that has a leader."""
 
+import logging
+import re
 import secrets
+from collections.abc import Callable
 
 from msgspec import Struct, field
 
 from hocket.model.errors import HocketError
 from hocket.scheduler.store.gateway import Gateway, Nothing
+from hocket.scheduler.store.member import joining
 from hocket.site.config import Replica, Site
 
 DEADLINE_S = 3.0
+MOST_STEPS = 16
+
+# Nothing listens at a placeholder's address. The replica's own etcd would act on its messages.
+_PLACEHOLDER = "https://placeholder-{learner}-{port}@{host}:1"
+_PEER_URL = re.compile(
+    r"https://placeholder-(?P<learner>\d+)-(?P<its_port>\d+)@(?P<its_host>.+):1"
+    r"|https://(\w+@)?(?P<host>.+):(?P<port>\d+)"
+)
+
+log = logging.getLogger(__name__)
 
 
 class _Member(Struct):
     id: int = field(name="ID")
     peer_urls: list[str] = field(name="peerURLs")
     learner: bool = field(name="isLearner", default=False)
-
-    def is_at(self, replica: Replica) -> bool:
-        address = replica.store_peer_url.removeprefix("https://")
-        return self.peer_urls[0].endswith((f"/{address}", f"@{address}"))
 
 
 class _Members(Struct):
@@ -40,48 +50,61 @@ class Membership:
         self._replicas = site.replicas
         self._endpoint = site.replicas[through].store_url
 
-    async def replace(self, me: int, peer_url: str) -> str:
+    async def replace(self, me: int, peer_url: str, has_had_its_turn: Callable[[int], bool]) -> str:
         """Swap our stopped member for a new learner, and return etcd's `initial-cluster`.
 
-        Once the learner is added, the others hold all that the old member helped to commit. Only
-        one voter may be missing at a time, so that a write is always on most replicas' disks.
-        etcd allows one learner, so adding ours first keeps two members from leaving at once.
+        Once the learner is added, the others hold all that the old member helped to commit.
+        `has_had_its_turn` says whether the join of a replica that is in the way may be undone.
         """
-        replica = self._replicas[me]
-        members = (await self._call("list", {})).members
-        for member in members:
-            if member.learner and member.is_at(replica):
-                await self._call("remove", {"ID": str(member.id)})
-        self._check_turn(replica, members)
-        members = (await self._call("add", {"peerURLs": [peer_url], "isLearner": True})).members
-        self._check_turn(replica, members)
-        for member in list(members):
-            if not member.learner and member.is_at(replica):
-                members = (await self._call("remove", {"ID": str(member.id)})).members
-        return ",".join(f"{self._name(member)}={member.peer_urls[0]}" for member in members)
+        listed, may_undo = await self._call("list", {}), False
+        for _ in range(MOST_STEPS):
+            added = next((member.id for member in listed if member.peer_urls == [peer_url]), None)
+            match joining.next_step(list(map(self._read, listed)), me, added, may_undo):
+                case joining.AddLearner():
+                    listed = await self._call("add", {"peerURLs": [peer_url], "isLearner": True})
+                case joining.AddPlaceholder(learner):
+                    log.warning("Undoing the join that replica %d left unfinished", learner.replica)
+                    listed = await self._call("add", {"peerURLs": [self._placeholder(learner)]})
+                case joining.Remove(member):
+                    listed = await self._call("remove", {"ID": str(member.id)})
+                case joining.Blocked(by):
+                    if not (may_undo := has_had_its_turn(by)):
+                        raise HocketError(f"replica {by} is joining, and gets a while to finish")
+                case joining.Ready():
+                    return ",".join(f"{self._name(one)}={one.peer_urls[0]}" for one in listed)
+        raise HocketError("the store's list of members keeps changing")
 
     async def promote(self, peer_url: str) -> None:
-        for member in (await self._call("list", {})).members:
+        for member in await self._call("list", {}):
             if member.learner and member.peer_urls == [peer_url]:
                 request = {"ID": str(member.id)}
                 path = "cluster/member/promote"
                 await self._gateway.call(self._endpoint, path, request, Nothing, DEADLINE_S)
 
-    def _check_turn(self, me: Replica, members: list[_Member]) -> None:
-        for member in members:
-            if not any(map(member.is_at, self._replicas)):
-                raise HocketError(
-                    f"this site.toml does not list the store's member at {member.peer_urls[0]}, "
-                    "so one of them is out of date; see Moving replicas in the runbook"
-                )
-        for number, replica in enumerate(self._replicas):
-            if replica != me and not any(m.is_at(replica) and not m.learner for m in members):
-                raise HocketError(f"replica {number} has begun to join, and must finish first")
+    def _placeholder(self, learner: joining.Member) -> str:
+        """etcd refuses a second member with the same address, so each learner gets one."""
+        replica = self._replicas[learner.replica]
+        return _PLACEHOLDER.format(
+            learner=learner.id, port=replica.store_peer_port, host=replica.host
+        )
+
+    def _read(self, member: _Member) -> joining.Member:
+        if url := _PEER_URL.fullmatch(member.peer_urls[0]):
+            address = url["host"] or url["its_host"], int(url["port"] or url["its_port"])
+            stands_in_for = int(url["learner"]) if url["learner"] else None
+            for number, replica in enumerate(self._replicas):
+                if (replica.host, replica.store_peer_port) == address:
+                    return joining.Member(member.id, number, member.learner, stands_in_for)
+        raise HocketError(
+            f"this site.toml does not list the store's member at {member.peer_urls[0]}, "
+            "so one of them is out of date; see Moving replicas in the runbook"
+        )
 
     def _name(self, member: _Member) -> str:
-        numbers = (n for n, replica in enumerate(self._replicas) if member.is_at(replica))
-        return f"replica-{next(numbers)}"
+        known = self._read(member)
+        return f"placeholder-{known.id}" if known.stands_in_for else f"replica-{known.replica}"
 
-    async def _call(self, verb: str, request: object) -> _Members:
+    async def _call(self, verb: str, request: object) -> list[_Member]:
         path = f"cluster/member/{verb}"
-        return await self._gateway.call(self._endpoint, path, request, _Members, DEADLINE_S)
+        answer = await self._gateway.call(self._endpoint, path, request, _Members, DEADLINE_S)
+        return answer.members

@@ -13,11 +13,15 @@ some disk has it; and by Raft's own argument, so has the disk whose log is furth
 becomes the seed of a new *generation*: a new etcd cluster, which no older disk can take part in.
 This needs every member, since the one that is missing may hold the only true copy.
 
+*Vouching.* An operator, or the site in advance, may give their word that no disk was rolled back.
+Then any majority of disks that are not empty has every acknowledged write, and is enough to found.
+The missing members may even be running: a majority has stopped, so they can commit nothing.
+
 The members must agree on what they compared. Each stop has a name that is never used again, and a
 *roll* lists every member's stop. A stop is pledged to one roll at most, and a roll is founded only
 once all its stops are pledged to it. So there was a moment when all were stopped with just these
 disks. A pledge is also saved, so that the next generation's number is higher even if the only
-member that founded this one has been rolled back, and may yet be rolled forward again.
+member that founded this one is missing, or has been rolled back and may yet be rolled forward.
 """
 
 import hashlib
@@ -28,6 +32,7 @@ import msgspec
 from msgspec import Struct
 
 PATIENCE_S = 4.0  # for an election; well above the time that one takes
+STUCK_S = 30.0  # the same, when no member has stopped and all may only be slow
 
 Standing = Literal["behind", "caught up", "voter"]  # the first two are learners
 
@@ -43,7 +48,7 @@ class Position(Struct, frozen=True, order=True):
 class Order(Struct, frozen=True):
     """An operator's word, for what the members cannot decide by themselves."""
 
-    kind: Literal["create", "recover", "restore"]
+    kind: Literal["create", "vouch", "recover", "restore"]
     without: frozenset[int] = frozenset()  # members that are off, and are not to be waited for
     backup: str = ""  # a file on the machine that was given the order
 
@@ -84,10 +89,14 @@ class Roll(Struct, frozen=True):
         return member if member is not None and self.disks[member].index else None
 
     @property
+    def is_whole_if_intact(self) -> bool:
+        """Whether the furthest disk holds every acknowledged write, if none was rolled back."""
+        return len(self.disks) >= majority(len(self.stops)) and self.furthest is not None
+
+    @property
     def is_whole(self) -> bool:
-        """Whether the furthest disk is sure to hold every acknowledged write."""
-        most_have_data = len(self.disks) >= majority(len(self.stops))
-        return all(self.stops) and most_have_data and self.furthest is not None
+        """Whether it does even if a minority was."""
+        return all(self.stops) and self.is_whole_if_intact
 
 
 class Stopped(Struct, frozen=True, tag=True):
@@ -162,24 +171,34 @@ def leading(view: View) -> dict[int, Running]:
     return {member: status for member, status in led.items() if status.generation == newest}
 
 
-def missing(view: View) -> list[int]:
+def missing(view: View, trust_disks: bool = False) -> list[int]:
     """The members that do not answer, and must be waited for."""
     silent = [member for member, status in enumerate(view) if status is None]
     if len(silent) >= majority(len(view)):
         return silent
+    if most_have_data(view) and (trust_disks or _ordered("vouch", view)):
+        return []
     return [m for m in silent if not any(m in order.without for order in _orders(view))]
 
 
-def decide(me: int, view: View, leaderless_s: float) -> Instruction:
-    """`leaderless_s` is how long all have been there with no leader, while this member ran."""
+def most_have_data(view: View) -> bool:
+    """Whether vouching would let the members that answer go on by themselves."""
+    empty = sum(stop.disk is None for stop in _stops(view))
+    return sum(status is not None for status in view) - empty >= majority(len(view))
+
+
+def decide(me: int, view: View, leaderless_s: float, trust_disks: bool = False) -> Instruction:
+    """`leaderless_s` is how long there has been no leader, and no missing member to wait for."""
     mine = view[me]
     if isinstance(mine, Running):
-        return _while_running(mine, view, leaderless_s)
+        return _while_running(mine, view, leaderless_s, trust_disks)
     assert isinstance(mine, Stopped)
-    return _while_stopped(me, mine, view)
+    return _while_stopped(me, mine, view, leaderless_s, trust_disks)
 
 
-def _while_running(mine: Running, view: View, leaderless_s: float) -> Instruction:
+def _while_running(
+    mine: Running, view: View, leaderless_s: float, trust_disks: bool
+) -> Instruction:
     stopped = [s for s in view if isinstance(s, Stopped) and (s.pledge or "") != mine.roll]
     if _ordered("restore", stopped):
         return Halt("an operator ordered a restore")
@@ -189,33 +208,39 @@ def _while_running(mine: Running, view: View, leaderless_s: float) -> Instructio
         if mine.standing == "caught up":
             return Promote(member)
         return Wait("it is catching up" if mine.standing == "behind" else "")
-    if absent := missing(view):
-        return Wait(_waiting_for(absent))
+    if absent := missing(view, trust_disks):
+        return Wait(_waiting_for(absent, view))
     if len(stopped) >= majority(len(view)) or (stopped and leaderless_s > PATIENCE_S):
         return Halt("too few members are running to elect a leader")
+    if (None in view or mine.standing != "voter") and leaderless_s > STUCK_S:
+        return Halt("too few of the members that run have a vote")
     return Wait("the store is electing a leader")
 
 
-def _while_stopped(me: int, mine: Stopped, view: View) -> Instruction:
+def _while_stopped(
+    me: int, mine: Stopped, view: View, leaderless_s: float, trust_disks: bool
+) -> Instruction:
     for member, status in enumerate(view):
         if mine.pledge and isinstance(status, Running) and status.roll == mine.pledge:
             return Follow(member)
     if not _ordered("restore", view):
         for member, status in leading(view).items():
             return Join(member, status.generation)
-    if absent := missing(view):
-        return Wait(_waiting_for(absent))
+    if absent := missing(view, trust_disks):
+        return Wait(_waiting_for(absent, view))
     if any(isinstance(status, Running | Busy) for status in view):
         return Wait("the members that still run have yet to elect a leader or to stop")
-    return _while_all_are_stopped(me, mine, view)
+    if None in view and not _orders(view) and leaderless_s <= PATIENCE_S:
+        return Wait("the site trusts its disks, so the missing replicas get only a moment to come")
+    return _while_all_are_stopped(me, mine, view, trust_disks)
 
 
-def _while_all_are_stopped(me: int, mine: Stopped, view: View) -> Instruction:
+def _while_all_are_stopped(me: int, mine: Stopped, view: View, trust_disks: bool) -> Instruction:
     roll = Roll(tuple(status.stop if isinstance(status, Stopped) else None for status in view))
     pledges = {status.pledge for status in view if isinstance(status, Stopped)}
     if mine.pledge not in (None, roll.name):
         return Retract()
-    seeding = _seeding(roll)
+    seeding = _seeding(roll, trust_disks)
     if isinstance(seeding, Wait):
         return seeding
     founder, seed = seeding
@@ -226,13 +251,15 @@ def _while_all_are_stopped(me: int, mine: Stopped, view: View) -> Instruction:
     return Wait("the members are agreeing on the store's next generation")
 
 
-def _seeding(roll: Roll) -> tuple[int, Seed] | Wait:
+def _seeding(roll: Roll, trust_disks: bool) -> tuple[int, Seed] | Wait:
     """Which member makes the seed, and from what."""
     orders = {stop.order.kind: member for member, stop in roll.present.items() if stop.order}
     if "restore" in orders:
         return orders["restore"], Seed("backup", may_have_lost=True)
     if roll.furthest is not None and (roll.is_whole or "recover" in orders):
         return roll.furthest, Seed("disk", may_have_lost=not roll.is_whole)
+    if roll.furthest is not None and roll.is_whole_if_intact and (trust_disks or "vouch" in orders):
+        return roll.furthest, Seed("disk", may_have_lost=False)
     if roll.furthest is not None:
         return Wait(
             "most members' disks are empty, so acknowledged jobs may be lost; put the disks back, "
@@ -246,17 +273,29 @@ def _seeding(roll: Roll) -> tuple[int, Seed] | Wait:
     )
 
 
+def _stops(view: View) -> list[Stop]:
+    return [status.stop for status in view if isinstance(status, Stopped)]
+
+
 def _orders(view: View) -> list[Order]:
-    return [s.stop.order for s in view if isinstance(s, Stopped) and s.stop.order]
+    return [stop.order for stop in _stops(view) if stop.order]
 
 
 def _ordered(kind: str, view: View) -> bool:
     return any(order.kind == kind for order in _orders(view))
 
 
-def _waiting_for(absent: list[int]) -> str:
+def _waiting_for(absent: list[int], view: View) -> str:
+    if most_have_data(view):
+        way_on = (
+            "run `hocket store vouch` to go on without it. If another replica's disk may have been "
+            "put back from a copy, run `hocket store recover` instead"
+        )
+    elif len(absent) < majority(len(view)):
+        way_on = "if it is gone for good run `hocket store recover`, as another's disk is empty"
+    else:
+        way_on = "start most replicas with empty disks if need be, and run `hocket store recover`"
     return (
         f"the store has no leader, and replica {' and '.join(map(str, absent))} may hold writes "
-        "that no other disk has; bring it back, or if it is gone for good run "
-        "`hocket store recover`"
+        f"that no other disk has; bring it back, or {way_on}"
     )

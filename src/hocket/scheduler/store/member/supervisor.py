@@ -17,6 +17,7 @@ from hocket.scheduler.store import metrics
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member import rules, upkeep
 from hocket.scheduler.store.member.disk import SEED, Disk, Life, last_words
+from hocket.scheduler.store.member.joining import Patience
 from hocket.scheduler.store.member.membership import Membership, new_peer_url
 from hocket.scheduler.store.member.peers import Peers, Report
 from hocket.scheduler.store.member.process import Etcd
@@ -44,6 +45,7 @@ class Supervisor:
         self._disk = Disk(folder)
         self._peers = Peers(gateway.session, site)
         self._janitor = upkeep.Janitor(gateway, self._replica.store_url)
+        self._patience = Patience()
         self._etcd: Etcd | None = None
         self._life: Life | None = None
         self._pledged: Roll | None = None
@@ -140,6 +142,7 @@ class Supervisor:
             self._become(structs.replace(status, standing="behind"))
             return
         self._become(structs.replace(status, led=True))
+        self._patience = Patience()
         metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / quota_bytes)
         with contextlib.suppress(OutcomeUnknown):
             await self._janitor.tidy(health, quota_bytes)
@@ -149,18 +152,18 @@ class Supervisor:
         view[self._me] = self.status
         before_s, self._looked_s = self._looked_s, time.monotonic()
         self._leaderless_s += min(self._looked_s - before_s, LONGEST_LOOK_S)
-        if rules.leading(view) or rules.missing(view):
+        if rules.leading(view) or rules.missing(view, self._site.trust_disks):
             self._leaderless_s = 0.0
         return view
 
     async def _step(self, view: View) -> None:
-        match rules.decide(self._me, view, self._leaderless_s):
+        match rules.decide(self._me, view, self._leaderless_s, self._site.trust_disks):
             case rules.Wait(why):
                 self._say(why)
             case rules.Halt(why):
                 await self._halt(why)
             case rules.Join(through, generation):
-                await self._join(through, generation)
+                await self._join(through, generation, view)
             case rules.Promote(through):
                 await self._promote(through)
             case rules.Pledge(roll):
@@ -180,13 +183,16 @@ class Supervisor:
             await self._etcd.stop()
             self._etcd = None
 
-    async def _join(self, through: int, generation: int) -> None:
+    async def _join(self, through: int, generation: int, view: View) -> None:
+        def has_had_its_turn(other: int) -> bool:
+            return self._patience.has_run_out(time.monotonic(), view[other] is not None)
+
         self._say("it is joining as a new learner, because its disk may be out of date")
         self._become(Busy())
         peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
         membership = Membership(self._gateway, self._site, through)
-        members = await membership.replace(self._me, peer_url)
+        members = await membership.replace(self._me, peer_url, has_had_its_turn)
         health = await upkeep.ask_health(self._gateway, self._site.replicas[through].store_url)
         await self._begin(Life(generation, peer_url, joined_at=health.raft_index), scratch, members)
 

@@ -1,0 +1,109 @@
+"""No run of the model loses a write, and each goes on when it should. MODEL_SEEDS asks for more."""
+
+import os
+from collections.abc import Sequence
+
+import pytest
+
+from hocket.scheduler.store.member import joining, rules
+from tests.scheduler.store.model import Voucher, World
+
+SEEDS = range(int(os.environ.get("MODEL_SEEDS", 40)))
+
+
+def shaken(seed: int, count: int, voucher: Voucher = "nobody", rolls_back: bool = False) -> World:
+    """Frequent crashes exercise founding. With rare ones a quorum lasts, and joins overlap."""
+    world = World(seed, count, voucher)
+    world.rolls_back |= rolls_back
+    world.strikes = 0.02 if seed % 2 else 0.007
+    world.run(3000)
+    world.calm = True
+    return world
+
+
+def assert_heals(world: World, seed: int) -> None:
+    on = [me for me, member in enumerate(world.members) if not member.off]
+    for _ in range(100):
+        world.run(200)
+        if all(map(world.serves, on)):
+            return
+    pytest.fail(f"seed {seed} does not heal: {[member.status for member in world.members]}")
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_no_run_loses_a_write_and_every_run_heals(count: int) -> None:
+    for seed in SEEDS:
+        assert_heals(shaken(seed, count), seed)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("voucher", ["operator", "site"])
+def test_a_majority_that_is_vouched_for_loses_nothing(count: int, voucher: Voucher) -> None:
+    for seed in SEEDS:
+        world = shaken(seed, count, voucher)
+        empty = [me for me, member in enumerate(world.members) if not member.disk]
+        others = world.random.sample([me for me in range(count) if me not in empty], count // 2 + 1)
+        for me in set(range(count)) - set(others):
+            world.reboot(me, stays_off=True)
+        if voucher == "operator":
+            world.run(1000)
+            world.vouch(others[0])
+        assert_heals(world, seed)
+
+
+def test_a_join_that_is_left_at_any_step_blocks_nobody() -> None:
+    undone = 0
+    for seed in SEEDS:
+        world = World(seed, 5)
+        world.calm = True
+        world.reboot(4)
+        world.run(25 + seed % 40 * 2)
+        world.reboot(4, stays_off=True)
+        for rebooted in 3, 2:
+            world.reboot(rebooted)
+            assert_heals(world, seed)
+        world.reboot(4)
+        assert_heals(world, seed)
+        undone += world.undone
+    assert undone > len(SEEDS) / 4
+
+
+def test_the_model_catches_a_false_word() -> None:
+    with pytest.raises(AssertionError, match="serves without writes"):
+        for seed in range(200):
+            assert_heals(shaken(seed, 3, "site", rolls_back=True), seed)
+
+
+def test_the_model_catches_rules_that_trust_a_majority_of_disks(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(rules, "missing", lambda view, _: [0] if view.count(None) > 1 else [])
+    monkeypatch.setattr(rules.Roll, "is_whole", True)
+    with pytest.raises(AssertionError, match="serves without writes"):
+        for seed in range(200):
+            assert_heals(shaken(seed, 3), seed)
+
+
+def test_the_model_catches_vouching_that_counts_an_empty_disk(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(rules, "most_have_data", lambda view: True)
+    monkeypatch.setattr(rules.Roll, "is_whole_if_intact", True)
+    with pytest.raises(AssertionError, match="serves without writes"):
+        for seed in range(200):
+            assert_heals(shaken(seed, 3, "site"), seed)
+
+
+def test_the_model_catches_undoing_without_a_placeholder(monkeypatch: pytest.MonkeyPatch) -> None:
+    honest = joining.next_step
+
+    def next_step(
+        members: Sequence[joining.Member], me: int, added: int | None, may_undo: bool
+    ) -> joining.Step:
+        step = honest(members, me, added, may_undo)
+        return joining.Remove(step.learner) if isinstance(step, joining.AddPlaceholder) else step
+
+    monkeypatch.setattr(joining, "next_step", next_step)
+    with pytest.raises(AssertionError, match="too few disks"):
+        for seed in range(200):
+            shaken(seed, 5)
