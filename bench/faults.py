@@ -19,10 +19,12 @@ from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
 from tests.faults.schedules import (
+    FALSE_WORD,
     FENCING,
     FORGETTING,
     HOSTILE,
     SCHEDULES,
+    TRUSTING,
     WAIVES,
     WITH_CGROUPS,
     WITH_TWO_PORTERS,
@@ -37,8 +39,16 @@ SHOWN = 40
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
-    apart = {"16"}.union(
-        RANDOM, WAIVES, FORGETTING, WITH_TWO_PORTERS, HOSTILE, WITH_CGROUPS, FENCING
+    apart = {"16", "half-join", "snapshot-deaths"}.union(
+        RANDOM,
+        WAIVES,
+        FORGETTING,
+        WITH_TWO_PORTERS,
+        HOSTILE,
+        WITH_CGROUPS,
+        FENCING,
+        TRUSTING,
+        FALSE_WORD,
     )
     named = [name for name in SCHEDULES if name not in apart] * 2
     random.Random(seed).shuffle(named)
@@ -49,15 +59,22 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     else:
         print(f"Left out for want of cgroups: {', '.join(WITH_CGROUPS)}", file=sys.stderr)
     of_five = Campaign(
-        ["1", "3", "13-empty", "13-old", "14", "15"], seed + clusters, 60 * minutes, replicas=5
+        ["1", "3", "13-empty", "13-old", "14", "15", "half-join", "vouch-blackout", "vouch-reboot"],
+        seed + clusters,
+        60 * minutes,
+        replicas=5,
     )
     operated = Campaign([*WAIVES] * 2, seed + clusters + 1)
     forgetting = Campaign([*FORGETTING] * 2, seed + clusters + 2, history_s=SHORT_HISTORY_S)
     staffed = Campaign(WITH_TWO_PORTERS * 2, seed + clusters + 3, 60 * minutes, two_porters=True)
     attacked = Campaign(HOSTILE * 2, seed + clusters + 4, 60 * minutes)
     fenced = Campaign(FENCING, seed + clusters + 5, 60 * minutes, fence_after_s=SHORT_SILENCE_S)
+    trusted = [*TRUSTING * 2, "13-empty", "snapshot-deaths"]
+    trusting = Campaign(trusted, seed + clusters + 6, trust_disks=True)
+    misled = Campaign([*FALSE_WORD], seed + clusters + 7)
     crowded = Campaign(["16"], seed, crowd=CROWD)
-    return [[*of_three, of_five, operated, forgetting, staffed, attacked, fenced], [crowded]]
+    special = [operated, forgetting, staffed, attacked, fenced, trusting, misled]
+    return [[*of_three, of_five, *special], [crowded]]
 
 
 def main() -> int:
@@ -80,6 +97,7 @@ def main() -> int:
         )
         if set(FENCING).intersection(options.only):
             only = replace(only, fence_after_s=SHORT_SILENCE_S)
+        only = replace(only, trust_disks=not set(TRUSTING).isdisjoint(options.only))
         rounds = [[replace(only, history_s=history_s, two_porters="lost-porter" in options.only)]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
@@ -105,7 +123,7 @@ def run(rounds: list[list[Campaign]], folder: Path) -> dict[str, object]:
     histories = [read_history(each / "records") for each in folders]
     violations, unfinished = [], [f"cluster {n} broke off" for n, code in enumerate(codes) if code]
     for number, (campaign, history) in enumerate(zip(campaigns, histories, strict=True)):
-        waives = WAIVES | FORGETTING
+        waives = WAIVES | FORGETTING | FALSE_WORD
         waived = {promise for name in campaign.schedules for promise in waives.get(name, ())}
         violations += [f"cluster {number}: {what}" for what in judge(history, waived)]
         played = {episode.name for episode in history.episodes if not episode.missed}

@@ -32,7 +32,17 @@ protection against a rolled-back disk is had for free.
   crash always came first. Its timers now also run out at random, which safety must not depend on anyway.
   A false word, and vouching that counts an empty disk, are both caught, and tests keep it so.
 
-MODELRESULT
+After those changes, 10,000 seeds of each case lost no write and healed: three and five replicas, with
+nobody's word and rolled-back disks, with the operator's, and with the site's. In the last two, a
+minority's disks were wiped at random, and a minority then stayed off for good. `MODEL_SEEDS=10000`
+repeats that, in about 25 minutes of one core.
+
+## What a false word costs
+
+The fault schedule `false-word` checks the list in the promises. In its first run a gang ran twice under
+one attempt number, and its plan went back from version 2 to 1, as the list says. No slot held two jobs.
+The checker of P7 complained too, but wrongly: it held the second run to a plan that had been accepted for
+the first. It now tells the two runs apart, which changes nothing wherever P2 holds.
 
 ## Left out
 

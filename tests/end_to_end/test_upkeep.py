@@ -89,6 +89,16 @@ def test_a_restore_raises_the_epoch_and_holds_what_may_have_run(
         assert runs.read_text().split()[::2].count("ran") == 1
         hocket.run(f"release {ran}")
         assert client.wait(ran).state == "succeeded"
+        assert not any(page.data for page in client.follow_log(ran, attempt=1))
+
+        for agents_restart in False, True:
+            for agent in lab.agents if agents_restart else ():
+                agent.kill()
+                agent.start()
+            hocket.run(f"store restore {backup} --yes")
+            eventually(lambda: set(client.cluster().servers) == {"up"})
+            assert "released after an earlier restore" in hocket.attempt(f"release {ran}").stderr
+        assert runs.read_text().split()[::2].count("ran") == 2
 
 
 def test_the_example_alerts_use_metrics_that_exist(lab: Lab) -> None:

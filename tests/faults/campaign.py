@@ -52,6 +52,7 @@ class Campaign(Struct, frozen=True):
     cgroups: bool = False  # for its jobs, which needs root
     two_porters: bool = False  # in each replica, however few the servers
     fence_after_s: float | None = None  # of silence; none: there is no power command
+    trust_disks: bool = False
 
 
 def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
@@ -71,6 +72,9 @@ def _run(campaign: Campaign, folder: Path) -> None:
     rig = Rig(
         folder, cluster, campaign.replicas, campaign.servers, campaign.bug, campaign.fence_after_s
     )
+    if campaign.trust_disks:
+        site_file = rig.lab.site.site_file
+        site_file.write_text(f"trust_disks = true\n{site_file.read_text()}")
     for replica in rig.lab.replicas:
         if campaign.history_s:
             replica.environment[HISTORY_VARIABLE] = str(campaign.history_s)

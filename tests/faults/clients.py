@@ -56,6 +56,13 @@ class Clients:
     def cancel(self, key: str, job: str, replica: int | None = None) -> Call:
         return self._call("cancel", key, replica, lambda client: _shown(client.cancel(job)))
 
+    def release(self, key: str, job: str) -> Call:
+        def ask(client: Client) -> dict[str, Any]:
+            client.call(routes.RELEASE, api.Input(), job=job)
+            return {}
+
+        return self._call("release", key, None, ask)
+
     def find(self, key: str) -> Call:
         return self._call("find", key, None, partial(_find, key))
 

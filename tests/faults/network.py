@@ -15,6 +15,11 @@ def host_of(replica: int) -> str:
     return f"10.9.{replica}.2"
 
 
+def gateway_of(replica: int) -> str:
+    """An address of the router, where the caller itself lives."""
+    return f"10.9.{replica}.1"
+
+
 def entering(replica: int) -> list[str]:
     return ["nsenter", f"--net=/run/netns/replica{replica}"]
 
@@ -32,9 +37,9 @@ class Network:
         for n in range(replicas):
             cable = f"link add to{n} type veth peer name out netns replica{n}"
             _ip([f"netns add replica{n}", cable])
-            _ip([f"address add 10.9.{n}.1/24 dev to{n}", f"link set to{n} up"])
+            _ip([f"address add {gateway_of(n)}/24 dev to{n}", f"link set to{n} up"])
             inside = ["link set lo up", f"address add {host_of(n)}/24 dev out", "link set out up"]
-            _ip([*inside, f"route add default via 10.9.{n}.1"], entering(n))
+            _ip([*inside, f"route add default via {gateway_of(n)}"], entering(n))
 
     def drop(self, pairs: Iterable[tuple[int, int]], ports: Iterable[int] = ()) -> None:
         """Lose what the first of each pair sends to the second: all of it, or that to some ports.

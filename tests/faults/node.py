@@ -44,9 +44,9 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
             wires.cross("after commit", name, entry)
         return committed
 
-    async def wired_put_chunk(*arguments: Any) -> bool:
-        stored = await put_chunk(*arguments)
-        wires.cross("in mid-snapshot", name, "")
+    async def wired_put_chunk(log: Log, position: int, number: int, chunk: bytes) -> bool:
+        stored = await put_chunk(log, position, number, chunk)
+        wires.cross("in mid-snapshot", name, f"chunk {number}.")
         return stored
 
     async def wired_swap_member(*arguments: Any) -> str:

@@ -63,7 +63,7 @@ class Seen(Struct, frozen=True, omit_defaults=True):
     servers: tuple[int, ...] = ()
 
 
-Verb = Literal["submit", "status", "find", "cancel", "switch", "cluster"]
+Verb = Literal["submit", "status", "find", "cancel", "release", "switch", "cluster"]
 
 
 class Call(Record, frozen=True):
@@ -193,6 +193,7 @@ FaultKind = Literal[
     "pause job",
     "hostile user",
     "broken power command",
+    "twin",
 ]
 
 
@@ -217,6 +218,7 @@ WindowKind = Literal[
     "calm",  # no job of several servers arrives, leaves or is switched
     "storm",  # some gangs that take turns with each other stay throughout
     "lied to",  # gangs stay throughout, and some of them lie about their loops
+    "no election",  # nothing is wrong with the leader
     "forgettable",  # a restore or a recovery at its end may take back what was acknowledged in it
     "ending",  # all is healed, the jobs have had time to end, and each is asked for once more
 ]

@@ -58,6 +58,9 @@ SUBMIT = Call("submit", "k", 1.0, 1.1, order=Order(3.0, servers=2), job="1")
 FIRST = Started("a", 2.0, "k", "1", 1, 0, 0, (0, 2), (0,))
 SECOND = replace(FIRST, process="b", rank=1, server=2)
 EXIT = Exited("a", 5.0, 0)
+RELEASE = Call("release", "k", 5.5, 5.6)
+RELEASED = replace(FIRST, process="c", at_s=6.0, attempt=2 * 10**12)
+RELEASED_AGAIN = replace(FIRST, process="d", at_s=7.0, attempt=3 * 10**12)
 RUNNING = shown(3.0, "running", version=1, turns=TURNS)
 END = shown(100.5, "succeeded")
 GOOD: list[Line] = [
@@ -113,6 +116,8 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", at_s=6.0, attempt=2)]),
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", attempt=2), FULL_DISK]),
     ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2)]),
+    ("P2", "its user allowed 1", [], [RELEASED]),
+    ("P2", "its user allowed 1", [], [RELEASE, RELEASED, RELEASED_AGAIN]),
     ("P2", "one placement", [SECOND], [replace(SECOND, servers=(1, 2))]),
     ("P2", "earlier attempt", [], [replace(FIRST, process="c", at_s=4.0, attempt=2)]),
     ("P2", "earlier attempt", [], [replace(OTHER, key="k", attempt=2, survivors=(1,))]),
@@ -162,6 +167,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P12", "stood still", [EXIT], [Exited("a", 20.0, 0)]),
     ("P12", "uses no link", [FIRST], [replace(FIRST, servers=(0, 1)), loop(4.6, 2)]),
     ("P12", "nothing had changed", [], CALM),
+    ("P12", "4 epochs", [], [Window("no election", 0, 9), *(accept(n, n) for n in (3, 4, 5))]),
     ("P12", "failover", [], [Window("failover", -20.0, -19.0)]),
     ("P12", "in a storm", [], STORM),
     ("P12", "in a storm", [], [*STORM, replace(NEWCOMER, servers=(4, 6)), loop(3.5, process="c")]),
@@ -215,6 +221,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("power", GOOD[:1], [FENCING, CUT_OFF, OFF]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
+    ("P2", [], [RELEASE, RELEASED]),
     ("P8", [SUBMIT], [replace(SUBMIT, outcome="unknown", job="")]),
     ("P9", [], [replace(shown(4.0, "starting"), sent_s=2.0)]),
     ("P12", [EXIT], [Fault("pause job", 4.6, 19.0, servers=(0,)), Exited("a", 20.0, 0)]),

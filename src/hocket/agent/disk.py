@@ -77,6 +77,10 @@ class Disk:
                 with suppress(OSError):
                     path.unlink()
 
+    def logged_ranks(self) -> list[RankId]:
+        names = (path.name.rpartition(".") for path in (self.folder / "logs").glob("?*.*"))
+        return [RankId(job, int(attempt)) for job, _, attempt in names if attempt.isdecimal()]
+
     def forget(self, rank: RankId, mark: int) -> None:
         with suppress(OSError):
             self.record_file(mark).unlink()

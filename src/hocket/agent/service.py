@@ -78,6 +78,7 @@ async def serve(settings: Settings) -> None:
             health_check=settings.health_check,
             stalls=Stalls(processes.channel_of, runner.progress),
         )
+        agent.state.note_begun(host.disk.logged_ranks())
         await agent.run()
 
 

@@ -13,6 +13,7 @@ No going back. The floor is the newest (epoch, position) accepted. A replica tha
 older is behind or deposed, and would not repeat itself once it had caught up, so it is left.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
@@ -38,7 +39,17 @@ from hocket.agent.events import (
     Unready,
 )
 from hocket.agent.health import Health
-from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, RankStatus, Status
+from hocket.model.messages import (
+    MAX_RELEASED,
+    RELEASED_ATTEMPTS,
+    Desired,
+    Exit,
+    Launch,
+    NewEpoch,
+    Pong,
+    RankStatus,
+    Status,
+)
 from hocket.model.spec import as_line
 
 
@@ -77,11 +88,17 @@ class AgentState:
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._sent: Status | None = None  # on this connection
         self._ranks: dict[RankId, _Rank] = {}
+        self._released: deque[RankStatus] = deque(maxlen=MAX_RELEASED)
 
     def adopt(self, survivors: Iterable[Survivor]) -> None:
         """Before the first event."""
         for found in survivors:
             self._ranks[found.rank] = _Rank(found.slots, found.version, found.exit, planned=False)
+
+    def note_begun(self, names: Iterable[RankId]) -> None:
+        """Those of released jobs are remembered, in case their backup is restored again."""
+        released = (name for name in names if name.attempt > RELEASED_ATTEMPTS)
+        self._released += (RankStatus(name.job, name.attempt) for name in released)
 
     @property
     def incarnation(self) -> str:
@@ -204,6 +221,7 @@ class AgentState:
                 self._ranks[name] = _Rank(launch.slots, launch.version, Exit("unstarted"))
             elif self._has_room_for(launch) and not self._health.problem:
                 self._ranks[name] = _Rank(launch.slots, launch.version, starting=True, listed=False)
+                self.note_begun([name])
                 yield StartRank(launch)
 
     def _steer(
@@ -246,6 +264,7 @@ class AgentState:
             launch_table=self._launch_table,
             problem=as_line(self._unaccounted or self._unready or self._health.problem),
             incomplete=bool(self._unaccounted),
+            released=() if self.registered else tuple(self._released),
         )
         if status == self._sent:
             return []

@@ -11,7 +11,7 @@ from hocket.client.errors import OutcomeUnknown, Refused, StillRunning, Unavaila
 from hocket.client.replica import Replica
 from hocket.client.scripts import fit_to_launchers
 from hocket.model import api, routes
-from hocket.model.messages import MAX_LOG_CHUNK_BYTES
+from hocket.model.messages import MAX_LOG_CHUNK_BYTES, RELEASED_ATTEMPTS
 from hocket.model.routes import Gives, Route, Takes
 from hocket.model.spec import JobSpec, new_key
 from hocket.site.config import find_site
@@ -124,7 +124,9 @@ class Client:
         while attempt <= status.attempt or status.state not in api.FINISHED:
             if attempt <= status.attempt:
                 yield from self._follow_attempt(job, rank, attempt, offset)
-                attempt, offset, pauses_s = attempt + 1, 0, _pauses_s()
+                was_released = attempt < RELEASED_ATTEMPTS <= status.attempt
+                attempt = status.attempt if was_released else attempt + 1
+                offset, pauses_s = 0, _pauses_s()
             else:
                 time.sleep(next(pauses_s))
                 status = self._status_through_outage(job)

@@ -82,7 +82,7 @@ class QueueQuery(Input, frozen=True):
 
 class LogQuery(Input, frozen=True):
     rank: Index = 0  # one log a server
-    attempt: Index | None = None  # none: the latest
+    attempt: Annotated[int, Meta(ge=0, le=2**53)] | None = None  # none: the latest
     offset: Annotated[int, Meta(ge=-(2**62), le=2**62)] = 0  # negative: from the end
     limit_bytes: Annotated[int, Meta(ge=1, le=MAX_LOG_CHUNK_BYTES)] = MAX_LOG_CHUNK_BYTES
 

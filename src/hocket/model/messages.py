@@ -40,7 +40,10 @@ MAX_LOG_CHUNK_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_RANKS = 256  # in one status
+MAX_RELEASED = 2000  # likewise
 MAX_LOOPS = 128  # in one measurement
+
+RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempts above this
 
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
 LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(max_length=MAX_LOOPS)]
@@ -142,6 +145,8 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     launch_table: Line = ""  # its id; empty if the agent has none
     problem: Line = ""  # why the server should get no new jobs
     incomplete: bool = False  # ranks may be missing, so this status must not be registered
+    # Until it is registered: the released jobs that it has begun, which a backup may not know of.
+    released: Annotated[tuple[RankStatus, ...], Meta(max_length=MAX_RELEASED)] = ()
 
 
 class Ping(Struct, frozen=True, tag=True):

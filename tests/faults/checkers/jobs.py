@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from hocket.model.api import FINISHED
+from hocket.model.messages import RELEASED_ATTEMPTS
 from tests.faults.history import History, Process, grouped
 from tests.faults.records import Call, FaultKind, Seen
 
@@ -67,7 +68,8 @@ def never_twice(history: History) -> Iterator[str]:
         attempts = grouped(processes, lambda process: process.started.attempt)
         for attempt, gang in attempts.items():
             name = f"job {gang[0].started.job}, attempt {attempt},"
-            if attempt - _withdrawn(history, key, attempt) > allowed:
+            counted = attempt - _withdrawn(history, key, attempt)
+            if counted > allowed and not _was_released_for(history, key, attempt):
                 yield f"{name} ran, though its user allowed {allowed}"
             for rank, starts in Counter(process.started.rank for process in gang).items():
                 if starts > 1:
@@ -86,7 +88,14 @@ def _withdrawn(history: History, key: str, before: int) -> int:
     from_s = min((call.sent_s for call in history.calls_of[key]), default=0.0)
     to_s = max(process.started.at_s for process in history.processes_of[key])
     full = history.struck(range(len(history.setup.rack_of)), from_s, to_s, {"full disk"})
-    return len(set(range(1, before)) - began) if full else 0
+    return before - 1 - sum(one < before for one in began) if full else 0
+
+
+def _was_released_for(history: History, key: str, attempt: int) -> bool:
+    """An operator's release is good for one attempt, however often a restore forgets it."""
+    released = any(c.verb == "release" and c.outcome != "refused" for c in history.calls_of[key])
+    attempts = {process.started.attempt for process in history.processes_of[key]}
+    return released and {one for one in attempts if one > RELEASED_ATTEMPTS} == {attempt}
 
 
 def _share_a_placement(gang: list[Process]) -> bool:

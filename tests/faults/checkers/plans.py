@@ -8,7 +8,7 @@ from itertools import pairwise, product
 from hocket.model.plan import Turns
 from tests.faults.checkers.deadlines import STALL_S
 from tests.faults.checkers.jobs import DESTROYING
-from tests.faults.history import History, Process
+from tests.faults.history import History, Process, grouped
 from tests.faults.records import Looped, Verdict
 
 OFF_GRID_MS = 0.5
@@ -118,13 +118,16 @@ def versions_in_order(history: History) -> Iterator[str]:
 
 def cut_off_jobs_loop_on(history: History) -> Iterator[str]:
     """P7. Until it is told to stop, a job loops on the last plan that its agent accepted."""
-    accepted = Accepted(history)
+    accepted, runs_of = Accepted(history), grouped(history.processes, _rank)
     for process in history.processes:
         server = [process.started.server]
         for from_s, to_s in stalls(history, process):
             if history.struck(server, from_s, to_s, {"partition", "kill", "pause"}):
                 yield f"{process} stood still for {to_s - from_s:.1f} s while it was cut off"
+        earlier_s = _earlier_run_ended_s(runs_of[_rank(process)], process)
         for version, at_s in accepted.versions(process).items():
+            if at_s < earlier_s:
+                continue
             late = (loop for loop in process.loops if loop.at_s > at_s + TAKING_UP_S)
             interrupted = history.struck(server, at_s, at_s + TAKING_UP_S, {"kill", "pause"})
             if any(loop.version < version for loop in late) and not interrupted:
@@ -153,6 +156,13 @@ def stalls(history: History, process: Process) -> Iterator[tuple[float, float]]:
             [process.started.server], from_s, to_s, {"pause job"}
         ):
             yield from_s, to_s
+
+
+def _earlier_run_ended_s(namesakes: list[Process], process: Process) -> float:
+    """A rank that runs twice breaks P2. Where that is waived, each run has its own plans."""
+    it = process.started
+    runs = (p for p in namesakes if p.started.rank == it.rank or p.started.key != it.key)
+    return max((p.last_sign_s for p in runs if p.last_sign_s < it.at_s), default=-math.inf)
 
 
 def _was_cut_short(history: History, accepted: Accepted, process: Process) -> bool:

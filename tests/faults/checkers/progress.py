@@ -8,6 +8,8 @@ from tests.faults.checkers.plans import stalls
 from tests.faults.history import History, grouped
 from tests.faults.records import Window
 
+MOST_CALM_EPOCHS = 3  # a starved machine may have an election or two of its own
+
 
 def work_proceeds(history: History) -> Iterator[str]:
     """P11. New jobs run soon after each healing, and in spite of every tolerable fault."""
@@ -45,6 +47,11 @@ def others_undisturbed(history: History) -> Iterator[str]:
         yield from _replanned_in(history, window)
     for window in history.windows("storm"):
         yield from _replanned_by_storm(history, window)
+    for window in history.windows("no election"):
+        verdicts = (one for each in history.verdicts_on.values() for one in each)
+        epochs = {one.epoch for one in verdicts if window.began_s < one.at_s < window.ended_s}
+        if len(epochs) > MOST_CALM_EPOCHS:
+            yield f"there were {len(epochs)} epochs from {window.began_s:.0f}, with a sound leader"
     for window in history.windows("failover"):
         if (took_s := failover_s(history, window)) > FAILOVER_S:
             yield f"the failover at {window.began_s:.0f} took {took_s:.1f} s"

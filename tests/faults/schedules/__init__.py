@@ -21,6 +21,7 @@ from tests.faults.schedules import (
     servers,
     settings,
     stores,
+    vouching,
 )
 from tests.faults.schedules.scene import Scene
 
@@ -62,6 +63,15 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "restore": operators.restore,
     "recover": partial(operators.recover, behind=False),
     "recover-behind": partial(operators.recover, behind=True),
+    "restore-twice": operators.restore_twice,
+    "twin": operators.twin,
+    "snapshot-deaths": stores.snapshot_deaths,
+    "half-join": stores.half_a_join,
+    "vouch-blackout": partial(vouching.vouched, outage="blackout"),
+    "vouch-reboot": partial(vouching.vouched, outage="reboot"),
+    "trusted-blackout": partial(vouching.vouched, outage="blackout", by_site=True),
+    "trusted-reboot": partial(vouching.vouched, outage="reboot", by_site=True),
+    "false-word": vouching.false_word,
     "drains": settings.drains,
     "quotas": settings.quotas,
     "lingering-ranks": settings.lingering_ranks,
@@ -100,8 +110,17 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
 # An operator's word can undo some promises, as docs/promises.md says. The others must still hold.
 WAIVES = {
     "wrong-fence": {"P1", "P9"},
-    **{name: {"P1", "P9", "P10"} for name in ("restore", "recover", "recover-behind")},
+    **{
+        name: {"P1", "P9", "P10"}
+        for name in ("restore", "restore-twice", "recover", "recover-behind")
+    },
 }
+
+# It waives so much that it shares its cluster with no other.
+FALSE_WORD = {"false-word": {"P1", "P2", "P4", "P5", "P6", "P9", "P10", "P11", "P12"}}
+
+# They need a site that trusts its disks, where no other schedule may roll one back.
+TRUSTING = ["trusted-blackout", "trusted-reboot"]
 
 # They share a cluster whose replicas have two porters each, as a large site's do.
 WITH_TWO_PORTERS = [

@@ -1,11 +1,22 @@
 """What operators do, rightly and wrongly."""
 
-import asyncio
+import shutil
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
-from hocket.model import api
+from hocket.model import api, routes
 from hocket.model.errors import HocketError
-from hocket.scheduler.store.operator import operate
+from hocket.scheduler.store.operator import Operator
+from hocket.site.authority import issue
+from hocket.site.config import load_site
+from hocket.site.create import export_site
+from hocket.site.identity import Identity
+from tests.faults import network
+from tests.faults.load import Job
 from tests.faults.rig import Missed, expect
 from tests.faults.schedules.scene import BRIEF, RESIDENT, RESIDENT_GANG, TIMEOUTS_S, Scene
 
@@ -33,22 +44,51 @@ def wrong_fence(scene: Scene) -> None:
 
 def restore(scene: Scene) -> None:
     """A backup is taken with jobs waiting and running, and restored once they have run."""
-    rig, backup = scene.rig, scene.rig.records / "backup"
-
-    async def order(restoring: bool) -> None:
-        async with operate(rig.lab.site) as operator:
-            await (operator.restore(backup, frozenset()) if restoring else operator.back_up(backup))
-
     scene.run(RESIDENT_GANG)
     scene.flood(life_s=4.0)
     with scene.faults.window("forgettable"):
-        asyncio.run(order(restoring=False))
+        back_up(scene)
         forgotten = scene.submit(BRIEF)
         scene.until_finished(forgotten)
         scene.wait(8)
-        scene.faults.note("old disk", replicas=rig.replicas, detail="a restore")
-        asyncio.run(order(restoring=True))
+        restore_backup(scene)
     _go_on_from_the_past(scene, forgotten.key)
+
+
+def restore_twice(scene: Scene) -> None:
+    """Held jobs are released and run. Half the agents restart, and it is all done again."""
+    rig, faults = scene.rig, scene.faults
+
+    def release(job: Job) -> bool:
+        return rig.clients.release(job.key, job.job).outcome == "done"
+
+    scene.flood(life_s=4.0)
+    with faults.window("forgettable"):
+        back_up(scene)
+        restore_backup(scene)
+        held = {job.job for job in expect("a job that is held", lambda: _held(scene))}
+        jobs = [job for job in list(scene.load.jobs.values()) if job.job in held][:8]
+        for job in jobs:
+            expect("a release", partial(release, job))
+        for job in jobs:
+            scene.until_finished(job)
+        faults.stop(rig.lab.agents[::2])
+        faults.restart(*rig.lab.agents)
+        restore_backup(scene)
+    expect("a whole cluster", lambda: not rig.ailing())
+    for job in jobs:
+        scene.until(job, "held")
+        release(job)
+    _go_on_from_the_past(scene, jobs[0].key)
+
+
+def back_up(scene: Scene) -> None:
+    scene.operate(lambda operator: operator.back_up(scene.rig.records / "backup"))
+
+
+def restore_backup(scene: Scene) -> None:
+    scene.faults.note("old disk", replicas=scene.rig.replicas, detail="a restore")
+    scene.operate(lambda operator: operator.restore(scene.rig.records / "backup", frozenset()))
 
 
 def recover(scene: Scene, behind: bool) -> None:
@@ -59,9 +99,8 @@ def recover(scene: Scene, behind: bool) -> None:
     rig, faults = scene.rig, scene.faults
     gone, survivor, *rest = scene.draws.sample(rig.replicas, len(rig.replicas))
 
-    async def order() -> None:
-        async with operate(rig.lab.site, survivor) as operator:
-            await operator.recover(await operator.absent())
+    async def order(operator: Operator) -> None:
+        await operator.recover(await operator.absent())
 
     scene.run(RESIDENT_GANG)
     scene.flood(life_s=4.0)
@@ -79,7 +118,7 @@ def recover(scene: Scene, behind: bool) -> None:
     with faults.window("no quorum"):
         scene.wait(TIMEOUTS_S)
     try:
-        asyncio.run(order())
+        scene.operate(order, survivor)
     except HocketError as error:
         raise Missed(f"a recovery, since {error}") from None
     _go_on_from_the_past(scene, last.key)
@@ -87,10 +126,51 @@ def recover(scene: Scene, behind: bool) -> None:
 
 def _go_on_from_the_past(scene: Scene, key: str) -> None:
     """The key of a job that has run is sent again, and the jobs that are held are cancelled."""
-    operator = scene.rig.clients.operator
-    listing = partial(operator.jobs, api.JobQuery(state="held", limit=1000))
-    expect("a job that is held", lambda: listing().jobs)
+    expect("a job that is held", lambda: _held(scene))
     scene.load.submit(BRIEF, key)
     scene.wait(8)
-    for held in expect("the jobs that are held", listing).jobs:
-        expect("a cancellation", partial(operator.cancel, held.job))
+    cancel_held(scene)
+
+
+def cancel_held(scene: Scene) -> None:
+    for held in expect("the jobs that are held", lambda: [_held(scene)])[0]:
+        expect("a cancellation", partial(scene.rig.clients.operator.cancel, held.job))
+
+
+def _held(scene: Scene) -> list[api.JobSummary]:
+    return scene.rig.clients.operator.jobs(api.JobQuery(state="held", limit=1000)).jobs
+
+
+def twin(scene: Scene) -> None:
+    """The leader's number has been moved, and its old machine is started again."""
+    rig, site = scene.rig, scene.rig.lab.site
+    me = Identity.replica(scene.draws.choice(rig.replicas))
+    folder = Path(tempfile.mkdtemp(dir=rig.records.parent))
+    shutil.copytree(site.folder / "authority", folder / "authority")
+    old = export_site(site, me, folder)
+    hosts = network.host_of(me.number), network.gateway_of(me.number)
+    old.site_file.write_text(old.site_file.read_text().replace(*hosts))
+    issue(load_site(folder), [me])
+    issue(site, [me])
+    scene.faults.stop([moved := rig.lab.replicas[me.number]])
+    scene.faults.restart(moved)
+    expect("a whole cluster", lambda: not rig.ailing())
+    hand_over = partial(rig.clients.operator.call, routes.HANDOVER, api.Handover(me.name))
+    expect("a handover", lambda: hand_over() and rig.leader() == me.number)
+    scene.faults.note("twin", replicas=[me.number])
+    command = [
+        sys.executable,
+        "-m",
+        "hocket",
+        "scheduler",
+        f"--site={folder}",
+        f"--data={folder}/d",
+    ]
+    with (folder / "log").open("w") as log, subprocess.Popen(command, stderr=log) as left:
+        with scene.faults.window("no election"):
+            scene.carry_on()
+        with suppress(subprocess.TimeoutExpired):
+            left.wait(TIMEOUTS_S)
+        left.terminate()
+    if "has moved to" not in (folder / "log").read_text():
+        raise Missed("an old machine that says why it stays out")

@@ -1,8 +1,9 @@
 """What a schedule works with, and the steps that many of them share."""
 
+import asyncio
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ from dataclasses import dataclass, field
 from hocket.model.api import FINISHED, JobState
 from hocket.model.messages import Desired, Launch
 from hocket.model.spec import new_key
+from hocket.scheduler.store.operator import Operator, operate
 from tests.faults.checkers.deadlines import TOLERATING_S
 from tests.faults.history import read_starts
 from tests.faults.load import Job, Load
@@ -120,6 +122,15 @@ class Scene:
                 return bool(read_starts(self.rig.records, key))
 
             expect("a new job", runs, TOLERATING_S)
+
+    def operate(self, order: Callable[[Operator], Awaitable[None]], replica: int = 0) -> None:
+        """As `hocket store` would, on that replica's machine."""
+
+        async def give() -> None:
+            async with operate(self.rig.lab.site, replica) as operator:
+                await order(operator)
+
+        asyncio.run(give())
 
     def sent(self, server: int, key: str) -> list[Desired]:
         """Every desired state with this job in it that a replica has sent towards the server."""

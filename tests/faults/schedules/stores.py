@@ -1,9 +1,14 @@
 """Schedules that strike the store."""
 
+import secrets
+import signal
 import time
+from contextlib import suppress
 from functools import partial
 
+from hocket.client import Refused
 from hocket.model import api, routes
+from hocket.model.spec import JobSpec
 from tests.faults.network import both_ways
 from tests.faults.rig import Missed, expect
 from tests.faults.saboteur import Amnesia
@@ -11,6 +16,9 @@ from tests.faults.schedules.scene import BRIEF, Scene
 
 PLANNERS_LOAD_S = 10.0
 ELECTIONS_S = 12.0  # many times what a restart and an election take
+BULKY_JOBS = 100  # 9 MiB that hardly compress
+CHUNKS_LEFT_BEHIND = 64  # about 6 MiB
+SNAPSHOT_DEATHS = 12
 
 
 def forgetful_voters(scene: Scene, how: Amnesia) -> None:
@@ -115,3 +123,42 @@ def full_store(scene: Scene) -> None:
     expect("a refusal", lambda: scene.load.submit(BRIEF, replica=leader).outcome == "refused")
     scene.faults.kill_replica(leader, "scheduler")
     scene.wait(3)
+
+
+def snapshot_deaths(scene: Scene) -> None:
+    """Leader after leader dies in mid-snapshot. Together their chunks are more than the quota."""
+    rig, faults = scene.rig, scene.faults
+
+    def submit_bulk(accelerators: int = 1) -> object:
+        noise = {name: secrets.token_urlsafe(24_000) for name in "ABC"}
+        return rig.clients.operator.submit(JobSpec(("true",), accelerators, env=noise))
+
+    def swell_the_log() -> object:
+        with suppress(Refused):
+            submit_bulk(accelerators=10**6)
+        return rig.wires.tripped_by("in mid-snapshot")
+
+    for _ in range(BULKY_JOBS):
+        expect("a bulky job", submit_bulk)
+    for death in range(SNAPSHOT_DEATHS):
+        victim = faults.trip("in mid-snapshot", f"chunk {CHUNKS_LEFT_BEHIND}.", signal.SIGKILL)
+        if not death:
+            expect("a large snapshot", swell_the_log, within_s=60)
+        faults.restart(victim())
+    rig.wires.disarm()
+    scene.carry_on()
+
+
+def half_a_join(scene: Scene) -> None:
+    """One of five dies while it rejoins, and stays off. Two others are then rebooted in turn."""
+    rig, faults = scene.rig, scene.faults
+    gone, *rebooted = scene.draws.sample(rig.replicas, 3)
+    victim = faults.trip("while joining", rig.lab.replicas[gone].name, signal.SIGKILL)
+    faults.cut_power(replicas=[gone])
+    faults.restart(rig.lab.replicas[gone])
+    victim()
+    for replica in rebooted:
+        faults.cut_power(replicas=[replica])
+        faults.restart(rig.lab.replicas[replica])
+        scene.wait(ELECTIONS_S)
+    scene.carry_on()

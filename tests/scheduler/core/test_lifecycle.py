@@ -198,7 +198,8 @@ def test_after_a_restore_nothing_runs_again_unasked(site: Driver) -> None:
     assert site.refusal(commands.Submit("alice", dated_key(START_S + 30), PAIR)) == "key_expired"
     assert int(site.submit(PAIR)) > 10**9
     site.do(commands.Release(queued, "admin"))
-    assert (site.state_of(queued), site.state.jobs[queued].attempt) == ("queued", 1)
+    jumped = 1000 * site.state.ledger.restored_s
+    assert (site.state_of(queued), site.state.jobs[queued].attempt) == ("queued", jumped)
 
 
 def come_back(site: Driver, server: int, job: str | None = None, attempt: int = 1) -> None:
@@ -215,6 +216,20 @@ def test_a_held_job_is_not_released_while_it_may_be_running(site: Driver) -> Non
     assert site.refusal(commands.Release(job, "admin")) == "conflict"
     site.report(2, boot="again")
     assert site.refusal(commands.Release(job, "admin")) is None
+
+
+def test_a_job_has_new_attempt_numbers_after_each_restore_of_one_backup() -> None:
+    attempts = set()
+    for later_s in 60, 61:
+        site = Driver()
+        job = site.submit(PAIR)
+        site.do(commands.Restored(int(START_S) + later_s))
+        for server in range(4):
+            come_back(site, server)
+        site.do(commands.Release(job, "admin"))
+        site.place(job, 0, 1)
+        attempts.add(desired(site.state, 0).launches[0].attempt)
+    assert len(attempts) == 2
 
 
 def test_a_server_is_not_removed_while_anything_may_be_running_on_it(site: Driver) -> None:

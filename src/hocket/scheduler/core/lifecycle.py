@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.api import Done
-from hocket.model.messages import Exit
+from hocket.model.messages import RELEASED_ATTEMPTS, Exit, RankStatus
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, JobQueued, RankLeft, RankLingers
 from hocket.scheduler.core.applier import put_plan
@@ -17,8 +17,6 @@ from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, 
 from hocket.scheduler.core.records import Job, Rank, Spent, StopCause
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import SEQUELS, Event, move
-
-HELD_REASON = "it may have run since the backup that was restored"
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -43,12 +41,34 @@ def release(state: State, command: Release) -> Done:
     job = state.job(command.job)
     if job.state != "held":
         raise Refused("conflict", f"job {job.id} is {job.state}, not held")
+    if job.released_to is not None:
+        advice = "cancel it, and submit it anew if it should run again"
+        raise Refused(
+            "conflict", f"job {job.id} is held, because {_why_held(state, job)}; {advice}"
+        )
     if doubt := _doubt(state, job):
         raise Refused("conflict", f"job {job.id} cannot be released yet, because {doubt}")
-    beyond_any_that_ran = job.attempt + 1 + job.spec.restarts - job.restarts_used
+    beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
     job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
     _queue(state, job, "release", f"was released by {command.by}")
     return Done(f"Job {job.id} is queued.")
+
+
+def note_released(state: State, number: int, begun: Iterable[RankStatus]) -> None:
+    """A server says which released jobs it has begun. A restore may have forgotten those runs."""
+    for rank in begun:
+        job = state.jobs.get(rank.job)
+        if job and not job.is_finished and rank.attempt > job.attempt:
+            job = replace(job, released_to=number)
+            waits = job.state == "held" and not job.cancelled
+            state.put_job(replace(job, reason=_why_held(state, job)) if waits else job)
+
+
+def _why_held(state: State, job: Job) -> str:
+    if job.released_to is None:
+        return "it may have run since the backup that was restored"
+    server = state.server_name(job.released_to)
+    return f"it was released after an earlier restore, and started on {server}"
 
 
 def finish_held(state: State, job_ids: Iterable[str]) -> None:
@@ -208,8 +228,8 @@ def _may_have_run_again(job: Job) -> bool:
 
 
 def hold(state: State, job: Job) -> None:
-    job = replace(job, reason=HELD_REASON, plan=Plan())
-    move(state, job, "hold", f"is held, because {HELD_REASON}")
+    job = replace(job, reason=_why_held(state, job), plan=Plan())
+    move(state, job, "hold", f"is held, because {job.reason}")
 
 
 def _hold_cancelled(state: State, job: Job, doubt: str) -> None:

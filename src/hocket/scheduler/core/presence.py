@@ -73,6 +73,8 @@ def report(state: State, command: Reported) -> None:
     booted = status.incarnation != server.incarnation
     lists_all_begun = status.launch_table == server.launch_table != ""
     if booted:
+        if server.restored:
+            lifecycle.note_released(state, number, status.released)
         server = _register(state, number, status)
     strays = tuple(filter(_strays(server, status).__contains__, server.strays))
     restored = server.restored and bool(strays)

@@ -37,6 +37,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     reason: str = ""
     cancelled: bool = False
     restored: bool = False  # it comes from a backup, and may have run since
+    released_to: int | None = None  # a server where it ran, after a release that the backup lacks
     finished_s: float | None = None
     finished_uptime_s: float = 0.0
     history: tuple[JobEvent, ...] = ()

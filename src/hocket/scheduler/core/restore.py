@@ -3,6 +3,9 @@
 The epoch, job numbers and plan versions jump to the time of the restore, which is beyond anything
 that they reached since. Agents must register again, which shows what became of the placed jobs. No
 job starts again without an operator's word, and no dated key from before makes a new job.
+
+The same backup may be restored again, which forgets those words too. So a released job's attempts
+are numbered from the time of the restore, and each agent that registers says which it has begun.
 """
 
 from msgspec.structs import replace
