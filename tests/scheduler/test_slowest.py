@@ -1,9 +1,12 @@
+from itertools import groupby
+
 import pytest
 from msgspec.structs import replace
 
 from hocket.agent.events import RankId
 from hocket.agent.loops import summarise
 from hocket.gate import Loop
+from hocket.model.job import Report
 from hocket.model.messages import Measurement
 from hocket.scheduler.slowest import MOST_LOOPS_KEPT, MOST_WAITING, Merger
 
@@ -62,3 +65,13 @@ def test_loops_that_the_first_server_never_reports_are_not_kept_for_ever() -> No
     for first in range(1, 3 * MOST_LOOPS_KEPT, 100):
         assert merger.add(measured(1, first, [300] * 100)) == []
     assert len(merger._loops) <= MOST_LOOPS_KEPT
+
+
+def test_a_job_with_no_gate_is_as_the_server_with_the_longest_bursts_sees_it() -> None:
+    merger, heard = Merger(servers=3), []
+    for second in range(0, 40, 2):
+        for rank, burst_ms in enumerate([100, 160, 130]):
+            report = Report(4, 500 - burst_ms, 0, burst_ms, burst_ms, 7, gated=False)
+            if rank != 1 or second < 10:
+                heard += merger.add(Measurement("1", 1, 1, report, second, rank))
+    assert [burst_ms for burst_ms, _ in groupby(m.report.burst_ms for m in heard)] == [100, 160, 130]

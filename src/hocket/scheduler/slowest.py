@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import MAX_LOOPS, Measurement
 from hocket.scheduler.stragglers import Stragglers
+from hocket.scheduler.witness import Witness
 
 MOST_WAITING = 2  # reports of the first server, for which the other servers have yet to speak
 MOST_LOOPS_KEPT = 4 * MAX_LOOPS
@@ -28,9 +29,14 @@ class Merger:
     stragglers: Stragglers = field(default_factory=Stragglers)
     _waiting: list[Measurement] = field(default_factory=list)
     _loops: dict[int, _Loop] = field(default_factory=dict)
+    _gated: bool = False
+    _witness: Witness = field(default_factory=Witness)
 
     def add(self, measurement: Measurement) -> list[Measurement]:
         """Returns those reports of the first server that are now complete, or can wait no more."""
+        if not measurement.report.gated:
+            return [measurement] if not self._gated and self._witness.speaks(measurement) else []
+        self._gated |= measurement.rank == 0
         if not measurement.burst_ms:
             return [] if measurement.rank else [measurement]
         loops = self._loops

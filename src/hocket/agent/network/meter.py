@@ -25,7 +25,7 @@ from hocket.model.messages import Launch, Peer
 
 FIRST_LOOK_S, IDLE_LOOK_S, SETTLED_LOOK_S = 1.0, 2.0, 10.0
 LEAST_BYTES = 256 * 1024  # less may be no more than the ranks' meeting
-SAMPLES_A_LOOP = 30
+SAMPLES_A_LOOP = 60
 FASTEST_SAMPLE_S, SLOWEST_SAMPLE_S = 0.012, 0.05
 COUNTERS_SAMPLED = 4
 
@@ -45,7 +45,7 @@ class Meter:
     ) -> None:
         """`peers` are the job's other servers, by address."""
         self.outflows: Outflows | None = None  # replaced only by news
-        self.wants_rhythm = launch.rank == 0  # until the job proves to have a gate
+        self.wants_rhythm = True  # until the job proves to have a gate
         self._here, self._spines = launch.peers[launch.rank], launch.spines
         self._servers = {address: peer.server for address, peer in peers.items()}
         self._far = {address for address, peer in peers.items() if peer.rack != self._here.rack}

@@ -37,11 +37,13 @@ class Rhythm:
         self._reported_s = now_s  # the end of the last burst that was reported
         self._open: tuple[Run, Run, float] | None = None  # first sample, last sample, all bytes
         self._highest_rate = 0.0
+        self._sample_s = 0.0  # the usual length of one
 
     def sample(self, now_s: float, sent_bytes: float) -> None:
         """With the bytes since the last sample."""
         sample, self._sampled_s = Run(self._sampled_s, now_s, sent_bytes), now_s
         rate = sent_bytes / max(1e-6, now_s - sample.began_s)
+        self._sample_s += 0.05 * (now_s - sample.began_s - self._sample_s)
         self._highest_rate = max(rate, 0.999 * self._highest_rate)
         if rate > _QUIET * self._highest_rate:
             first, _, so_far = self._open or (sample, sample, 0.0)
@@ -63,13 +65,14 @@ class Rhythm:
         computes_ms = [1000 * gap_s for gap_s, _ in new]
         bursts_ms = [1000 * (burst.ended_s - burst.began_s) for _, burst in new]
         last = new[-1][1]
+        blur_ms = 1000 * self._sample_s / 2  # without this, the fastest is the worst measured
         self._reported_s = last.ended_s
         report = Report(
             loops=len(new),
             compute_ms=fmean(computes_ms),
             compute_sd_ms=pstdev(computes_ms),
             burst_ms=fmean(bursts_ms),
-            fastest_burst_ms=min(bursts_ms),
+            fastest_burst_ms=min(min(bursts_ms) + blur_ms, fmean(bursts_ms)),
             sent_bytes=scale * fmean(burst.sent_bytes for _, burst in new),
             gated=False,
         )
