@@ -40,7 +40,7 @@ def draw_jobs(seed: int) -> list[Emulation]:
             pattern=pattern,
             stages=stages,
             declared=False,
-            flags=("--no-gate",),
+            flags=("--gate=none",),
         )
         for pattern, servers, stages in draws.sample(SHAPES, len(SHAPES))
     ]
@@ -54,18 +54,27 @@ def reported_spines(outflows: Iterable[Outflows]) -> dict[Flow, int]:
     }
 
 
-def see(seed: int) -> tuple[list[bool], list[bool], list[float]]:
-    """By flow, whether its spine is right. By job, whether its pattern is, and its loop's error."""
+def run(seed: int) -> dict[str, float]:
     jobs = draw_jobs(seed)
     with open_lab(CLUSTER, "hocket") as lab:
         assert lab.fabric
         trial, counters = Trial(lab), SpineCounters(CLUSTER, lab.fabric)
         trial.start(jobs)
         patterns = _patterns_right(trial)
+        agents = [agent.process for agent in lab.agents if agent.process]
+        for agent in agents:
+            agent.cpu_percent()
         trial.run(timing=True, until=at_least(LOOPS_TO_LEARN - LOOPS_TO_RECOGNISE))
         reported = reported_spines(one for job in jobs for one in trial.flows(job).outflows)
         paths = [reported.get(flow) == spine for flow, spine in counters.spines().items()]
-        return paths, patterns, [_loop_error(trial, job) for job in jobs]
+        return {
+            "paths_right": fmean(paths),
+            "patterns_right": fmean(patterns),
+            "loop_error": max(_loop_error(trial, job) for job in jobs),
+            "flows": len(paths),
+            "agent_cpu_percent": max(agent.cpu_percent() for agent in agents),
+            "agent_mib": max(agent.memory_info().rss for agent in agents) / 2**20,
+        }
 
 
 def _patterns_right(trial: Trial) -> list[bool]:

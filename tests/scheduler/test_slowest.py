@@ -74,4 +74,8 @@ def test_a_job_with_no_gate_is_as_the_server_with_the_longest_bursts_sees_it() -
             report = Report(4, 500 - burst_ms, 0, burst_ms, burst_ms, 7, gated=False)
             if rank != 1 or second < 10:
                 heard += merger.add(Measurement("1", 1, 1, report, second, rank))
-    assert [burst_ms for burst_ms, _ in groupby(m.report.burst_ms for m in heard)] == [100, 160, 130]
+    assert [burst_ms for burst_ms, _ in groupby(m.report.burst_ms for m in heard)] == [
+        100,
+        160,
+        130,
+    ]

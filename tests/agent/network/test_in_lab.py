@@ -19,7 +19,7 @@ JOB = Emulation(
     1,
     pattern="all_to_all",
     declared=False,
-    flags=("--no-gate",),
+    flags=("--gate=none",),
 )
 
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import get_args
 
 from hocket.gate import Gate
-from hocket.gate.channel import CHANNEL_VARIABLE
+from hocket.lab.emulated import gates
 from hocket.lab.emulated.collective import Collective, ExchangeError, Gang
 from hocket.lab.emulated.record import Exited, Looped, Recorder, Started
 from hocket.model.flows import flows
@@ -25,8 +25,6 @@ LOOPS_A_LINE = 20
 
 def main() -> None:
     options = _parse_options()
-    if options.no_gate:  # a gate with no channel is only a stopwatch, for the records
-        os.environ.pop(CHANNEL_VARIABLE, None)
     recorder = Recorder(options.record, _who_am_i())
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     code = 1
@@ -56,7 +54,8 @@ def _parse_options() -> argparse.Namespace:
     add("--jitter", type=float, default=DEFAULT_JITTER, help="of compute, as a share of the loop")
     add("--pattern", choices=get_args(Pattern), default="ring", help="who sends to whom")
     add("--stages", type=int, default=1, help="the rows of a grid")
-    add("--no-gate", action="store_true", help="be a job that knows nothing of Hocket")
+    add("--gate", choices=get_args(gates.Kind), default="normal", help="a heedless one never waits")
+    add("--clock-error-ms", type=float, default=0.0, help="how far the last server's gate is ahead")
     add("--seed", type=int, help="for the jitter and the first loop's phase")
     add("--record", type=Path, metavar="FOLDER", help="write down the start, loops and exit here")
     options = parser.parse_args()
@@ -90,7 +89,9 @@ def _train(options: argparse.Namespace, recorder: Recorder) -> None:
     )
     draws = random.Random(gang.seed)
     time.sleep(draws.uniform(0, profile.iteration_ms) / 1000)
-    gate, recent, ended_s = Gate(), [], time.monotonic()
+    on_last_server = gang.rank // stride == _servers() - 1
+    gate = gates.make_gate(options.gate, options.clock_error_ms * on_last_server)
+    recent, ended_s = [], time.monotonic()
     for number in itertools.count() if options.loops < 0 else range(options.loops):
         compute_ms = draws.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)
         time.sleep(max(0, ended_s + compute_ms / 1000 - time.monotonic()))

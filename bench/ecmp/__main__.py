@@ -1,0 +1,62 @@
+"""Real bytes on the kernel's own ECMP with four spines, and jobs that declare nothing.
+
+Each part has a lab of its own. Loops come from the jobs' records, and true paths from counters on
+the spines. The parts are described in `seeing.py`, `steering.py` and `turns.py`.
+"""
+
+import argparse
+import json
+from collections.abc import Callable
+from functools import partial
+from typing import get_args
+
+from bench.ecmp import seeing, steering, turns
+from bench.lab import side_by_side
+
+PARTS = ("seeing", "steering", "timing", "troubles")
+WORST_OF = ("jitter", "overload", "heedless", "clock")
+
+Figures = dict[str, float]
+
+
+def runs_for(parts: list[str], seed: int, loops: int) -> dict[str, Callable[[], Figures]]:
+    runs: dict[str, Callable[[], Figures]] = {}
+    if "seeing" in parts:
+        runs["seeing"] = partial(seeing.run, seed)
+    if "steering" in parts:
+        runs["hashed"] = partial(steering.run, "hashed", seed, loops)
+        runs["probed"] = partial(steering.run, "probed", seed, loops)
+    for trouble in get_args(turns.Trouble):
+        if ("timing" if trouble == "none" else "troubles") in parts:
+            runs[trouble] = partial(turns.run, trouble, seed, loops)
+    return runs
+
+
+def headlines(results: dict[str, Figures]) -> Figures:
+    figures = dict(results.get("seeing", {}))
+    if "probed" in results:
+        figures["steered_gain"] = results["hashed"]["mean"] / results["probed"]["mean"]
+    if "none" in results:
+        figures["timed_gain"] = results["none"]["gain"]
+    if "ungated" in results:
+        figures["worst_gain"] = min(results[trouble]["gain"] for trouble in WORST_OF)
+        figures["ungated_gain"] = results["ungated"]["gain"]
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--loops", type=int, default=150, help="of the slowest job, in each half")
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS)
+    options = parser.parse_args()
+    runs = runs_for(options.parts, options.seed, options.loops)
+    results = dict(zip(runs, side_by_side(*runs.values()), strict=True))
+    for name, figures in results.items():
+        print(f"{name:9}", *(f"{key} {value:.3f}" for key, value in figures.items()))
+    rounded = {key: round(value, 4) for key, value in headlines(results).items()}
+    print(json.dumps({"seed": options.seed} | rounded))
+
+
+if __name__ == "__main__":
+    main()
