@@ -76,4 +76,5 @@ with 24 seeds each at stride 64:
 
 No reading is better than ours. Their 83.5 is just above our luckiest seeds, so it may be one good
 run; we could not tell. The lesson is that the seed moves best-fit by 3 points, and one run proves
-little.
+little. (The third reading did matter on a real log, and is now the one in use: see
+[baselines and the limit](baselines-and-the-limit.md).)

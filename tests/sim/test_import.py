@@ -78,6 +78,12 @@ def test_a_period_begins_with_what_was_left_of_earlier_jobs(tmp_path: Path) -> N
     assert "1 job had to be rounded up" in notes["sizes"]
 
 
+def test_the_last_days_of_a_log_are_taken_unless_others_are_asked_for(tmp_path: Path) -> None:
+    rows = "".join(f"{day * DAY_S},60,{size}\n" for day, size in [(0, 1), (90, 2), (100, 3)])
+    log = read_log(written(tmp_path / "log.csv", f"submit_s,run_s,gpus\n{rows}"))
+    assert [job.accelerators for job in import_log(log, Assumptions()).workload.jobs] == [2, 3]
+
+
 def test_an_import_sizes_a_cluster_for_the_load_and_says_what_it_assumed(
     tmp_path: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:

@@ -30,7 +30,10 @@ def import_(
     column: Annotated[
         list[str] | None, _option(_LOG, "FIELD=HEADER: a CSV's own name for a column. Repeat it.")
     ] = None,
-    from_day: Annotated[float, _option(_LOG, "Counted from its first job.", 0)] = _USUAL.from_day,
+    from_day: Annotated[
+        float | None,
+        _option(_LOG, "Counted from its first job. Left out, its last days are taken.", 0),
+    ] = None,
     days: Annotated[float, _option(_LOG, "How many to take.", 0, 3650)] = _USUAL.days,
     scale: Annotated[
         float, _option(_LOG, "Accelerators for each one, or each processor, in it.", 1e-6, 1e6)

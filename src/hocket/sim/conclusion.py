@@ -23,7 +23,7 @@ TERMS = {
 POLICIES: dict[SimulatedPolicy, str] = {
     "hocket": "places jobs, times their bursts, and stops those that can checkpoint when it pays",
     "hocket-no-stops": "Hocket, if no job could checkpoint",
-    "hocket-untimed": "Hocket without timing, which needs no change to training code",
+    "hocket-untimed": "Hocket, if it could place jobs but never time their bursts",
     "cassini": "the paper that Hocket starts from",
     "switches": "a tuned Slurm: a job waits up to 4 hours for the fewest racks that can hold it",
     "best-fit": "first come, first served with backfill, each job in the tightest rack that fits",

@@ -43,6 +43,7 @@ img { width: 100%; }
 table { border-collapse: collapse; width: 100%; margin: 1rem 0;
         font-variant-numeric: tabular-nums; }
 th, td { padding: .35rem .6rem; text-align: right; border-bottom: 1px solid #ddd; }
+td { white-space: nowrap; }
 th:first-child, td:first-child { text-align: left; }
 """
 

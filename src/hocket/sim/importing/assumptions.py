@@ -6,7 +6,7 @@ from hocket.model.cluster import Cluster, Routing
 
 
 class Assumptions(Struct, frozen=True):
-    from_day: float = 0.0  # counted from the log's first submission
+    from_day: float | None = None  # counted from the log's first submission; none: its last days
     days: float = 14.0  # at most; the first seventh is not measured
     scale: float = 1.0  # accelerators for each that the log counts
     time_limits: bool = True  # false: leave out those that the log has

@@ -31,7 +31,9 @@ class Imported(NamedTuple):
 def import_log(log: Log, assumed: Assumptions) -> Imported:
     width = assumed.cluster.accelerators_per_server if assumed.cluster else USUAL_WIDTH
     scale = assumed.scale * (width if log.unit == "server" else 1)
-    logged, to_s = _period(log.jobs, assumed)
+    latest_day = max(0.0, (log.jobs[-1].submit_s - log.jobs[0].submit_s) / DAY_S - assumed.days)
+    from_day = latest_day if assumed.from_day is None else assumed.from_day
+    logged, to_s = _period(log.jobs, from_day, assumed.days)
     sized = [job._replace(accelerators=_size(job.accelerators * scale, width)) for job in logged]
     rounded = sum(
         a.accelerators != b.accelerators * scale for a, b in zip(sized, logged, strict=True)
@@ -47,7 +49,7 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     workload = Workload(cluster, tuple(jobs), to_s * WARM_UP_SHARE, to_s)
     left_out = log.skipped + Counter({"larger than the cluster": len(sized) - len(fitting)})
     notes = {
-        "jobs": _jobs_note(workload, assumed),
+        "jobs": _jobs_note(workload, from_day),
         "left out": ", ".join(f"{number:,} {why}" for why, number in left_out.items()),
         "sizes": f"each {log.unit} in the log is taken as {scale:g} of the accelerators, {width} to"
         f" a server; {count(rounded, 'job')} had to be rounded up",
@@ -57,10 +59,12 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     return Imported(workload, {subject: note for subject, note in notes.items() if note})
 
 
-def _period(jobs: Sequence[LoggedJob], assumed: Assumptions) -> tuple[list[LoggedJob], float]:
+def _period(
+    jobs: Sequence[LoggedJob], from_day: float, days: float
+) -> tuple[list[LoggedJob], float]:
     """Its jobs and its length. Earlier jobs that had not ended arrive at 0, with what was left."""
-    begin_s = jobs[0].submit_s + assumed.from_day * DAY_S
-    length_s = min(assumed.days * DAY_S, jobs[-1].submit_s - begin_s)
+    begin_s = jobs[0].submit_s + from_day * DAY_S
+    length_s = min(days * DAY_S, jobs[-1].submit_s - begin_s)
     chosen = []
     for job in jobs:
         left_s = min(job.run_s, job.submit_s + (job.wait_s or 0) + job.run_s - begin_s)
@@ -69,8 +73,8 @@ def _period(jobs: Sequence[LoggedJob], assumed: Assumptions) -> tuple[list[Logge
             submit_s = max(0.0, job.submit_s - begin_s)
             chosen.append(job._replace(submit_s=submit_s, run_s=left_s, time_limit_s=limit_s))
     if length_s <= 0 or not chosen:
-        days = (jobs[-1].submit_s - jobs[0].submit_s) / DAY_S
-        raise HocketError(f"no job arrives in that period; the log spans {days:.1f} days")
+        span = (jobs[-1].submit_s - jobs[0].submit_s) / DAY_S
+        raise HocketError(f"no job arrives in that period; the log spans {span:.1f} days")
     return chosen, length_s
 
 
@@ -140,11 +144,11 @@ def _with_traffic(
         )
 
 
-def _jobs_note(workload: Workload, assumed: Assumptions) -> str:
+def _jobs_note(workload: Workload, from_day: float) -> str:
     limited = sum(job.time_limit_s is not None for job in workload.jobs)
     return (
-        f"{len(workload.jobs):,} from day {assumed.from_day:g} of the log to day"
-        f" {assumed.from_day + workload.to_s / DAY_S:.4g}, {limited:,} with a time limit. Their run"
+        f"{len(workload.jobs):,} from day {from_day:.1f} of the log to day"
+        f" {from_day + workload.to_s / DAY_S:.1f}, {limited:,} with a time limit. Their run"
         " times are taken as those on a network that holds nothing back"
     )
 
