@@ -68,7 +68,10 @@ def test_every_command_and_option_that_is_named_exists(document: Path) -> None:
         while words and isinstance(command, TyperGroup) and not words[0].startswith("-"):
             assert words[0] in command.commands, f"hocket {line}"
             command = command.commands[words.pop(0)]
-        known = {"--help", *(name for each in command.params for name in each.opts)}
+        known = {
+            "--help",
+            *(name for each in command.params for name in each.opts + each.secondary_opts),
+        }
         named = {word.partition("=")[0] for word in words if word.startswith("--")}
         assert named <= known, f"hocket {line}"
 
