@@ -4,13 +4,15 @@
     torchrun --nproc-per-node 2 examples/train.py                 # under torchrun
     hocket submit --accelerators 16 -- python examples/train.py   # under Hocket
 
-It runs on processors alone, and downloads nothing. The one line for Hocket is `take_turns`.
+It runs on processors alone, and downloads nothing. The one line for Hocket is `take_turns`. With
+`--checkpoint FILE` it also saves when it is signalled, so it can be submitted as `--stoppable`.
 """
 
 import argparse
 import os
 import time
 from contextlib import nullcontext
+from pathlib import Path
 from pydoc_data.topics import topics
 
 import torch
@@ -18,6 +20,7 @@ from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from hocket.gate.pytorch import take_turns
+from hocket.gate.pytorch_saving import save_signal
 
 LETTERS = 128
 CONTEXT = 16
@@ -36,7 +39,22 @@ def build_model(width: int) -> nn.Module:
     )
 
 
-def train(steps: int, batch: int, accumulate: int, width: int) -> None:
+def save(file: Path, step: int, model: nn.Module, optimizer: torch.optim.Optimizer) -> None:
+    """By way of a draft, so that a kill leaves the last checkpoint whole."""
+    if distributed.get_rank() == 0:
+        torch.save((step, model.state_dict(), optimizer.state_dict()), draft := f"{file}.new")
+        Path(draft).replace(file)
+        print(f"saved at step {step}")
+
+
+def load(file: Path, model: nn.Module, optimizer: torch.optim.Optimizer) -> int:
+    step, weights, moments = torch.load(file)
+    model.load_state_dict(weights)
+    optimizer.load_state_dict(moments)
+    return int(step)
+
+
+def train(steps: int, batch: int, accumulate: int, width: int, checkpoint: Path | None) -> None:
     text = torch.tensor(list("".join(topics.values()).encode("ascii", "replace")))
     windows = text.unfold(0, CONTEXT + 1, 1)
     torch.manual_seed(distributed.get_rank())
@@ -44,8 +62,11 @@ def train(steps: int, batch: int, accumulate: int, width: int) -> None:
     model = take_turns(DistributedDataParallel(build_model(width)))
 
     optimizer = torch.optim.Adam(model.parameters(), lr=2e-3)
-    for step in range(1, steps + 1):
+    time_to_save = save_signal() if checkpoint else bool
+    done = load(checkpoint, model, optimizer) if checkpoint and checkpoint.exists() else 0
+    for step in range(done + 1, steps + 1):
         began_s = time.perf_counter()
+        torch.manual_seed(step * distributed.get_world_size() + distributed.get_rank())
         for part in range(1, accumulate + 1):
             with nullcontext() if part == accumulate else model.no_sync():
                 sample = windows[torch.randint(len(windows), (batch,))]
@@ -56,6 +77,9 @@ def train(steps: int, batch: int, accumulate: int, width: int) -> None:
         if distributed.get_rank() == 0:
             step_ms = (time.perf_counter() - began_s) * 1000
             print(f"step {step} loss {loss.item():.6f} ms {step_ms:.1f}")
+        if checkpoint and (time_to_save() or step == steps):
+            save(checkpoint, step, model, optimizer)
+            break
 
 
 def main() -> None:
@@ -64,12 +88,13 @@ def main() -> None:
     parser.add_argument("--batch", type=int, default=512, help="samples in each backward pass")
     parser.add_argument("--accumulate", type=int, default=8, help="backward passes in each step")
     parser.add_argument("--width", type=int, default=576, help="of the hidden layers")
+    parser.add_argument("--checkpoint", type=Path, help="save here when signalled, and resume")
     options = parser.parse_args()
     if "RANK" in os.environ:
         distributed.init_process_group("gloo")
     else:
         distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
-    train(options.steps, options.batch, options.accumulate, options.width)
+    train(options.steps, options.batch, options.accumulate, options.width, options.checkpoint)
     distributed.destroy_process_group()
 
 

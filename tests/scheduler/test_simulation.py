@@ -9,7 +9,7 @@ from hocket.model.messages import Exit, Status
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler import log
-from hocket.scheduler.core import commands, lifecycle, machine, presence
+from hocket.scheduler.core import applier, commands, lifecycle, machine, presence
 from hocket.scheduler.core.records import Rank, Server
 from hocket.scheduler.core.state import State
 from hocket.scheduler.planner_host import PlannerHost
@@ -23,6 +23,11 @@ from tests.scheduler.simulation.world import CLUSTER, World, simulate
 @pytest.mark.parametrize("seed", [*range(30), 136])
 def test_promises_hold(seed: int) -> None:
     assert simulate(seed).counts["ranks"] > 0
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_promises_hold_while_jobs_are_stopped(seed: int) -> None:
+    assert simulate(seed, stops=True).counts["stops"] > 0
 
 
 def test_a_seed_replays_its_run() -> None:
@@ -160,3 +165,21 @@ def test_a_planted_bug_is_caught(
     with pytest.raises(AssertionError, match=promise):
         for seed in range(200):
             simulate(seed)
+
+
+def stop_any_job(patch: pytest.MonkeyPatch) -> None:
+    patch.setattr(applier, "_objection_to_stop", lambda state, job: None)
+
+
+def believe_exit_codes(patch: pytest.MonkeyPatch) -> None:
+    patch.setattr(Exit, "is_success", property(lambda end: end.code == 0))
+
+
+@pytest.mark.parametrize("plant", [stop_any_job, believe_exit_codes])
+def test_a_planted_bug_in_stops_is_caught(
+    plant: Callable[[pytest.MonkeyPatch], None], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    plant(monkeypatch)
+    with pytest.raises(AssertionError, match="P13"):
+        for seed in range(200):
+            simulate(seed, stops=True)

@@ -26,6 +26,7 @@ def job_variables(launch: Launch) -> dict[str, str]:
         "HOCKET_JOB": launch.job,
         "HOCKET_KEY": launch.key,
         "HOCKET_ATTEMPT": launch.attempt,
+        "HOCKET_SIGNAL": launch.spec.warning_signal,
         "HOCKET_SLOTS": slots,
         "HOCKET_SERVER": launch.peers[launch.rank].server,
         "HOCKET_SERVERS": ",".join(str(peer.server) for peer in launch.peers),

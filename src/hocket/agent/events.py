@@ -89,6 +89,7 @@ class ApplyPlan(Struct, frozen=True):
 class StopRank(Struct, frozen=True):
     rank: RankId
     why: str
+    save: bool = False  # give it time to write a checkpoint
 
 
 class ForgetRank(Struct, frozen=True):

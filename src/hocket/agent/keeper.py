@@ -15,9 +15,10 @@ It holds all that an agent needs in open files, which a later agent opens again 
 
 Until it forks it also has TABLE, the launch table, and perhaps TMPFS, the job's own /dev/shm.
 
-Its one command is STOP: warn the job, wait, then kill what is left. SIGTERM, which a shutdown
-sends, does the same, but the job then counts as lost however well it exits, and the keeper
-does not linger. It imports the standard library only, to start quickly and stay small.
+It has two commands. STOP: warn the job, wait, then kill what is left. SAVE: the same with time to
+write a checkpoint, and the outcome says that the job was signalled. SIGTERM, which a shutdown
+sends, is like STOP, but the job then counts as lost however well it exits, and the keeper does not
+linger. It imports the standard library only, to start quickly and stay small.
 """
 
 import json
@@ -28,7 +29,7 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn, TypedDict
+from typing import NoReturn, NotRequired, TypedDict
 
 from hocket.agent.cgroups import Cgroup
 from hocket.agent.launch_table import Entry, write_entry
@@ -39,7 +40,8 @@ from hocket.site.kinship import adopt_orphans
 
 RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS = range(6)
 STOP = signal.SIGUSR1
-SIGNALS = (signal.SIGCHLD, STOP, signal.SIGTERM)  # blocked from birth, and waited for
+SAVE = signal.SIGUSR2
+SIGNALS = (signal.SIGCHLD, STOP, SAVE, signal.SIGTERM)  # blocked from birth, and waited for
 
 _LOOK_AGAIN_S = 0.1  # no signal announces a new orphan
 _FLUSH_S = 5.0
@@ -72,12 +74,14 @@ class Orders(TypedDict):
     time_limit_s: float | None
     warning_signal: int
     grace_s: float
+    save_limit_s: float | None  # none: the job is not stoppable
 
 
 class Outcome(TypedDict):
     cause: str
     code: int | None
     detail: str
+    save: NotRequired[str]
 
 
 def entry_of(orders: Orders, mark: int) -> Entry:
@@ -103,11 +107,13 @@ class Keeper:
         copier = threading.Thread(target=copy_to_log, args=arguments, daemon=True)
         copier.start()
         _ring()
-        self._wait()
-        self._warn()
+        save = self._let_save() if self._wait() else None
+        if save is None:
+            self._warn()
         self._kill()
         copier.join(_FLUSH_S)
-        return self._failure or Outcome(cause="exited", code=0, detail="")
+        outcome = self._failure or Outcome(cause="exited", code=0, detail="")
+        return outcome if save is None else {**outcome, "save": save}
 
     def _start(self, output: int) -> None:
         for variables in self._orders["processes"]:
@@ -115,29 +121,55 @@ class Keeper:
                 _become_job(self._orders, variables, output, self._complain)
             self._running[pid] = variables["RANK"]
 
-    def _wait(self) -> None:
-        """Until the processes have all ended, or one has failed, or it is time to stop."""
+    def _wait(self) -> bool:
+        """Until the processes have all ended, or one has failed, or it is time to stop.
+
+        True if the job is to save a checkpoint.
+        """
         limit_s = self._orders["time_limit_s"] or _FOREVER_S
         deadline_s = time.monotonic() + limit_s
         while self._reap() and self._running and not self._failure:
             if (left_s := deadline_s - time.monotonic()) <= 0:
                 detail = f"it reached its time limit of {limit_s:g} s"
                 self._failure = Outcome(cause="time_limit", code=None, detail=detail)
-            elif (caught := signal.sigtimedwait(SIGNALS, left_s)) and caught.si_signo == STOP:
-                return
-            elif caught and caught.si_signo == signal.SIGTERM:
+                return self._orders["save_limit_s"] is not None
+            caught = _await_signal(left_s)
+            if caught == STOP:
+                break
+            if caught == SAVE:
+                return self._reap() and bool(self._running) and not self._failure
+            if caught == signal.SIGTERM:
                 detail = "its keeper got SIGTERM, as in a shutdown"
                 self._failure = Outcome(cause="lost", code=None, detail=detail)
+        return False
+
+    def _let_save(self) -> str:
+        """Signals our children and not theirs, since PyTorch fails when its data loaders die.
+
+        A shell that dies of the signal leaves its children to us, and they get theirs in turn.
+        """
+        deadline_s = time.monotonic() + (self._orders["save_limit_s"] or 0)
+        warned: set[int] = set()
+        while self._reap():
+            if time.monotonic() >= deadline_s:
+                return "too_late"
+            warned |= self._signal_all(_children() - warned)
+            if _await_signal(_LOOK_AGAIN_S) in (STOP, signal.SIGTERM):
+                deadline_s = min(deadline_s, time.monotonic() + self._orders["grace_s"])
+        return "in_time"
 
     def _warn(self) -> None:
         deadline_s = time.monotonic() + self._orders["grace_s"]
         warned: set[int] = set()
         while self._reap() and time.monotonic() < deadline_s:
-            for target in signal_targets() - warned:
-                _signal(target, self._orders["warning_signal"])
-                _signal(target, signal.SIGCONT)
-                warned.add(target)
+            warned |= self._signal_all(signal_targets() - warned)
             signal.sigtimedwait([signal.SIGCHLD], _LOOK_AGAIN_S)
+
+    def _signal_all(self, targets: set[int]) -> set[int]:
+        for target in targets:
+            _signal(target, self._orders["warning_signal"])
+            _signal(target, signal.SIGCONT)
+        return targets
 
     def _kill(self) -> None:
         while self._reap() or (self._cgroup and not self._cgroup.is_empty()):
@@ -203,6 +235,11 @@ def _become_job(orders: Orders, variables: dict[str, str], output: int, complain
         os.write(2, b"hocket: " + complaint)
     finally:
         os._exit(_CANNOT_RUN)
+
+
+def _await_signal(limit_s: float) -> int | None:
+    caught = signal.sigtimedwait(SIGNALS, limit_s)
+    return caught.si_signo if caught else None
 
 
 def _ring() -> None:

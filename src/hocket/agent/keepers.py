@@ -79,9 +79,10 @@ def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
     return json.loads(orders), make_exit(**json.loads(outcomes[0])) if outcomes else None
 
 
-def make_exit(cause: str, detail: str, code: int | None = None) -> Exit:
+def make_exit(cause: str, detail: str, code: int | None = None, save: str | None = None) -> Exit:
     """With the detail cut down to what the protocol carries."""
-    return msgspec.convert({"cause": cause, "code": code, "detail": as_line(detail)}, Exit)
+    fields = {"cause": cause, "code": code, "detail": as_line(detail), "save": save}
+    return msgspec.convert(fields, Exit)
 
 
 def spawn_keeper(

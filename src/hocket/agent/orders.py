@@ -78,4 +78,5 @@ class Host:
             time_limit_s=spec.time_limit_s,
             warning_signal=signal.Signals[spec.warning_signal].value,
             grace_s=spec.grace_s,
+            save_limit_s=spec.save_limit_s if spec.stoppable else None,
         )

@@ -30,7 +30,7 @@ from hocket.agent.events import (
     Unaccounted,
 )
 from hocket.agent.inventory import take_inventory, unaccounted_for
-from hocket.agent.keeper import STOP
+from hocket.agent.keeper import SAVE, STOP
 from hocket.agent.keepers import KeeperHandle, end_processes, make_exit, spawn_keeper
 from hocket.agent.launch_table import Entry
 from hocket.agent.logs import read_log
@@ -105,10 +105,10 @@ class ProcessRunner:
                 rank = self._ranks[RankId(launch.job, launch.attempt)]
                 self._apply_plan(rank, launch)
                 log.info("Gave %s version %d of its plan.", rank.name, launch.version)
-            case StopRank(name, why):
+            case StopRank(name, why, save):
                 log.info("Stopping %s, because %s.", name, why)
                 if keeper := self._ranks[name].keeper:  # else it is being killed already
-                    keeper.send(STOP)
+                    keeper.send(SAVE if save else STOP)
                     keeper.send(signal.SIGCONT)
             case ForgetRank(name) if name in self._ranks:
                 self._host.table.forget(self._ranks[name].entry)

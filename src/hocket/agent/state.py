@@ -63,6 +63,7 @@ class _Rank:
     planned: bool = True  # false until this boot has applied a plan to it
     stopping: bool = False
     stalled_s: float = 0.0
+    saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
 
 
 class AgentState:
@@ -232,9 +233,10 @@ class AgentState:
             rank.version, rank.planned = launch.version, True
             yield ApplyPlan(launch)
         unwanted = launch.stop if launch else not spared
-        if unwanted and not rank.stopping:
-            rank.stopping = True
-            yield StopRank(name, "the scheduler says so" if launch else "it is a stray")
+        save = bool(launch and launch.save)
+        if unwanted and (not rank.stopping or (rank.saving and not save)):
+            rank.stopping, rank.saving = True, save
+            yield StopRank(name, "the scheduler says so" if launch else "it is a stray", save)
 
     def _has_room_for(self, launch: Launch) -> bool:
         return all(

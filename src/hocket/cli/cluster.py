@@ -51,14 +51,14 @@ def servers(
 
 
 def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Show accelerator-hours used, those lost to the network, and tenants' limits."""
+    """Show accelerator-hours used, those lost to the network and to stops, and tenants' limits."""
     with Client.for_site(site) as client:
         used = client.usage()
     if as_json:
         print_json(used)
         return
     print_table(
-        ["tenant", "user", "accelerator-hours", "lost-to-network", "in-use"],
+        ["tenant", "user", "accelerator-hours", "lost-to-network", "stops", "saving", "in-use"],
         [
             [
                 row.tenant,
@@ -66,6 +66,8 @@ def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
                 f"{row.accelerator_hours:,.2f}",
                 f"{row.lost_accelerator_hours:,.2f} "
                 f"({words.percent(row.lost_accelerator_hours / (row.accelerator_hours or 1))})",
+                row.stops,
+                f"{row.stop_accelerator_hours:,.2f}",
                 row.held_accelerators,
             ]
             for row in used.rows
@@ -139,6 +141,7 @@ def _summary(view: ClusterView) -> dict[str, object]:
         "Network": f"{words.count(len(view.racks), 'rack')}, {words.count(view.spines, 'spine')}, "
         f"{view.routing} routing",
         "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",
+        "Stops": f"allowed after {words.duration(view.min_run_s)}" if view.stops else "off",
         "Epoch": str(view.epoch),
     }
 

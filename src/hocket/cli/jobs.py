@@ -68,7 +68,7 @@ def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None
     if as_json:
         print_json(detail)
         return
-    print_fields(_job_fields(detail) | _loop_fields(detail))
+    print_fields(_job_fields(detail) | _loop_fields(detail) | _stop_fields(detail))
     typer.secho("\nHistory", bold=True)
     for event in detail.history:
         moment = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(event.at_s))
@@ -196,6 +196,14 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Time limit": spec.time_limit_s and words.duration(spec.time_limit_s),
         "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),
         "Silent": words.listing(silent),
+    }
+
+
+def _stop_fields(job: JobDetail) -> dict[str, object]:
+    limit = words.duration(job.spec.save_limit_s)
+    return {
+        "Stoppable": job.spec.stoppable and f"on {job.spec.warning_signal}, with {limit} to save",
+        **{f"Stop {stop.number}": f"because {stop.reason}. {stop.cost}" for stop in job.stops},
     }
 
 

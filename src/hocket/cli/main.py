@@ -28,6 +28,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "server",
             "link",
             "timing",
+            "stops",
             "quota",
             "priority-limit",
             "members",

@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import typer
 from typer import Argument, Option
 
-from hocket.cli.options import JobIds, SiteFolder, host_names, link_name
+from hocket.cli.options import JobIds, SiteFolder, duration_s, host_names, link_name
 from hocket.cli.output import AsJson, print_json
 from hocket.client import Client
 from hocket.model import api, routes, words
@@ -24,14 +24,22 @@ link = typer.Typer(help="Mark a link as down, degraded or up, so that jobs are p
 
 
 def drain(
-    servers: Servers, reason: Reason = "", site: SiteFolder = None, as_json: AsJson = False
+    servers: Servers,
+    reason: Reason = "",
+    move: Annotated[
+        bool, Option("--move", help="Have stoppable jobs save, and run again elsewhere.")
+    ] = False,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
 ) -> None:
-    """Place no more jobs on servers. The jobs there run on to their end."""
+    """Place no more jobs on servers. The jobs there run on to their end, unless they are moved."""
     _change(site, as_json, routes.DRAIN, api.Reason(reason), server=host_names(*servers))
+    if move:
+        _change(site, as_json, routes.MOVE_JOBS, api.Input(), server=host_names(*servers))
 
 
 def undrain(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Place jobs on servers again."""
+    """Place jobs on servers again, also on those that were set aside for failing jobs."""
     _change(site, as_json, routes.UNDRAIN, api.Input(), server=host_names(*servers))
 
 
@@ -109,6 +117,20 @@ def timing(
     """Switch the taking of turns on or off, for one job or for the cluster."""
     with Client.for_site(site) as client:
         _report(client.set_timing(switch == "on", job), as_json)
+
+
+def stops(
+    switch: Annotated[Literal["on", "off"], Argument(metavar="on|off")],
+    min_run: Annotated[
+        float | None,
+        Option(parser=duration_s, metavar="DURATION", help="Spare younger jobs. At first 30m."),
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Let the planner move jobs that were submitted as stoppable, or forbid it."""
+    with Client.for_site(site) as client:
+        _report(client.call(routes.STOPS, api.StopSettings(switch == "on", min_run)), as_json)
 
 
 def quota(

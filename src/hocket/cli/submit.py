@@ -75,6 +75,10 @@ def submit(
         str | None, _option(STOP, "The warning before a stop: TERM, INT, HUP, USR1 or USR2.")
     ] = None,
     grace: Annotated[float | None, _duration("From the warning to SIGKILL.")] = None,
+    stoppable: Annotated[
+        bool, _option(STOP, "It saves and exits on its signal, so it may be moved.", "--stoppable")
+    ] = False,
+    save_limit: Annotated[float | None, _duration("How long that may take. By default 5m.")] = None,
     recipe: Annotated[
         str | None, _option(TRAFFIC, "A name for your jobs that run alike. By default, by command.")
     ] = None,
@@ -108,6 +112,8 @@ def submit(
         hung_after_s=hung_after,
         warning_signal=signal and "SIG" + signal.upper().removeprefix("SIG"),
         grace_s=grace,
+        stoppable=stoppable or None,
+        save_limit_s=save_limit,
         recipe=recipe,
         pattern=pattern,
         stages=stages,

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from hocket.model import words
 from hocket.model.cluster import Routing
 from hocket.model.job import Outflows, Pattern, Profile, Report
 from hocket.model.messages import MAX_LOG_CHUNK_BYTES
@@ -95,6 +96,13 @@ class Reason(Input, frozen=True):
     reason: Line = ""
 
 
+class StopSettings(Input, frozen=True):
+    """Whether the planner may stop jobs that allow it. What is left out stays as it is."""
+
+    on: bool | None = None
+    min_run_s: Annotated[float, Meta(ge=0, le=366 * 86_400)] | None = None  # since their start
+
+
 class NewServer(Input, frozen=True):
     name: Name
     rack: Index  # the number after the last makes a new rack
@@ -174,6 +182,41 @@ class JobEvent(Struct, frozen=True, gc=False):
     what: str
 
 
+StopOutcome = Literal[  # from the best to the worst
+    "finished",  # it ended well before the signal reached it
+    "saved",  # it left in time
+    "lost",  # a server failed meanwhile
+    "killed",  # it did not leave in time
+]
+
+
+class JobStop(Struct, frozen=True, gc=False):
+    """One time that a job was told to save a checkpoint and go back to the queue."""
+
+    number: int  # from 1
+    attempt: int
+    at_s: float
+    reason: str
+    outcome: StopOutcome = "finished"  # so far, until it has left
+    took_s: float | None = None  # from the order until it had left; none: it has not yet
+    accelerator_s: float = 0.0  # what it held for that long
+    waited_s: float | None = None  # from then until it was placed again
+
+    @property
+    def cost(self) -> str:
+        """How it went, as a sentence without its full stop."""
+        if self.took_s is None:
+            return "It has not left yet"
+        if self.outcome == "finished":
+            return "It had finished before the signal came"
+        left = {"saved": "left", "lost": "lost a server, and was gone", "killed": "was killed"}
+        cost = f"{self.accelerator_s / 3600:,.2f} accelerator-hours"
+        text = f"It {left[self.outcome]} after {words.duration(self.took_s)} ({cost})"
+        if self.waited_s is None:
+            return text
+        return f"{text}, and waited {words.duration(self.waited_s)} to be placed again"
+
+
 class RankView(Struct, frozen=True):
     server: int
     server_name: str
@@ -202,6 +245,9 @@ class JobDetail(JobSummary, frozen=True):
     restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
     recipe: str = ""  # its user's jobs with this recipe are expected to run and send alike
     straggler: Straggler | None = None
+    stops: tuple[JobStop, ...] = ()  # the latest few, oldest first
+    backoff_s: float = 0.0  # how much longer it waits before its restart
+    avoids: tuple[str, ...] = ()  # servers on which it, or its user's other jobs, just failed
 
 
 class SharedLink(Struct, frozen=True):
@@ -354,6 +400,8 @@ class ClusterView(Struct, frozen=True):
     racks_confirmed: int = 0  # pairs of servers of which probes and the cluster file agree
     rack_mismatches: list[RackMismatch] = []  # a few
     hung_jobs: int = 0  # of those that are running
+    stops: bool = True  # the planner may stop jobs that allow it
+    min_run_s: float = 0.0  # but not within this of their start
 
 
 class UsageRow(Struct, frozen=True):
@@ -362,6 +410,8 @@ class UsageRow(Struct, frozen=True):
     accelerator_hours: float
     lost_accelerator_hours: float  # to collisions and holds
     held_accelerators: int  # just now
+    stops: int = 0  # for a checkpoint
+    stop_accelerator_hours: float = 0.0  # spent saving
 
 
 class Usage(Struct, frozen=True):

@@ -74,6 +74,7 @@ class Launch(Struct, frozen=True, gc=False):
     stop: bool = False  # end it; if it has not started, report it as unstarted
     spines: int = 0  # that probes may tell apart; 0 where they would add nothing
     steered: bool = False  # the plan's pins are for the agent to carry out, by source ports
+    save: bool = False  # with `stop`: give it the spec's `save_limit_s` to write a checkpoint
 
 
 class Desired(Struct, frozen=True, tag=True, gc=False):
@@ -127,6 +128,11 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     ]
     code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N
     detail: Line = ""
+    save: Literal["in_time", "too_late"] | None = None  # how it left, if it was signalled to save
+
+    @property
+    def is_success(self) -> bool:
+        return (self.cause, self.code, self.save) == ("exited", 0, None)
 
 
 class RankStatus(Struct, frozen=True, omit_defaults=True, gc=False):

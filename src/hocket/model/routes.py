@@ -71,10 +71,12 @@ RELEASE = _for_operators("POST", "/v1/jobs/{job}/release", api.Input, "Queue a h
 ADD_SERVER = _for_operators("POST", "/v1/servers", api.NewServer, "Add a server")
 REMOVE_SERVER = _for_operators("DELETE", "/v1/servers/{server}", api.Input, "Remove a server")
 DRAIN = _for_operators("POST", "/v1/servers/{server}/drain", api.Reason, "Place nothing more here")
+MOVE_JOBS = _for_operators("POST", "/v1/servers/{server}/move", api.Input, "Move stoppable jobs")
 UNDRAIN = _for_operators("POST", "/v1/servers/{server}/undrain", api.Input, "Place jobs here again")
 FENCE = _for_operators("POST", "/v1/servers/{server}/fence", api.Reason, "Vouch that it is off")
 SET_LINK = _for_operators("PUT", "/v1/links/{link}", api.LinkCapacity, "Set a link's capacity")
 TIMING = _for_operators("PUT", "/v1/timing", api.Switch, "Switch timing for the whole cluster")
+STOPS = _for_operators("PUT", "/v1/stops", api.StopSettings, "Set when the planner may stop jobs")
 SET_QUOTA = _for_operators("PUT", "/v1/quotas/{tenant}", api.Quota, "Set a tenant's quota")
 SET_PRIORITY_LIMIT = _for_operators(
     "PUT", "/v1/priority-limits/{tenant}", api.PriorityLimit, "Set a tenant's highest priority"

@@ -64,6 +64,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     warning_signal: WarningSignal = "SIGTERM"
     grace_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0
     recipe: Name | None = None  # shared by jobs that run alike; none: judged from the command
+    stoppable: bool = False  # on `warning_signal` it saves and exits, so Hocket may move it
+    save_limit_s: Annotated[float, Meta(ge=0, le=3600)] = 300.0  # how long that may take
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):

@@ -20,6 +20,7 @@ from hocket.model.planning import Decision, Explanation, Fact, JobMeasured, Repl
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Decided
+from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.explanations import Explanations
@@ -58,6 +59,7 @@ class Planning:
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
         self._facts: list[Fact] = []
+        self._new_requests: list[str] = []
         self._measured: dict[str, Measurement] = {}
         self._explanations = Explanations()
         self._wake = asyncio.Event()
@@ -65,8 +67,9 @@ class Planning:
     def changed(self, changes: Changes | None) -> None:
         if not self._is_current():
             self._wake.set()
-        elif changes and changes.facts:
+        elif changes and (changes.facts or changes.new_requests):
             self._facts += changes.facts
+            self._new_requests += changes.new_requests
             self._wake.set()
 
     def measured(self, job: Job, measurement: Measurement) -> None:
@@ -122,8 +125,8 @@ class Planning:
 
     async def _plan(self) -> None:
         generation = self._mirror.state.ledger.generation
-        facts = [*self._facts, *self._flows.take_news(), *self._take_measurements()]
-        self._facts = []
+        facts = [*self._facts, *self._take_new_requests(), *self._flows.take_news()]
+        facts, self._facts = facts + self._take_measurements(), []
         outcome = await self._play(Round(None, facts, self._clock()))
         await self._commit(generation, outcome.decisions)
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else TICK_S))
@@ -142,6 +145,13 @@ class Planning:
 
     async def _ask_planner(self, job: str) -> Explanation | None:
         return (await self._play(Round(explain=job))).explanation
+
+    def _take_new_requests(self) -> list[Fact]:
+        """Only between rounds is it certain that no start of a queued job is on its way."""
+        names, self._new_requests = self._new_requests, []
+        state = self._mirror.state
+        queued = filter(None, map(state.by_state["queued"].get, names))
+        return [fact for job in queued for fact in reintroduce(job, state.ledger)]
 
     def _take_measurements(self) -> list[Fact]:
         """Only loops run under a job's present plan can tell the planner how that plan is doing."""

@@ -45,6 +45,13 @@ class Driver:
         validate(self.state)
         return changes.results.get(1)
 
+    def wait(self, seconds: float) -> None:
+        """In entries close enough together for the uptime to follow."""
+        end_s = self.now_s + seconds
+        while self.now_s < end_s:
+            self.now_s = min(self.now_s + 100, end_s)
+            self.do()
+
     def refusal(self, command: Command) -> str | None:
         result = self.do(command)
         return result.code if isinstance(result, Problem) else None

@@ -29,6 +29,8 @@ class Checks:
         self.progress: dict[str, tuple[int, int]] = {}  # the furthest that any answer has shown
         self.agents: dict[int, str] = {}  # the incarnation of each that is running
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
+        self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
+        self._completed: set[tuple[str, int, int]] = set()  # ranks that did all their work
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
         self._alive: defaultdict[int, dict[tuple[str, int], Launch]] = defaultdict(dict)
@@ -54,7 +56,12 @@ class Checks:
         for job_id, attempt in attempts.items():
             job = self.truth.jobs[job_id]
             unwell = job.state in ("stopping", "failed", "queued") or job.attempt > attempt
-            excused = job.cancelled or (job_id, attempt) in self._harmed
+            if job.stop_cause == "checkpoint" and job.attempt == attempt:
+                assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
+                self._stopped.add((job_id, attempt))
+            saving = (job_id, attempt) in self._stopped
+            assert not saving or job.state != "failed", "P13: a stop failed a job"
+            excused = job.cancelled or saving or (job_id, attempt) in self._harmed
             assert excused or not unwell, f"P7: a sound job was stopped: {job.reason}"
         for server, launches in self._alive.items():
             held = {(rank.job, rank.attempt) for rank in self.truth.servers[server].ranks}
@@ -75,7 +82,8 @@ class Checks:
         key, attempt = launch.key, launch.attempt
         assert (key, attempt, launch.rank) not in self._started, "P2: a rank started twice"
         self._started[key, attempt, launch.rank] = launch.job
-        assert attempt <= launch.spec.restarts + 1, "P2: a restart that nobody asked for"
+        stops = sum((launch.job, earlier) in self._stopped for earlier in range(attempt))
+        assert attempt <= launch.spec.restarts + stops + 1, "P2: a restart that nobody asked for"
         placement = launch.slots, [peer.server for peer in launch.peers]
         assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
         assert key not in self.refused, "P8: a refused job ran"
@@ -90,6 +98,9 @@ class Checks:
         del self._alive[server][launch.job, launch.attempt]
         if failed:
             self._harmed.add((launch.job, launch.attempt))
+
+    def completed(self, launch: Launch) -> None:
+        self._completed.add((launch.key, launch.attempt, launch.rank))
 
     def planned(self, server: int, launch: Launch) -> None:
         self.counts["plans"] += 1
@@ -129,6 +140,11 @@ class Checks:
             ranks = self.truth.ledger.cluster.servers_for(job.spec.accelerators)
             ran = all((key, job.attempt, rank) in self._started for rank in range(ranks))
             assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
+            done = all((key, job.attempt, rank) in self._completed for rank in range(ranks))
+            assert done or job.state != "succeeded", "P13: a job succeeded with work left to do"
+            failures = sum((job_id, n + 1) not in self._stopped for n in range(job.attempt))
+            assert job.state != "failed" or failures > job.spec.restarts, "P13: a restart was lost"
+        self.counts["stops"] = len(self._stopped)
         assert self.refused.isdisjoint(job.key for job in self.truth.jobs.values()), "P8"
         for state in (*states, loaded(snapshot.encode(self.truth))):
             assert contents(state) == contents(self.truth), "P9: a replica's state differs"

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from hocket.agent import events
 from hocket.agent.events import RankId, Survivor
@@ -16,6 +17,8 @@ from hocket.scheduler.sessions import Session, Sessions
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
+
+KILLED = 137
 
 
 class Link:
@@ -80,6 +83,7 @@ class Link:
 class Process:
     launch: Launch
     version: int
+    saving: bool = False
 
 
 class Host:
@@ -177,6 +181,8 @@ class Host:
                     self.loop.call_later(self._random.uniform(0, 0.3), self._spawn, agent, launch)
                 case events.ApplyPlan(launch):
                     self._apply(launch)
+                case events.StopRank(name, _, save=True):
+                    self._let_save(name)
                 case events.StopRank(name):
                     self.loop.call_later(self._random.expovariate(1.0), self._end, name, 143)
                 case events.ForgetRank(name):
@@ -201,9 +207,20 @@ class Host:
             self._checks.planned(self.number, launch)
             process.version = launch.version
 
+    def _let_save(self, name: RankId) -> None:
+        """It leaves with any code. Now and then it ignores the signal, and is killed."""
+        if process := self.processes.get(name):
+            process.saving = True
+            code = self._random.choice([0, 0, 0, 255, 255, KILLED])
+            self.loop.call_later(self._random.expovariate(1.0), self._end, name, code)
+
     def _end(self, name: RankId, code: int) -> None:
         if process := self.processes.pop(name, None):
             self._checks.exited(self.number, process.launch, failed=code == 1)
             exit_ = Exit("exited", code)
+            if process.saving:
+                exit_ = replace(exit_, save="too_late" if code == KILLED else "in_time")
+            elif code == 0:
+                self._checks.completed(process.launch)
             self.disk[name] = Survivor(name, process.launch.slots, process.version, exit_)
             self._handle(events.RankGone(name, exit_))

@@ -8,7 +8,7 @@ from msgspec import msgpack
 
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Plan, Turns
-from hocket.model.planning import Replan
+from hocket.model.planning import Replan, RoomKept, Stop
 from hocket.scheduler.log import Log
 from hocket.scheduler.peers import FROM_PEER, PeerMessage, Peers
 from hocket.scheduler.planner_host import PlannerHost
@@ -25,6 +25,7 @@ class Network:
     def __init__(self, timeline: Timeline) -> None:
         self.timeline = timeline
         self.unreliability = 0.0
+        self.stop_chance = 0.0  # that a planner tries to stop a job in a round, allowed or not
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
         self.nodes: list[Node] = []
 
@@ -92,4 +93,6 @@ class Node:
                 if timeline.chance(0.1):
                     turns = Turns(500.0, timeline.random.uniform(0, 500), 50.0)
                     decisions.append(Replan(job.id, Plan(turns), None))
+                if self._network.stop_chance and timeline.chance(self._network.stop_chance):
+                    decisions += [Stop(job.id, "placement"), RoomKept(job.id, (0,))]
         return Outcome(decisions, outcome.busy, outcome.explanation)

@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from functools import partial
 from unittest.mock import patch
 
-from hocket.model.api import Acknowledgement
+from hocket.model.api import Acknowledgement, StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.scheduler import compaction
@@ -27,15 +27,17 @@ HEALED_WITHIN_S = 600.0  # for all the queued work to be done
 Undo = Callable[[], object]
 
 
-def simulate(seed: int) -> Checks:
+def simulate(seed: int, stops: bool = False) -> Checks:
     """Raises AssertionError if a promise is broken."""
-    with closing(World(seed)) as world, patch.object(compaction, "LEAST_LOG_BYTES", 100_000):
+    with closing(World(seed, stops)) as world, patch.object(compaction, "LEAST_LOG_BYTES", 100_000):
         world.run()
     return world.checks
 
 
 class World:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, stops: bool = False) -> None:
+        """With `stops`, jobs are of several users, half are stoppable, and planners stop any."""
+        self._stops = stops
         self.timeline = timeline = Timeline(seed)
         self.random = timeline.random
         self.loop = Loop(timeline)
@@ -58,11 +60,17 @@ class World:
             self.loop.call_at(random.uniform(0, FAULTS_S), self._submit, number)
         for _ in range(120):
             self.loop.call_at(random.uniform(0, FAULTS_S), self._ask)
+        if self._stops:
+            self.network.stop_chance = 0.1
+            for _ in range(10):
+                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._allow_stops)
         timeline.run_until(FAULTS_S)
-        self.network.unreliability = self.store.unreliability = 0.0
+        self.network.unreliability = self.store.unreliability = self.network.stop_chance = 0.0
         timeline.run_until(FAULTS_S + 35.0)
         while self.checks.truth.active_bytes and timeline.now_s < FAULTS_S + HEALED_WITHIN_S:
             timeline.run_until(timeline.now_s + 5.0)
+        if self._stops:  # until nothing is set aside
+            timeline.run_until(timeline.now_s + self._set_aside_for_s())
         timeline.run_until(timeline.now_s + 5.0)
         self.checks.at_rest([node.replica.state for node in self.network.nodes if node.replica])
         self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
@@ -90,19 +98,29 @@ class World:
 
         node.deliver(self.network.delay_s(), arrive)
 
+    async def _allow_stops(self, replica: Replica) -> None:
+        await replica.write(commands.SetStops(StopSettings(self.timeline.chance(0.9), 0.0)))
+
+    def _set_aside_for_s(self) -> float:
+        truth = self.checks.truth
+        until_s = max(server.set_aside_until_s for server in truth.servers)
+        return max(0.0, until_s - truth.ledger.uptime_s)
+
     def _submit(self, number: int) -> None:
         random = self.random
         spec = JobSpec(
             command=("sleep", str(random.expovariate(1 / 4))),
             accelerators=random.choice([1, 2, 4, 8, 16, 16, 24, 32]),
             restarts=random.choice([0, 0, 2]),
+            stoppable=self._stops and self.timeline.chance(0.5),
         )
+        user = f"user{number % 3}" if self._stops else "alice"
         key = f"{int(START_S * 1000) + number}.key" if number % 2 else f"plain{number}"
         tries = random.choice([1, 1, 2, 3])
 
         async def submit(replica: Replica) -> None:
             try:
-                result = await replica.write(commands.Submit("alice", key, spec))
+                result = await replica.write(commands.Submit(user, key, spec))
             except Refused as refusal:
                 excuses = "unknown", "unavailable", "store_full"
                 assert refusal.problem.code in excuses, f"P11: refused for good: {refusal}"

@@ -54,13 +54,17 @@ class Gang:
             self._gather(master, size)
 
     def barrier(self) -> None:
+        self.any(False)
+
+    def any(self, flag: bool) -> bool:
+        """A barrier that tells every rank whether any of them raised its flag."""
         if self._master:
-            self._master.sendall(b".")
-            _receive(self._master, 1)
+            self._master.sendall(bytes([flag]))
+            return any(_receive(self._master, 1))
+        flags = [any(_receive(member, 1)) for member in self._members]
         for member in self._members:
-            _receive(member, 1)
-        for member in self._members:
-            member.sendall(b".")
+            member.sendall(bytes([flag or any(flags)]))
+        return flag or any(flags)
 
     def _join(self, master: socket.socket) -> None:
         master.sendall(struct.pack("!IH", self.rank, self.listener.getsockname()[1]))

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import get_args
 
 from hocket.gate import Gate
+from hocket.gate.saving import SaveSignal
 from hocket.lab.emulated import gates
 from hocket.lab.emulated.collective import Collective, ExchangeError, Gang
 from hocket.lab.emulated.record import Exited, Looped, Recorder, Started
@@ -58,6 +59,9 @@ def _parse_options() -> argparse.Namespace:
     add("--clock-error-ms", type=float, default=0.0, help="how far the last server's gate is ahead")
     add("--seed", type=int, help="for the jitter and the first loop's phase")
     add("--record", type=Path, metavar="FOLDER", help="write down the start, loops and exit here")
+    add("--checkpoint", type=Path, metavar="FILE", help="save here when signalled, and resume")
+    add("--save-s", type=float, default=0.0, help="how long writing a checkpoint takes")
+    add("--load-s", type=float, default=0.0, help="how long reading one takes")
     options = parser.parse_args()
     if min(options.iteration_ms, options.gbps) <= 0 or not 0 <= options.comm_fraction <= 1:
         parser.error("the loop and the rate must be above 0, and the burst's share from 0 to 1")
@@ -87,12 +91,14 @@ def _train(options: argparse.Namespace, recorder: Recorder) -> None:
     collective = Collective(
         gang, [(a * stride, b * stride, share) for a, b, share in between_servers], profile
     )
+    time_to_save = SaveSignal(gang.any) if options.checkpoint else None
+    first = _load(options)
     draws = random.Random(gang.seed)
     time.sleep(draws.uniform(0, profile.iteration_ms) / 1000)
     on_last_server = gang.rank // stride == _servers() - 1
     gate = gates.make_gate(options.gate, options.clock_error_ms * on_last_server)
     recent, ended_s = [], time.monotonic()
-    for number in itertools.count() if options.loops < 0 else range(options.loops):
+    for number in itertools.count(first) if options.loops < 0 else range(first, options.loops):
         compute_ms = draws.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)
         time.sleep(max(0, ended_s + compute_ms / 1000 - time.monotonic()))
         with gate.burst(collective.sent_bytes):
@@ -104,6 +110,26 @@ def _train(options: argparse.Namespace, recorder: Recorder) -> None:
             if gang.rank == 0:
                 print(_progress(recent), flush=True)
             recent.clear()
+        if time_to_save and time_to_save():
+            _save(options, gang, number + 1)
+            return
+
+
+def _load(options: argparse.Namespace) -> int:
+    """The loops that earlier attempts have done."""
+    if not (options.checkpoint and options.checkpoint.exists()):
+        return 0
+    time.sleep(options.load_s)
+    return int(options.checkpoint.read_text())
+
+
+def _save(options: argparse.Namespace, gang: Gang, loops: int) -> None:
+    time.sleep(options.save_s)
+    if gang.rank == 0:
+        draft = Path(f"{options.checkpoint}.new")
+        draft.write_text(str(loops))
+        draft.replace(options.checkpoint)
+        print(f"saved after {loops} loops", flush=True)
 
 
 def _meet(seed: int) -> Gang:

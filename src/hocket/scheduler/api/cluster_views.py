@@ -1,5 +1,6 @@
 """The cluster as people see it: servers, goodput and usage."""
 
+from collections import Counter
 from functools import cache
 
 from hocket.model import api
@@ -12,7 +13,7 @@ from hocket.site.identity import Identity
 
 
 async def servers(replica: Replica) -> api.ServerList:
-    state, outlook = replica.state, replica.fencing.outlook
+    state = replica.state
     cluster, names = state.ledger.cluster, cache(_name)
     views = [
         api.ServerView(
@@ -20,7 +21,7 @@ async def servers(replica: Replica) -> api.ServerList:
             name=cluster.server_name(number),
             rack=cluster.rack_of[number],
             state=server.state,
-            reason=server.fenced or server.drained or outlook(state, number) or server.problem,
+            reason=_reason(replica, number),
             busy_slots=server.busy_slots,
             jobs=[rank.job for rank in server.ranks],
             strays=len(server.strays),
@@ -31,6 +32,13 @@ async def servers(replica: Replica) -> api.ServerList:
         if not server.removed
     ]
     return api.ServerList(views)
+
+
+def _reason(replica: Replica, number: int) -> str:
+    state, outlook = replica.state, replica.fencing.outlook
+    server = state.servers[number]
+    ordered = server.fenced or server.drained
+    return ordered or outlook(state, number) or server.problem or server.set_aside
 
 
 def cluster(replica: Replica, policy: str) -> api.ClusterView:
@@ -57,27 +65,36 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         racks_confirmed=sum(found.agreeing for found in probed),
         rack_mismatches=[_mismatch(state, *pair) for found in probed for pair in found.mismatches],
         hung_jobs=len(state.hung),
+        stops=ledger.stops,
+        min_run_s=ledger.cluster.min_run_s,
     )
 
 
 async def usage(replica: Replica, only_user: str | None) -> api.Usage:
     ledger, uptime_s = replica.state.ledger, replica.state.ledger.uptime_s
     totals = {
-        (tenant, user): [spent.accelerator_s, spent.lost_accelerator_s, 0]
+        (tenant, user): spent
         for user, account in ledger.accounts.items()
         for tenant, spent in account.spent.items()
         if only_user in (None, user)
     }
+    held: Counter[tuple[str, str]] = Counter()
     async for jobs in in_slices(replica.state.placed()):
         for job in jobs:
-            if total := totals.get((job.spec.tenant, job.user)):
-                accelerator_s = job.accelerator_s(uptime_s)
-                total[0] += accelerator_s
-                total[1] += accelerator_s * (replica.telemetry.loss(job.id) or 0.0)
-                total[2] += job.held_accelerators
+            if (key := (job.spec.tenant, job.user)) in totals:
+                loss = replica.telemetry.loss(job.id) or 0.0
+                totals[key] = totals[key].charged(job.accelerator_s(uptime_s), loss)
+                held[key] += job.held_accelerators
     rows = [
-        api.UsageRow(tenant, user, spent_s / 3600, lost_s / 3600, int(held))
-        for (tenant, user), (spent_s, lost_s, held) in sorted(totals.items())
+        api.UsageRow(
+            *key,
+            accelerator_hours=spent.accelerator_s / 3600,
+            lost_accelerator_hours=spent.lost_accelerator_s / 3600,
+            held_accelerators=held[key],
+            stops=spent.stops,
+            stop_accelerator_hours=spent.stop_accelerator_s / 3600,
+        )
+        for key, spent in sorted(totals.items())
     ]
     return api.Usage(rows, ledger.quotas, ledger.members, ledger.priority_limits)
 

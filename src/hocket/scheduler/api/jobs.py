@@ -203,6 +203,9 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         restarts_used=job.restarts_used,
         recipe=job.recipe,
         straggler=_straggler(replica, job),
+        stops=job.stops,
+        backoff_s=max(0.0, job.backoff_until_s - replica.state.ledger.uptime_s),
+        avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
     )
 
 

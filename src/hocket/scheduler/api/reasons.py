@@ -10,6 +10,7 @@ from hocket.model.planning import Policy, Running, Source, Waiting
 
 TOO_SMALL_TO_TELL = 0.0005
 LINKS_NAMED = 4
+STOPS_TOLD = 3
 
 _SOURCES: dict[Source, str] = {
     "measured": "as measured while it runs",
@@ -31,7 +32,12 @@ class Circumstances(NamedTuple):
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.state == "queued":
-        yield _waiting(job, why.explanation, cluster)
+        yield _backoff(job) if job.backoff_s else _waiting(job, why.explanation, cluster)
+        if job.avoids:
+            yield (
+                f"For now it avoids {words.listing(job.avoids)}, where it or other jobs of its "
+                "user have just failed."
+            )
     elif job.state == "held" and job.cancelled:
         yield f"Job {job.job} is cancelled, and ends once no server can be running it any more."
     elif job.state == "held":
@@ -58,6 +64,19 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     if why.measured_loss is not None:
         lost = words.percent(why.measured_loss)
         yield f"As measured, it has lost {lost} of its time to the network."
+    yield from _stops(job)
+
+
+def _backoff(job: JobDetail) -> str:
+    left = words.duration(math.ceil(job.backoff_s))
+    return f"Job {job.job} failed, and waits {left} more before restart {job.restarts_used}."
+
+
+def _stops(job: JobDetail) -> Iterator[str]:
+    for stop in job.stops[-STOPS_TOLD:]:
+        yield f"Stop {stop.number}: it was told to save, because {stop.reason}. {stop.cost}."
+    if job.stops and job.stops[-1].outcome == "killed":
+        yield "It will not be moved again. A job that needs longer can ask with `--save-limit`."
 
 
 def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Circumstances) -> str:

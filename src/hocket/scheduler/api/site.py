@@ -73,6 +73,11 @@ async def drain(call: Call[api.Reason]) -> api.Done:
     return await call.change(commands.Drain(await call.server(), _signed(call)))
 
 
+@handlers.of(routes.MOVE_JOBS)
+async def move_jobs(call: Call[api.Input]) -> api.Done:
+    return await call.change(commands.MoveJobs(await call.server()))
+
+
 @handlers.of(routes.UNDRAIN)
 async def undrain(call: Call[api.Input]) -> api.Done:
     return await call.change(commands.Drain(await call.server(), None))
@@ -104,6 +109,11 @@ async def set_link(call: Call[api.LinkCapacity]) -> api.Done:
 @handlers.of(routes.TIMING)
 async def switch_timing(call: Call[api.Switch]) -> api.Done:
     return await call.change(commands.SwitchTiming(None, call.input.on))
+
+
+@handlers.of(routes.STOPS)
+async def set_stops(call: Call[api.StopSettings]) -> api.Done:
+    return await call.change(commands.SetStops(call.input))
 
 
 @handlers.of(routes.SET_QUOTA)

@@ -9,9 +9,9 @@ out the user's next keys. No clock has to be right for any of this.
 from msgspec.structs import replace
 
 from hocket.model.api import Acknowledgement
-from hocket.model.planning import JobQueued
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core.commands import Refused, Submit
+from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Account, Job, Spent
 from hocket.scheduler.core.state import State
@@ -60,7 +60,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     ledger.next_job += 1
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
     job = state.put_job(replace(job, recipe=recipe_of(spec)))
-    state.changes.facts.append(JobQueued(job.request))
+    state.changes.facts += introduce(job, ledger)
     return Acknowledgement(job_id, duplicate=False)
 
 

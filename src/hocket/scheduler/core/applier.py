@@ -1,20 +1,29 @@
-"""The one place where a planner's decision takes effect, after a check of slots and quota."""
+"""The one place where a planner's decision takes effect, once it has been checked."""
 
 import math
 
 from msgspec.structs import replace
 
 from hocket.model.messages import Peer
-from hocket.model.plan import Placement, Plan
-from hocket.model.planning import JobGone, JobQueued, RecipeLearned, Replan, Start
-from hocket.scheduler.core import recipes
+from hocket.model.plan import Placement
+from hocket.model.planning import RecipeLearned, Replan, RoomKept, Start, Stop, StopReason
+from hocket.scheduler.core import backoff, checkpoints, lifecycle, recipes
 from hocket.scheduler.core.commands import Decided
+from hocket.scheduler.core.job_facts import reintroduce
+from hocket.scheduler.core.plans import describe, put_plan
 from hocket.scheduler.core.records import Job, Rank
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import move
 
 PLACEMENTS_KEPT = 5  # the logs of earlier attempts can no longer be found
 SERVERS_NAMED = 4
+CLOCK_SLACK_S = 10.0  # a planner dates a start from its decision, which is before the log's entry
+
+_STOP_REASONS: dict[StopReason, str] = {
+    "room": "its servers complete a good place for {other}",
+    "placement": "another place would lose less time to the network",
+    "priority": "{other} has a higher priority",
+}
 
 
 def carry_out(state: State, command: Decided) -> None:
@@ -28,6 +37,10 @@ def carry_out(state: State, command: Decided) -> None:
             _start(state, job, start)
         case Replan() as replan, Job(is_placed=True, disbanded=False) as job:
             _replan(state, job, replan)
+        case Stop() as stop, Job(state="starting" | "running", disbanded=False) as job:
+            _stop(state, job, stop)
+        case RoomKept(_, servers), Job(state="queued") | Job(state="stopping") as job:
+            state.put_job(replace(job, room=servers))
 
 
 def objection(state: State, accelerators: int, placement: Placement) -> str | None:
@@ -58,12 +71,14 @@ def _over_quota(state: State, job: Job) -> str | None:
 def _start(state: State, job: Job, start: Start) -> None:
     ledger, placement = state.ledger, start.placement
     if reason := objection(state, job.spec.accelerators, placement) or _over_quota(state, job):
-        state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
-        state.changes.facts += [
-            JobGone(job.id, ledger.at_s, finished=False),
-            JobQueued(job.request),
-        ]
+        _hand_back(state, job, reason)
         return
+    if backoff.steer_away(state, job, placement):
+        _hand_back(
+            state, state.jobs[job.id], "its user's jobs keep failing on one of those servers"
+        )
+        return
+    job = checkpoints.resume(state, job)
     attempt = job.attempt + 1
     peers = []
     for rank, number in enumerate(placement.servers):
@@ -85,6 +100,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         stalled_ranks=0,
         exit_code=None,
         stop_cause=None,
+        room=(),
         loss=0.0,
         disbanded=False,
         freed_accelerator_s=0.0,
@@ -92,7 +108,33 @@ def _start(state: State, job: Job, start: Start) -> None:
         plan=start.plan,
         profile=start.profile,
     )
-    move(state, placed, "place", f"was placed on {_names(state, placement)}, {_timing(start.plan)}")
+    move(
+        state, placed, "place", f"was placed on {_names(state, placement)}, {describe(start.plan)}"
+    )
+
+
+def _stop(state: State, job: Job, stop: Stop) -> None:
+    if reason := _objection_to_stop(state, job):
+        _hand_back(state, job, f"it may not be stopped: {reason}")
+    else:
+        other = f"job {stop.for_job}" if stop.for_job else "another job"
+        lifecycle.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
+
+
+def _objection_to_stop(state: State, job: Job) -> str | None:
+    ledger = state.ledger
+    if not (job.is_stoppable and ledger.stops):
+        return "its user or the site does not allow that"
+    if job.gone_ranks:
+        return "it is ending by itself"
+    if ledger.at_s - job.placed_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
+        return "it has only just started"
+    return None
+
+
+def _hand_back(state: State, job: Job, reason: str) -> None:
+    state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
+    state.changes.facts += reintroduce(job, state.ledger)
 
 
 def _replan(state: State, job: Job, replan: Replan) -> None:
@@ -103,19 +145,7 @@ def _replan(state: State, job: Job, replan: Replan) -> None:
         put_plan(state, job, replan.plan)
 
 
-def put_plan(state: State, job: Job, plan: Plan) -> None:
-    job = replace(job, plan=plan, version=job.version + 1)
-    state.put_job(job, f"got plan {job.version}, {_timing(job.plan)}")
-    state.changes.servers.update(job.placement.servers)
-
-
 def _names(state: State, placement: Placement) -> str:
     names = ", ".join(map(state.server_name, placement.servers[:SERVERS_NAMED]))
     more = len(placement.servers) - SERVERS_NAMED
     return f"{names} and {more} more" if more > 0 else names
-
-
-def _timing(plan: Plan) -> str:
-    if plan.turns is None:
-        return "to run free"
-    return f"with a turn every {plan.turns.period_ms:.1f} ms at {plan.turns.shift_ms:.1f} ms"

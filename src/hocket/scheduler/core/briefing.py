@@ -1,11 +1,13 @@
 """The facts that bring a new planner up to the state, without giving any job a new plan."""
 
 from collections.abc import Iterator
+from copy import copy
 
 from hocket.model import planning
+from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.lifecycle import lingering
 from hocket.scheduler.core.recipes import remembered
-from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.records import Job, Ledger
 from hocket.scheduler.core.state import State
 
 
@@ -24,23 +26,20 @@ def briefing(state: State) -> Iterator[planning.Fact]:
         ),
     ]
     queued = list(state.by_state["queued"].values())
-    return _facts(site, list(state.placed()), queued, ledger.timing)
+    return _facts(site, list(state.placed()), queued, copy(ledger))
 
 
 def _facts(
-    site: list[planning.Fact], placed: list[Job], queued: list[Job], timing: bool
+    site: list[planning.Fact], placed: list[Job], queued: list[Job], ledger: Ledger
 ) -> Iterator[planning.Fact]:
     yield from site
     for job in placed:
-        if not job.disbanded:
-            yield planning.JobAdopted(
-                job.request, job.placement, job.placed_s, job.plan, job.profile
-            )
+        yield from introduce(job, ledger)
     # The last leader may have died between a switch and the plans that it calls for.
     yield from (
         planning.TimingSwitched(j.id, False) for j in placed if j.plan.turns and not j.timing
     )
-    if not timing:
+    if not ledger.timing:
         yield planning.TimingSwitched(None, on=False)
     for job in sorted(queued, key=lambda job: int(job.id)):
-        yield planning.JobQueued(job.request)
+        yield from introduce(job, ledger)

@@ -6,7 +6,7 @@ is applied, so one that arrives late or twice is refused or does nothing, the sa
 
 from msgspec import Struct
 
-from hocket.model.api import Acknowledgement, Done, NewServer, Problem, ProblemCode
+from hocket.model.api import Acknowledgement, Done, NewServer, Problem, ProblemCode, StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Status
 from hocket.model.planning import Decision
@@ -50,6 +50,10 @@ class Release(_Command, frozen=True):
 class SwitchTiming(_Command, frozen=True):
     job: str | None  # none: the whole cluster
     on: bool
+
+
+class SetStops(_Command, frozen=True):
+    settings: StopSettings
 
 
 class Decided(_Command, frozen=True):
@@ -126,6 +130,12 @@ class Drain(_Command, frozen=True):
     reason: str | None  # none: undrain
 
 
+class MoveJobs(_Command, frozen=True):
+    """Stop the jobs on a drained server that can save a checkpoint."""
+
+    server: int
+
+
 class AddServer(_Command, frozen=True):
     server: NewServer
 
@@ -173,6 +183,7 @@ Command = (
     | Cancel
     | Release
     | SwitchTiming
+    | SetStops
     | Decided
     | AbortGang
     | RestartHung
@@ -184,6 +195,7 @@ Command = (
     | ClosePowerOrder
     | PowerOffFailed
     | Drain
+    | MoveJobs
     | AddServer
     | RemoveServer
     | SetLink

@@ -11,10 +11,12 @@ from msgspec.structs import replace
 from hocket.model.api import Done
 from hocket.model.messages import RELEASED_ATTEMPTS, Exit, RankStatus
 from hocket.model.plan import Plan
-from hocket.model.planning import JobGone, JobQueued, RankLeft, RankLingers
-from hocket.scheduler.core.applier import put_plan
+from hocket.model.planning import JobGone, JobStopping, RankLeft, RankLingers
+from hocket.scheduler.core import backoff, bad_servers, checkpoints
 from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release
-from hocket.scheduler.core.records import Job, Rank, Spent, StopCause
+from hocket.scheduler.core.job_facts import introduce
+from hocket.scheduler.core.plans import put_plan
+from hocket.scheduler.core.records import Job, Rank, StopCause
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import SEQUELS, Event, move
 
@@ -107,23 +109,38 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
         state.changes.facts.append(RankLeft(number))
         job = _stop_billing(state, job, ranks=1)
     job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
-    failed_first = job.state != "stopping" and (end.cause, end.code) != ("exited", 0)
-    if failed_first or (end.cause == "time_limit" and _may_have_died_of_its_limit(job)):
-        job = replace(job, exit_code=end.code, failed_uptime_s=state.ledger.uptime_s)
-        cause: StopCause = "time_limit" if end.cause == "time_limit" else "failure"
-        job = stop(state, job, cause, _failure(rank, state.server_name(number), end))
-    elif job.stop_cause == "withdrawal" and end.cause != "unstarted":
-        job = stop(state, job, "failure", f"{job.reason}, and rank {rank.rank} may have run")
+    job = _judge_exit(state, job, rank, end)
+    if checkpoints.is_under_way(job):
+        job = checkpoints.rank_left(job, end)
     if job.gone_ranks < len(job.placement.servers):
         state.put_job(job)
     else:
         _end_attempt(state, job)
 
 
-def _may_have_died_of_its_limit(job: Job) -> bool:
+def _judge_exit(state: State, job: Job, rank: Rank, end: Exit) -> Job:
+    """Stops the job, or changes the cause of its stop, if this rank's exit calls for that."""
+    number = job.placement.servers[rank.rank]
+    failure = _failure(rank, state.server_name(number), end)
+    if end.cause == "time_limit" and _yields_to_time_limit(job):
+        return stop(state, replace(job, exit_code=end.code), "time_limit", failure)
+    if job.stop_cause == "withdrawal" and end.cause != "unstarted":
+        return stop(state, job, "failure", f"{job.reason}, and rank {rank.rank} may have run")
+    if job.stop_cause or end.is_success:
+        return job
+    if end.save:
+        return stop_to_save(state, job, "it was told to save after the backup that was restored")
+    job = backoff.avoiding(replace(job, exit_code=end.code), number)
+    job = stop(state, job, "failure", failure)
+    if end.cause != "lost":
+        bad_servers.blame(state, job, number)
+    return job
+
+
+def _yields_to_time_limit(job: Job) -> bool:
     """A rank that reaches its limit has its grace, in which its peers may crash for want of it."""
-    lasted_s = job.failed_uptime_s - job.placed_uptime_s
-    return job.stop_cause == "failure" and lasted_s >= (job.spec.time_limit_s or 0)
+    died_of_it = job.stop_cause == "failure" and job.lasted_s >= (job.time_left_s or 0)
+    return died_of_it or job.stop_cause in (None, "checkpoint")
 
 
 def abort_gang(state: State, command: AbortGang) -> None:
@@ -158,7 +175,7 @@ def disband(state: State, command: Disband) -> None:
 
 
 def _gone(state: State, job: Job) -> JobGone:
-    return JobGone(job.id, state.ledger.at_s, finished=job.state != "stopping")
+    return JobGone(job.id, state.ledger.at_s, finished=job.stop_cause is None)
 
 
 def lingering(state: State, job: Job) -> list[RankLingers]:
@@ -190,13 +207,27 @@ def _failure(rank: Rank, server_name: str, end: Exit) -> str:
 def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     """Tell the agents to end this attempt. The cause decides what follows it."""
     state.changes.servers.update(job.placement.servers)
+    if job.state != "stopping":
+        job = replace(job, stopped_uptime_s=state.ledger.uptime_s)
+        if not job.disbanded:
+            state.changes.facts.append(JobStopping(job.id, state.ledger.at_s))
     job = replace(job, stop_cause=cause, reason=reason)
-    return move(state, job, "stop", f"is stopping, because {reason}")
+    doing = "is told to save a checkpoint" if cause == "checkpoint" else "is stopping"
+    return move(state, job, "stop", f"{doing}, because {reason}")
+
+
+def stop_to_save(state: State, job: Job, reason: str) -> Job:
+    return stop(state, checkpoints.begin(state, job, reason), "checkpoint", reason)
 
 
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
     job = replace(job, peers=())
+    if checkpoints.is_under_way(job):
+        job = checkpoints.conclude(state, job)
+    if job.stop_cause == "checkpoint" and job.stops[-1].outcome == "finished":
+        job = replace(job, stop_cause=None, reason="")
+    bad_servers.acquit(state, job)
     state.changes.facts.append(_gone(state, job))
     state.changes.ended.append(job.id)
     sequel = job.stop_cause and SEQUELS[job.stop_cause]
@@ -206,11 +237,14 @@ def _end_attempt(state: State, job: Job) -> None:
         _hold_cancelled(state, job, doubt)
     elif sequel == "cancel":
         _finish(state, job, "cancel")
-    elif sequel == "fail" or (sequel == "restart" and not job.has_restarts_left):
+    elif sequel == "restart" and job.has_restarts_left:
+        job = replace(job, restarts_used=job.restarts_used + 1, limit_used_s=0.0)
+        number = f"{job.restarts_used} of {job.spec.restarts}"
+        _requeue(state, backoff.before_restart(state, job), f"is queued for restart {number}")
+    elif sequel == "restart" and _may_have_run_again(job):
+        hold(state, job)
+    elif sequel in ("fail", "restart"):
         _finish(state, job, "fail")
-    elif sequel == "restart":
-        job = replace(job, restarts_used=job.restarts_used + 1)
-        _requeue(state, job, f"is queued for restart {job.restarts_used} of {job.spec.restarts}")
     else:
         _requeue(state, job, "is queued again")
 
@@ -219,16 +253,16 @@ def _requeue(state: State, job: Job, sentence: str) -> None:
     if job.restored:
         hold(state, job)
     else:
-        _queue(state, job, "requeue", sentence)
+        _queue(state, backoff.renew_avoidance(state, job), "requeue", sentence)
 
 
 def _may_have_run_again(job: Job) -> bool:
     """In an attempt that a restore has forgotten."""
-    return job.restored and job.has_restarts_left
+    return job.restored and (job.has_restarts_left or job.spec.stoppable)
 
 
 def hold(state: State, job: Job) -> None:
-    job = replace(job, reason=_why_held(state, job), plan=Plan())
+    job = replace(job, reason=_why_held(state, job), plan=Plan(), room=(), backoff_until_s=0.0)
     move(state, job, "hold", f"is held, because {job.reason}")
 
 
@@ -239,11 +273,11 @@ def _hold_cancelled(state: State, job: Job, doubt: str) -> None:
 
 def _queue(state: State, job: Job, event: Event, sentence: str) -> None:
     job = move(state, replace(job, reason="", plan=Plan()), event, sentence)
-    state.changes.facts.append(JobQueued(job.request))
+    state.changes.facts += introduce(job, state.ledger)
 
 
 def _finish(state: State, job: Job, event: Event) -> None:
-    job = replace(job, plan=Plan(job.plan.turns))
+    job = replace(job, plan=Plan(job.plan.turns), room=())
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
     move(state, job, event, _OUTCOMES[event])
 
@@ -255,8 +289,5 @@ def _stop_billing(state: State, job: Job, ranks: int) -> Job:
 
 def _charge(state: State, job: Job) -> None:
     spent = state.ledger.accounts[job.user].spent
-    before = spent[job.spec.tenant]
     accelerator_s = job.accelerator_s(state.ledger.uptime_s)
-    spent[job.spec.tenant] = Spent(
-        before.accelerator_s + accelerator_s, before.lost_accelerator_s + accelerator_s * job.loss
-    )
+    spent[job.spec.tenant] = spent[job.spec.tenant].charged(accelerator_s, job.loss)

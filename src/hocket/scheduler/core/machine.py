@@ -7,6 +7,8 @@ from hocket.model.api import Done
 from hocket.scheduler.core import (
     admission,
     applier,
+    backoff,
+    bad_servers,
     commands,
     hangs,
     lifecycle,
@@ -52,6 +54,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Restored: restore.begin_again,
     commands.Found: operations.found,
     commands.Drain: operations.drain,
+    commands.MoveJobs: operations.move_jobs,
     commands.AddServer: operations.add_server,
     commands.RemoveServer: operations.remove_server,
     commands.SetLink: operations.set_link,
@@ -59,6 +62,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetPriorityLimit: operations.set_priority_limit,
     commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
+    commands.SetStops: operations.set_stops,
     commands.HandOver: operations.hand_over,
     commands.Once: _once,
 }
@@ -80,5 +84,7 @@ def apply(state: State, entry: Entry) -> Changes:
         if isinstance(result, Done):
             changes.notes.append(result.message)
         changes.results[proposal.ticket] = result
+    backoff.expire(state)
+    bad_servers.try_again(state)
     admission.forget_old_jobs(state)
     return changes

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
-from hocket.scheduler.core import commands
+from hocket.scheduler.core import bad_servers, commands, lifecycle
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import Server
@@ -29,11 +29,25 @@ def found(state: State, command: commands.Found) -> None:
 
 def drain(state: State, command: commands.Drain) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
-    state.put_server(command.server, replace(server, drained=command.reason))
     if command.reason is None:
+        state.put_server(command.server, bad_servers.cleared(replace(server, drained=None)))
         return Done(f"{name} is no longer drained.")
+    state.put_server(command.server, replace(server, drained=command.reason))
     rest = f"still has {words.count(len(server.ranks), 'job')}" if server.ranks else "is idle"
     return Done(f"{name} takes no new jobs, and {rest}.")
+
+
+def move_jobs(state: State, command: commands.MoveJobs) -> Done:
+    server, name = state.servers[command.server], state.server_name(command.server)
+    if server.usable:
+        raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
+    jobs = [state.jobs[rank.job] for rank in server.ranks]
+    for job in jobs:
+        if job.is_stoppable and not (job.stop_cause or job.gone_ranks):
+            lifecycle.stop_to_save(state, job, f"{name} is being drained")
+    staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
+    rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
+    return Done(f"{words.count(len(jobs) - len(staying), 'job')} will leave {name}{rest}.")
 
 
 def add_server(state: State, command: commands.AddServer) -> Done:
@@ -122,6 +136,20 @@ def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
         state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
     state.changes.facts.append(TimingSwitched(command.job, command.on))
     return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
+
+
+def set_stops(state: State, command: commands.SetStops) -> Done:
+    ledger, on, min_run_s = state.ledger, command.settings.on, command.settings.min_run_s
+    if on not in (None, ledger.stops):
+        ledger.stops = bool(on)
+        ledger.generation += 1
+    if min_run_s not in (None, ledger.cluster.min_run_s):
+        ledger.cluster = replace(ledger.cluster, min_run_s=min_run_s)
+        ledger.generation += 1
+    if not ledger.stops:
+        return Done("The planner stops no jobs.")
+    least = words.duration(ledger.cluster.min_run_s)
+    return Done(f"The planner may stop jobs that allow it, once they have run for {least}.")
 
 
 def hand_over(state: State, command: commands.HandOver) -> Done:

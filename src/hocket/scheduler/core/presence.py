@@ -28,13 +28,14 @@ def _cancelled(state: State, job_id: str) -> bool:
 def _launch(state: State, rank: Rank) -> Launch:
     job, cluster = state.jobs[rank.job], state.ledger.cluster
     steered = cluster.routing == "probed"
+    spec = replace(job.spec, time_limit_s=job.time_left_s) if job.limit_used_s else job.spec
     return Launch(
         job=job.id,
         attempt=job.attempt,
         rank=rank.rank,
         key=job.key,
         user=job.user,
-        spec=job.spec,
+        spec=spec,
         slots=rank.slots,
         peers=job.peers,
         version=job.version,
@@ -42,6 +43,7 @@ def _launch(state: State, rank: Rank) -> Launch:
         stop=job.state == "stopping",
         spines=cluster.spines if steered or not cluster.paths_known else 0,
         steered=steered,
+        save=spec.stoppable and job.stop_cause in ("checkpoint", "time_limit"),
     )
 
 

@@ -7,8 +7,9 @@ written at leisure.
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from hocket.model.api import FINISHED, JobEvent, JobState, ServerState
+from hocket.model.api import FINISHED, JobEvent, JobState, JobStop, ServerState
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, RecipeStats, Request
 from hocket.model.messages import Peer
@@ -17,9 +18,8 @@ from hocket.model.spec import JobSpec
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
-StopCause = Literal[
-    "cancellation", "time_limit", "withdrawal", "hang", "failure"
-]  # `transitions` says what follows each
+# `transitions` says what follows each.
+StopCause = Literal["cancellation", "time_limit", "withdrawal", "hang", "failure", "checkpoint"]
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
@@ -54,10 +54,20 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     exit_code: int | None = None
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
-    failed_uptime_s: float = 0.0  # when a rank of it first failed
+    stopped_uptime_s: float = 0.0  # and when
     loss: float = 0.0
     disbanded: bool = False
     freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
+
+    stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
+    ran_s: float = 0.0  # in the attempts that ended with a checkpoint
+    limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
+    room: tuple[int, ...] = ()  # servers that the planner is emptying for it
+
+    backoff_s: float = 0.0  # the wait before its latest restart
+    backoff_until_s: float = 0.0  # the uptime when that ends; 0 once it has
+    avoid: tuple[int, ...] = ()  # servers on which it, or its user's other jobs, failed
+    avoid_until_s: float = 0.0
 
     version: int = 0
     plan: Plan = Plan()
@@ -86,6 +96,27 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return self.restarts_used < self.spec.restarts
 
     @property
+    def is_stoppable(self) -> bool:
+        """Not once it has ignored its signal, nor while its next attempt would be held."""
+        ignored_signal = bool(self.stops) and self.stops[-1].outcome == "killed"
+        return self.spec.stoppable and not ignored_signal and not self.restored
+
+    @property
+    def lasted_s(self) -> float:
+        """How long its latest attempt had run when it was told to stop."""
+        return self.stopped_uptime_s - self.placed_uptime_s
+
+    @property
+    def time_left_s(self) -> float | None:
+        """The time limit of its next or present attempt."""
+        return self.spec.time_limit_s and max(0.1, self.spec.time_limit_s - self.limit_used_s)
+
+    @property
+    def alarm_s(self) -> float:
+        """The uptime when the next thing that holds it back in the queue ends, or 0."""
+        return self.backoff_until_s or self.avoid_until_s if self.state == "queued" else 0.0
+
+    @property
     def held_accelerators(self) -> int:
         """As a quota counts them: all until it is disbanded, and then those that linger."""
         if not self.is_placed:
@@ -105,12 +136,15 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             pattern=self.spec.pattern,
             stages=self.spec.stages,
             declared=self.profile,
-            time_limit_s=self.spec.time_limit_s,
+            time_limit_s=self.time_left_s and self.time_left_s + self.ran_s,
             priority=self.spec.priority,
             tenant=self.spec.tenant,
             timing=self.timing,
             user=self.user,
             recipe=self.recipe or None,
+            stoppable=self.is_stoppable,
+            ran_s=self.ran_s,
+            avoid=self.avoid,
         )
 
 
@@ -140,6 +174,16 @@ class PowerOff(Struct, frozen=True, array_like=True, gc=False):
     uptime_s: float
 
 
+class Failures(Struct, frozen=True, array_like=True, gc=False):
+    """One user's early failures on a server, since it last ran a job well. Times are uptimes."""
+
+    user: str
+    count: int = 0
+    last_s: float = 0.0
+    times_avoided: int = 0
+    avoided_until_s: float = 0.0
+
+
 class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     incarnation: str = ""
     address: str = ""
@@ -157,6 +201,10 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     removed: bool = False
     power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
     power_failure: str = ""  # why it could not be switched off, in its latest silence
+    failures: tuple[Failures, ...] = ()
+    set_aside: str = ""  # the reason
+    set_aside_until_s: float = 0.0
+    times_set_aside: int = 0  # in a row
 
     @property
     def state(self) -> ServerState:
@@ -166,7 +214,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
             return "fenced"
         if self.replica is None:
             return "silent" if self.address else "unregistered"
-        if self.drained is not None:
+        if self.drained is not None or self.set_aside:
             return "drained"
         return "unready" if self.problem or self.power_orders else "up"
 
@@ -190,6 +238,18 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
 class Spent(Struct, frozen=True, array_like=True):
     accelerator_s: float = 0.0
     lost_accelerator_s: float = 0.0
+    stops: int = 0
+    stop_accelerator_s: float = 0.0
+
+    def charged(self, accelerator_s: float, loss: float) -> "Spent":
+        lost_s = self.lost_accelerator_s + accelerator_s * loss
+        return replace(
+            self, accelerator_s=self.accelerator_s + accelerator_s, lost_accelerator_s=lost_s
+        )
+
+    def stopped(self, accelerator_s: float) -> "Spent":
+        saving_s = self.stop_accelerator_s + accelerator_s
+        return replace(self, stops=self.stops + 1, stop_accelerator_s=saving_s)
 
 
 class Account(Struct):
@@ -198,6 +258,7 @@ class Account(Struct):
     forgotten_until_s: float = 0.0  # a key dated up to here may have made a forgotten job
     kept_keys: set[str] = set()  # those that no horizon can stand for
     spent: dict[str, Spent] = {}  # by tenant
+    failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
 
 
 class Ledger(Struct):
@@ -216,6 +277,7 @@ class Ledger(Struct):
     cluster: Cluster = NO_CLUSTER
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True
+    stops: bool = True  # the planner may stop jobs that allow it
     quotas: dict[str, int] = {}
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant

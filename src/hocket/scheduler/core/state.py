@@ -1,5 +1,6 @@
 """The state, its indexes, and the record of what an entry changed."""
 
+import heapq
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -22,6 +23,7 @@ class Changes:
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
     facts: list[Fact] = field(default_factory=list)
+    new_requests: list[str] = field(default_factory=list)  # queued jobs whose request changed
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
     notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
 
@@ -39,6 +41,8 @@ class State:
         self.finished_of: dict[str, OrderedDict[str, None]] = defaultdict(OrderedDict)  # by user
         self.partly_gone: set[str] = set()  # jobs that could be disbanded
         self.hung: set[str] = set()  # jobs
+        self.alarms: list[tuple[float, str]] = []  # a heap of queued jobs' `alarm_s`, some outdated
+        self.set_aside: set[int] = set()  # servers
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
         self.silent: set[int] = set()  # servers
@@ -91,6 +95,8 @@ class State:
         else:
             self.partly_gone.discard(job.id)
         (self.hung.add if job.is_hung else self.hung.discard)(job.id)
+        if job.alarm_s and (old is None or old.alarm_s != job.alarm_s):
+            heapq.heappush(self.alarms, (job.alarm_s, job.id))
         if more := job.held_accelerators - (old.held_accelerators if old else 0):
             self.held_by[job.spec.tenant] += more
         return job
@@ -112,6 +118,7 @@ class State:
             (self.unheard, server.unheard),
             (self.silent, server.state == "silent"),
             (self.with_power_orders, server.power_orders),
+            (self.set_aside, server.set_aside),
         ):
             (index.add if belongs else index.discard)(number)
         self.strays.pop(number, None)

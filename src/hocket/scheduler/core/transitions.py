@@ -24,6 +24,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "running": {"succeed": "succeeded", "stop": "stopping"},
     "stopping": {
         "stop": "stopping",  # for a new cause
+        "succeed": "succeeded",  # it had ended by itself when it was told to save
         "fail": "failed",
         "cancel": "cancelled",
         "requeue": "queued",
@@ -48,6 +49,7 @@ SEQUELS: dict[StopCause, Sequel] = {
     "time_limit": "fail",
     "failure": "restart",
     "hang": "restart",
+    "checkpoint": "requeue",
     "withdrawal": "requeue",  # it becomes a failure unless every rank proves to be unstarted
 }
 

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator
 from hocket.scheduler.core.commands import AbortGang, Command, Detached, Disband, RestartHung
 from hocket.scheduler.core.hangs import is_due_for_restart
 from hocket.scheduler.core.lifecycle import launch_obstacle
+from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
 SWEEP_S = 1.0  # how often a leader that is in touch looks
@@ -37,12 +38,20 @@ class Watchdog:
         return due
 
 
+def _is_saving(state: State, job: Job) -> bool:
+    """Its ranks may leave at different times, and the planner expects it back as a whole."""
+    in_time = state.ledger.uptime_s - job.stopped_uptime_s < job.spec.save_limit_s
+    heard = all(state.servers[number].replica is not None for number in job.placement.servers)
+    return job.stop_cause == "checkpoint" and in_time and heard
+
+
 def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]:
     for replica in lost_replicas:
         if servers := state.attached[replica]:
             yield Detached(replica, tuple(sorted(servers)))
     for job_id in sorted(state.partly_gone):
-        yield Disband(job_id, state.jobs[job_id].attempt)
+        if not _is_saving(state, state.jobs[job_id]):
+            yield Disband(job_id, state.jobs[job_id].attempt)
     for job in map(state.jobs.__getitem__, sorted(state.hung)):
         if is_due_for_restart(state, job):
             yield RestartHung(job.id, job.attempt)

@@ -5,7 +5,7 @@ import { chart } from "./chart.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
-import { card, empty, facts, heading, jobBadge, jobTime, legend } from "./parts.js";
+import { card, empty, facts, heading, jobBadge, jobTime, legend, table } from "./parts.js";
 
 const CIRCLES = 3;
 const LOG_BYTES = 32 * 1024;
@@ -22,6 +22,7 @@ export async function jobPage({ id, rank = "0" }) {
       card("Why", null, why.words.map((paragraph) => h("p", paragraph))),
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),
     samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(job, samples)),
+    job.stops.length > 0 && stopsCard(job),
     log,
     h("div.columns", card("Details", null, jobFacts(job)), card("History", null, history(job))),
   ];
@@ -41,6 +42,18 @@ function jobFacts(job) {
     Plan: plan.turns && `version ${job.version}: a turn every ${format.ms(plan.turns.period_ms)}, `
       + `at a shift of ${format.ms(plan.turns.shift_ms)}`,
   });
+}
+
+function stopsCard({ stops }) {
+  const lasting = (seconds) => (seconds === null ? null : format.duration(seconds));
+  return card("Stops", "each time that it was told to save a checkpoint", table({
+    When: (stop) => format.date(stop.at_s),
+    Because: (stop) => stop.reason,
+    Outcome: (stop) => (stop.took_s === null ? "saving" : stop.outcome),
+    "Took#": (stop) => lasting(stop.took_s),
+    "Accelerator-hours#": (stop) => format.number(stop.accelerator_s / 3600, 2),
+    "Then waited#": (stop) => lasting(stop.waited_s),
+  }, stops));
 }
 
 function history(job) {

@@ -64,6 +64,8 @@ export async function usagePage() {
     "Accelerator-hours#": (row) => format.number(row.accelerator_hours, 2),
     "Lost to the network#": (row) =>
       `${format.number(row.lost_accelerator_hours, 2)} (${format.percent(lostShare(row))})`,
+    "Stops#": (row) => format.number(row.stops),
+    "Spent saving#": (row) => format.number(row.stop_accelerator_hours, 2),
     "Accelerators in use#": (row) => format.number(row.held_accelerators),
     "Tenant's quota#": (row) => (Object.hasOwn(quotas, row.tenant) ? quotas[row.tenant] : null),
     "Priority limit#": (row) => (Object.hasOwn(limits, row.tenant) ? limits[row.tenant] : 0),

@@ -1,0 +1,31 @@
+"""What a planner is told about one job."""
+
+from msgspec.structs import replace
+
+from hocket.model.job import Request
+from hocket.model.planning import Fact, JobAdopted, JobGone, JobQueued, JobStopping, RoomKept
+from hocket.scheduler.core.records import Job, Ledger
+
+
+def introduce(job: Job, ledger: Ledger) -> list[Fact]:
+    """The facts that make a job known to a planner, if it is any of the planner's business."""
+    facts: list[Fact] = []
+    if job.state == "queued" and not job.backoff_until_s:
+        facts.append(JobQueued(_request(job, ledger)))
+    elif job.is_placed and not job.disbanded:
+        request = _request(job, ledger)
+        facts.append(JobAdopted(request, job.placement, job.placed_s, job.plan, job.profile))
+        if job.state == "stopping":
+            facts.append(JobStopping(job.id, job.placed_s + job.lasted_s))
+    if facts and job.room:
+        facts.append(RoomKept(job.id, job.room))
+    return facts
+
+
+def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
+    """Puts right a planner that believes something else of the job."""
+    return [JobGone(job.id, ledger.at_s, finished=False), *introduce(job, ledger)]
+
+
+def _request(job: Job, ledger: Ledger) -> Request:
+    return job.request if ledger.stops else replace(job.request, stoppable=False)

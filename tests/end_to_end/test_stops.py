@@ -1,0 +1,75 @@
+"""Jobs that are moved in the lab, through the command line."""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.end_to_end.terminal import Terminal
+from tests.installed import needs
+from tests.waiting import eventually
+
+TRAIN = f"{sys.executable} {Path(__file__).parents[2]}/examples/train.py --width=32 --accumulate=1"
+PAIR = "--accelerators 16 --process-per server --env OMP_NUM_THREADS=1"
+
+
+@pytest.fixture(scope="module")
+def hocket(namespaces: None, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Terminal]:
+    terminal = Terminal(tmp_path_factory.mktemp("lab"))
+    terminal.run("up --detach --racks 2 --servers-per-rack 2 --spines 1")
+    yield terminal
+    terminal.run("down")
+
+
+def move(hocket: Terminal, job: str, attempt: int, progress: str) -> list[str]:
+    """Drains the servers of an attempt once it has got going, and waits until it has left them."""
+    eventually(lambda: progress in hocket.attempt(f"logs {job} --attempt {attempt}").stdout)
+    servers = [rank["server_name"] for rank in hocket.json(f"status {job}")["ranks"]]
+    hocket.run("drain --move", *servers)
+    eventually(lambda: hocket.json(f"status {job}")["stops"][-1]["took_s"] is not None)
+    return servers
+
+
+@needs("torch")
+def test_a_pytorch_job_that_is_moved_twice_ends_with_the_same_weights(
+    hocket: Terminal, tmp_path: Path
+) -> None:
+    import torch
+
+    moved, unmoved, steps = tmp_path / "moved", tmp_path / "unmoved", tmp_path / "steps"
+    steps.write_text("1000000")
+    job = hocket.script(
+        f"{PAIR} --stoppable", f"{TRAIN} --checkpoint={moved} --steps=$(cat {steps})"
+    )
+    first, second = (move(hocket, job, attempt, "loss") for attempt in (1, 2))
+    saved_at = re.findall(r"saved at step (\d+)", hocket.run(f"logs {job} --attempt 2"))
+    steps.write_text(str(int(saved_at[0]) + 20))
+    hocket.run("undrain", *first, *second)
+    other = hocket.script(PAIR, f"{TRAIN} --checkpoint={unmoved} --steps=$(cat {steps})")
+    hocket.run(f"wait {job} {other}")
+
+    assert hocket.run(f"logs {job}").count("loss") == 20
+    (_, weights, _), (_, expected, _) = torch.load(moved), torch.load(unmoved)
+    assert weights and all(torch.equal(weights[name], expected[name]) for name in expected)
+    status = hocket.json(f"status {job}")
+    assert (status["attempt"], status["restarts_used"]) == (3, 0)
+
+
+def test_an_emulated_job_is_moved_and_each_view_shows_the_stop(
+    hocket: Terminal, tmp_path: Path
+) -> None:
+    before = sum(row["stops"] for row in hocket.json("usage")["rows"])
+    emulate = f"hocket-emulate --loops=-1 --iteration-ms 20 --gbps 0.001 --checkpoint {tmp_path}/at"
+    job = hocket.run(f"submit {PAIR} --stoppable --signal USR1 -- {emulate}")
+    servers = move(hocket, job, 1, "loop")
+    assert f"saved after {(tmp_path / 'at').read_text()} " in hocket.run(f"logs {job} --attempt 1")
+    for view in "status", "why":
+        shown = " ".join(hocket.run(f"{view} {job}").split())
+        assert f"because {servers[0]} is being drained. It left after" in shown
+    assert sum(row["stops"] for row in hocket.json("usage")["rows"]) == before + 1
+    assert "stops no jobs" in hocket.run("stops off")
+    assert "have run for 5m" in hocket.run("stops on --min-run 5m")
+    hocket.run("undrain", *servers)
+    hocket.run(f"cancel {job}")

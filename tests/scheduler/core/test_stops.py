@@ -1,0 +1,140 @@
+"""Stops for a checkpoint: who may be stopped, and each way in which one can end."""
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.api import StopSettings
+from hocket.model.messages import Exit
+from hocket.model.planning import JobAdopted, JobGone, JobQueued, JobStopping, RoomKept, Stop
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.watchdog import Watchdog
+from tests.scheduler.core.driver import OK, START_S, Driver
+
+STOPPABLE = JobSpec(("train",), 16, stoppable=True)
+SAVED = Exit("exited", 0, save="in_time")
+
+
+def stopped(site: Driver, spec: JobSpec = STOPPABLE) -> str:
+    """A job on servers 0 and 1 that the planner stops after 2,000 s."""
+    job = site.run(spec, 0, 1)
+    site.wait(2000)
+    site.decide(Stop(job, "room", "9"))
+    return job
+
+
+def test_a_stopped_job_saves_and_runs_again_without_a_restart(site: Driver) -> None:
+    job = stopped(site)
+    assert site.state.changes.facts == [JobStopping(job, site.now_s)]
+    assert list(briefing(site.state))[1:] == [JobStopping(job, site.now_s)]
+    (launch,) = desired(site.state, 0).launches
+    assert launch.stop and launch.save
+    site.now_s += 30
+    site.report(0, job, SAVED)
+    site.place(job, 2, 3)
+    assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
+    site.report(1, job, Exit("exited", 255, save="in_time"))
+    gone, queued = site.state.changes.facts
+    assert gone == JobGone(job, site.now_s, finished=False) and isinstance(queued, JobQueued)
+    assert (queued.request.submit_s, queued.request.ran_s) == (START_S, 2000)
+    site.now_s += 5
+    site.place(job, 2, 3)
+    record = site.state.jobs[job]
+    assert (record.attempt, record.restarts_used) == (2, 0)
+    (stop,) = record.stops
+    assert "job 9" in stop.reason
+    assert (stop.outcome, stop.took_s, stop.accelerator_s, stop.waited_s) == ("saved", 30, 480, 5)
+    spent = site.state.ledger.accounts["alice"].spent["default"]
+    assert (spent.stops, spent.stop_accelerator_s) == (1, 480)
+
+
+@pytest.mark.parametrize("obstacle", ["unmarked", "young", "switched off", "ending"])
+def test_any_other_stop_is_refused_and_the_planner_is_put_right(
+    site: Driver, obstacle: str
+) -> None:
+    job = site.run(replace(STOPPABLE, stoppable=obstacle != "unmarked"), 0, 1)
+    site.wait(100 if obstacle == "young" else 2000)
+    site.do(commands.SetStops(StopSettings(on=obstacle != "switched off")))
+    if obstacle == "ending":
+        site.report(0, job, OK)
+    site.decide(Stop(job, "placement"))
+    assert site.state_of(job) == "running"
+    gone, adopted = site.state.changes.facts
+    assert gone == JobGone(job, site.now_s, finished=False) and isinstance(adopted, JobAdopted)
+    assert adopted.request.stoppable == (obstacle in ("young", "ending"))
+
+
+@pytest.mark.parametrize(
+    ("second", "state", "stoppable"),
+    [
+        (OK, "succeeded", True),
+        (SAVED, "queued", True),
+        (Exit("lost"), "queued", True),
+        (Exit("exited", 137, save="too_late"), "queued", False),
+        (Exit("time_limit", save="in_time"), "failed", True),
+    ],
+)
+def test_a_job_has_succeeded_only_if_the_signal_reached_none_of_it(
+    site: Driver, second: Exit, state: str, stoppable: bool
+) -> None:
+    job = stopped(site)
+    site.report(0, job, OK)
+    site.report(1, job, second)
+    assert (site.state_of(job), site.state.jobs[job].is_stoppable) == (state, stoppable)
+    assert JobGone(job, site.now_s, finished=second == OK) in site.state.changes.facts
+
+
+def test_a_cancellation_overrides_a_stop_and_cuts_the_saving_short(site: Driver) -> None:
+    job = stopped(site)
+    site.do(commands.Cancel(job, "alice"))
+    assert not desired(site.state, 0).launches[0].save
+    for server in 0, 1:
+        site.report(server, job, SAVED)
+    assert site.state_of(job) == "cancelled"
+
+
+def test_a_time_limit_runs_on_across_stops_with_an_allowance_for_loading(site: Driver) -> None:
+    job = stopped(site, replace(STOPPABLE, time_limit_s=5000, save_limit_s=100))
+    for server in 0, 1:
+        site.report(server, job, SAVED)
+    site.place(job, 0, 1)
+    assert desired(site.state, 0).launches[0].spec.time_limit_s == 3100
+
+
+def test_a_job_that_saves_is_disbanded_only_if_one_of_its_servers_is_silent(site: Driver) -> None:
+    job, watchdog = stopped(site), Watchdog()
+    site.report(0, job, SAVED)
+    assert not any(watchdog.overdue(site.state, [], now_s) for now_s in range(5))
+    site.do(commands.Detached(0, (1,)))
+    assert any(watchdog.overdue(site.state, [], now_s) for now_s in range(5, 10))
+
+
+@pytest.mark.parametrize("end", [SAVED, None])
+def test_a_stop_that_a_restore_forgot_is_neither_a_success_nor_a_failure(
+    site: Driver, end: Exit | None
+) -> None:
+    job = site.run(replace(STOPPABLE, accelerators=8), 0)
+    site.do(commands.Restored(int(START_S) + 60))
+    void = desired(site.state, 0).incarnation
+    site.report(0, job if end else None, end, boot="again", replaces=void)
+    assert site.state_of(job) == "held"
+
+
+def test_room_is_kept_for_the_next_planner_until_the_job_starts(site: Driver) -> None:
+    job = site.submit(STOPPABLE)
+    site.decide(RoomKept(job, (2, 3)))
+    assert list(briefing(site.state))[1:] == [RoomKept(job, (2, 3))]
+    site.place(job, 2, 3)
+    site.decide(RoomKept(job, (0, 1)))
+    assert not list(briefing(site.state))[1:]
+
+
+def test_an_operator_moves_only_stoppable_jobs_and_only_off_a_drained_server(site: Driver) -> None:
+    moving, staying = (site.submit(JobSpec(("x",), stoppable=flag)) for flag in (True, False))
+    site.place(moving, 0, slots=(0,))
+    site.place(staying, 0, slots=(1,))
+    assert site.refusal(commands.MoveJobs(0)) == "conflict"
+    site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    assert (site.state_of(moving), site.state_of(staying)) == ("stopping", "starting")
