@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from hocket.cli import doctor
 from hocket.client import JobSpec
 from hocket.lab import power
 from hocket.lab.lab import Lab, lab_cluster
@@ -15,6 +16,7 @@ def test_a_sick_server_is_drained_and_a_silent_one_is_switched_off(tmp_path: Pat
     for agent in lab.agents:
         agent.command += f"--health-check={check}", "--health-every=1"
     with lab, lab.client() as client:
+        assert [found.level for found in doctor._fencing(lab.site)] == ["ok"]
         breaks = f"echo GPU 3 is lost > {tmp_path}/fault-$HOCKET_SERVER-of-8"
         breaker = client.wait(client.submit(JobSpec(("sh", "-c", breaks))).job).job
         sick = client.status(breaker).ranks[0].server

@@ -1,6 +1,7 @@
 """`hocket doctor`: checks of this machine and, as far as its credentials reach, of the cluster."""
 
 import asyncio
+import random
 import resource
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +22,7 @@ from hocket.site.config import Site, find_site
 RENEW_WITHIN_DAYS = 30
 MOST_CLOCK_ERROR_MS = 5.0
 SPARE_FILES = 1024
+POWER_SAMPLES = 8
 
 
 class Finding(Struct):
@@ -39,6 +41,7 @@ def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
     else:
         findings += _run("credentials", lambda: _credentials(found))
         findings += _run("limits", lambda: _limits(found))
+        findings += _run("fencing", lambda: _fencing(found))
         findings += _run("store", lambda: _store(found))
         findings += _run("cluster", lambda: _cluster(found))
     if as_json:
@@ -109,6 +112,23 @@ def _limits(site: Site) -> Iterator[Finding]:
     if backlog < servers / len(site.replicas):
         advice = f"run `sysctl net.core.somaxconn={servers}`"
         yield Finding("warning", f"only {backlog} agents can queue to connect; {advice}")
+
+
+def _fencing(site: Site) -> Iterator[Finding]:
+    """It asks only for the status, of a few servers."""
+    from hocket.site.power import PowerFailed, load_power
+
+    if (power := load_power(site)) is None:
+        return
+    cluster = load_cluster(site.cluster_file)
+    numbers = random.sample(range(cluster.servers), min(POWER_SAMPLES, cluster.servers))
+    try:
+        for name in map(cluster.server_name, numbers):
+            asyncio.run(power.is_off(name))
+    except PowerFailed as failure:
+        yield Finding("problem", f"for {name}, {failure}; look at {site.fencing_file}")
+    else:
+        yield Finding("ok", f"the power command answers for the {len(numbers)} servers tried")
 
 
 def _store(site: Site) -> Iterator[Finding]:

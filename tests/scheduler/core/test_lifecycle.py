@@ -235,7 +235,7 @@ def test_a_job_has_new_attempt_numbers_after_each_restore_of_one_backup() -> Non
 def test_a_server_is_not_removed_while_anything_may_be_running_on_it(site: Driver) -> None:
     site.do(commands.Restored(int(START_S) + 60))
     assert site.refusal(commands.RemoveServer(3)) == "conflict"
-    site.do(commands.Fence(3, desired(site.state, 3).incarnation, "off"))
+    site.fence(3)
     assert site.refusal(commands.RemoveServer(3)) is None
 
 
@@ -256,7 +256,7 @@ def test_a_held_job_that_is_cancelled_is_stopped_and_only_then_ends(site: Driver
     site.do(commands.Cancel(running, "alice"), commands.Cancel(idle, "alice"))
     assert site.state.changes.servers == {0} and not desired(site.state, 0).spared
     assert list(map(site.state_of, jobs)) == ["held"] * 3
-    site.do(commands.Fence(3, desired(site.state, 3).incarnation, "off"))
+    site.fence(3)
     assert list(map(site.state_of, jobs)) == ["held", "cancelled", "held"]
     site.report(0, boot="again")
     site.report(2, boot="again")

@@ -43,6 +43,14 @@ def test_a_server_that_died_long_before_does_not_count_as_one_of_them(site: Driv
     assert not order(site, 0, at_once=1)
 
 
+def test_those_that_do_not_come_back_from_a_restore_fell_silent_at_once(site: Driver) -> None:
+    wait(site, power_orders.AT_ONCE_S)
+    site.do(commands.Detached(0, (0,)))
+    site.report(0)
+    site.do(commands.Restored(int(site.now_s)))
+    assert "fell silent at once" in order(site, 0)
+
+
 def test_a_rack_is_never_switched_off_even_one_server_at_a_time(site: Driver) -> None:
     site.fence(1)
     site.do(commands.Detached(0, (0,)))

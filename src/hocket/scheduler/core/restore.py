@@ -23,7 +23,8 @@ def begin_again(state: State, command: Restored) -> None:
     ledger.restored_s = command.at_s
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
-        state.put_server(number, replace(disowned(state, server), restored=True))
+        silent = replace(disowned(state, server), silent_since_s=ledger.uptime_s)
+        state.put_server(number, replace(silent, restored=True))
     for job in list(state.by_state["queued"].values()):
         hold(state, job)
     for job in list(state.placed()):
