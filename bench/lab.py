@@ -112,7 +112,7 @@ def simulated_mean(run: Run, seed: int) -> float:
 
 def _endless(job: Emulation) -> JobSpec:
     accelerators = job.servers * CLUSTER.accelerators_per_server
-    loop_ms, comm_fraction, gbps, jitter = astuple(job.profile)
+    loop_ms, comm_fraction, gbps, jitter, _ = astuple(job.profile)
     return JobSpec(job.name, 0, accelerators, 10**9, loop_ms, comm_fraction, gbps, jitter=jitter)
 
 

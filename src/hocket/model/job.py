@@ -17,6 +17,7 @@ class Profile(Struct, frozen=True, gc=False):
     comm_fraction: float  # the burst's share of the loop
     gbps: float  # what each server sends during the burst
     jitter: float = DEFAULT_JITTER  # standard deviation of compute, as a share of the loop
+    gated: bool = True  # false: it has no gate, so it can be timed around but not held
 
     @property
     def burst_ms(self) -> float:

@@ -35,6 +35,7 @@ def test_a_long_list_is_cut_and_its_churn_is_no_news() -> None:
     assert not is_news(one, other)
     ring = Outflows(0, (1,), (1.0,), (2,))
     assert is_news(ring, one)
+    assert is_news(ring, Outflows(0, (1, 2), (0.95, 0.05), (2, 0)))
     assert is_news(ring, Outflows(0, (1,), (1.0,), (3,)))
 
 

@@ -72,14 +72,15 @@ class PortCounters:
     """RDMA bypasses sockets. Its ports' counters show when a server sends, but not to whom."""
 
     def __init__(self, devices: Path = RDMA_DEVICES) -> None:
-        self.files = sorted(devices.glob("*/ports/*/counters/port_xmit_data"))
-
-    def read(self, file: Path) -> int:
-        return 4 * int(file.read_bytes())  # it counts words
+        self._files = sorted(devices.glob("*/ports/*/counters/port_xmit_data"))
 
     def survey(self) -> dict[Path, int]:
         sent = {}
-        for file in self.files:
+        for file in self._files:
             with suppress(OSError, ValueError):
-                sent[file] = self.read(file)
+                sent[file] = read_port(file)
         return sent
+
+
+def read_port(file: Path) -> int:
+    return 4 * int(file.read_bytes())  # it counts words

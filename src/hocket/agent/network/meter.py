@@ -9,13 +9,12 @@ import heapq
 import socket
 import time
 from collections.abc import Iterable, Mapping
-from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from hocket.agent.loops import Progress
 from hocket.agent.network.conntrack import Conntrack
-from hocket.agent.network.counters import Connection, PortCounters, TcpCounters
+from hocket.agent.network.counters import Connection, PortCounters, TcpCounters, read_port
 from hocket.agent.network.packets import Ends
 from hocket.agent.network.paths import Paths, is_news, outflows
 from hocket.agent.network.probes import Prober
@@ -27,6 +26,7 @@ FIRST_LOOK_S, IDLE_LOOK_S, SETTLED_LOOK_S = 1.0, 2.0, 10.0
 LEAST_BYTES = 256 * 1024  # less may be no more than the ranks' meeting
 SAMPLES_A_LOOP = 60
 FASTEST_SAMPLE_S, SLOWEST_SAMPLE_S = 0.012, 0.05
+IDLE_SAMPLE_S = 0.25
 COUNTERS_SAMPLED = 4
 
 Counter = Connection | Path
@@ -52,7 +52,7 @@ class Meter:
         self._tcp, self._ports, self._prober, self._conntrack = tcp, ports, prober, conntrack
         self._tcp_before, self._rdma_before = tcp.survey(self._servers), ports.survey()
         self._paths = Paths()
-        self._rhythm = Rhythm(time.time())
+        self._rhythm = Rhythm(time.monotonic())
         self._sampled: dict[Counter, int] = {}  # with their latest counts
         self._scale = 1.0
         self._sent_bytes = 0
@@ -63,7 +63,11 @@ class Meter:
             tasks.create_task(self._keep_sampling())
 
     def report(self) -> tuple[Report, float] | None:
-        return self._rhythm.report(self._scale) if self.wants_rhythm else None
+        """The loops since the last report, and the Unix time when the last one's burst began."""
+        if not (self.wants_rhythm and (seen := self._rhythm.report(self._scale))):
+            return None
+        report, began_s = seen
+        return report, began_s + time.time() - time.monotonic()
 
     def progress(self) -> Progress:
         """A trickle, such as heartbeats, is no progress."""
@@ -91,10 +95,8 @@ class Meter:
             return True
         self._choose_samples(tcp)
         sent = {connection.ends: sent_bytes for connection, sent_bytes in tcp.items()}
-        spines = await self._find_spines(
-            {e: n for e, n in sent.items() if e.destination in self._far}
-        )
-        seen = outflows(self._here.server, self._servers, sent, spines)
+        crossing = {ends: sent[ends] for ends in sent if ends.destination in self._far}
+        seen = outflows(self._here.server, self._servers, sent, await self._find_spines(crossing))
         if self.outflows is None or is_news(seen, self.outflows):
             self.outflows = seen
         return True
@@ -110,10 +112,8 @@ class Meter:
             return {}
         due = self._paths.due(sent)
         on_the_wire = map(self._conntrack.on_the_wire, due) if self._conntrack else due
-        spines = await asyncio.gather(
-            *map(partial(prober.spine_of, socket.IPPROTO_TCP), on_the_wire)
-        )
-        self._paths.note(dict(zip(due, spines, strict=True)))
+        probes = (prober.spine_of(socket.IPPROTO_TCP, ends) for ends in on_the_wire)
+        self._paths.note(dict(zip(due, await asyncio.gather(*probes), strict=True)))
         return self._paths.spines
 
     def _choose_samples(self, sent: Mapping[Connection, int] | Mapping[Path, int]) -> None:
@@ -126,24 +126,20 @@ class Meter:
 
         if 2 * total(self._sampled) < total(busiest):
             self._sampled = dict.fromkeys(busiest, -1)
-            self._rhythm = Rhythm(time.time())
+            self._rhythm = Rhythm(time.monotonic())
         self._scale = total(amounts) / total(self._sampled)
 
     async def _keep_sampling(self) -> None:
         while self.wants_rhythm:
-            pause_s = (
-                (self._rhythm.loop_s or 0) / SAMPLES_A_LOOP if self._sampled else SLOWEST_SAMPLE_S
-            )
-            await asyncio.sleep(min(max(pause_s, FASTEST_SAMPLE_S), SLOWEST_SAMPLE_S))
-            self._rhythm.sample(time.time(), sum(map(self._sample, list(self._sampled))))
+            pause_s = max(FASTEST_SAMPLE_S, (self._rhythm.loop_s or 0) / SAMPLES_A_LOOP)
+            await asyncio.sleep(min(pause_s, SLOWEST_SAMPLE_S) if self._sampled else IDLE_SAMPLE_S)
+            self._rhythm.sample(time.monotonic(), sum(map(self._sample, list(self._sampled))))
 
     def _sample(self, counter: Counter) -> int:
         """The bytes since its last sample."""
         before = self._sampled[counter]
         try:
-            now = (
-                self._ports.read(counter) if isinstance(counter, Path) else self._tcp.read(counter)
-            )
+            now = read_port(counter) if isinstance(counter, Path) else self._tcp.read(counter)
         except (OSError, ValueError):
             del self._sampled[counter]
             return 0

@@ -80,7 +80,7 @@ def is_news(new: Outflows, old: Outflows) -> bool:
     common = now.keys() & before.keys()
     if any(now[server][1] != before[server][1] for server in common):
         return True
+    moved = sum(abs(now[server][0] - before[server][0]) for server in common) / 2
     if len(now) == len(before) == MOST_DESTINATIONS:
-        moved = sum(abs(now[server][0] - before[server][0]) for server in common) / 2
         return moved + abs(sum(new.shares) - sum(old.shares)) > _DIFFERENT
-    return 1 - sum(min(now[server][0], before[server][0]) for server in common) > _DIFFERENT
+    return now.keys() != before.keys() or moved > _DIFFERENT

@@ -103,7 +103,8 @@ class Learner:
             known.gbps if known else self._usual_gbps
         )
         jitter_ms = math.hypot(math.sqrt(whole.compute_sd_ms * wander_ms), spread_ms)
-        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, max(LEAST_JITTER, jitter_ms / loop_ms))
+        jitter = max(LEAST_JITTER, jitter_ms / loop_ms)
+        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, jitter, self._steady[-1].gated)
         many = whole.loops >= MANY_LOOPS
         due = many and self._provisional
         if known is None or due or not _agree(known, seen, wander_ms, whole.loops):
@@ -130,6 +131,7 @@ def _agree(known: Profile, seen: Profile, wander_ms: float, loops: int) -> bool:
         abs(seen.compute_ms - known.compute_ms) <= _LOOP_TOLERANCE * loop_ms + chance * wander_ms
         and abs(seen.burst_ms - known.burst_ms) <= _BURST_TOLERANCE * loop_ms
         and _close(known.gbps, seen.gbps)
+        and known.gated == seen.gated
         and math.exp(-chance) / _MOST_CARE <= rougher <= math.exp(chance) * _JITTER_TOLERANCE
     )
 
@@ -165,4 +167,5 @@ def _joined(reports: Sequence[Report]) -> Report:
         fastest_burst_ms=min(report.fastest_burst_ms for report in reports),
         skips=sum(min(report.skips, 1 + report.loops // 4) for report in reports),
         sent_bytes=sum(report.loops * report.sent_bytes for report in reports) / loops,
+        gated=reports[-1].gated,
     )

@@ -5,6 +5,11 @@ the gate stops it at zero. When it outgrows the gap behind the job's arc the job
 makes it later still, and it ends by skipping a turn. So padding costs a little on every loop and
 skips cost a whole period on a few, and the mean time that such a walk takes to reach a barrier
 says how few. A rival that is not in step is more jitter, and a longer burst on average.
+
+A job with no gate cannot be held. But if a gated rival's period is a little longer than its loop,
+it creeps forward until it touches the end of that rival's burst, and stays there. Each loop the
+touch delays both by the difference, which the rival's padding must absorb. So only the slower of
+the two can be timed around.
 """
 
 import math
@@ -13,7 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.gate import rule
-from hocket.planner.compiled import Floats, compiled, inlined
+from hocket.planner.compiled import Flags, Floats, compiled, inlined
 from hocket.planner.timing.circle import in_step, overlap_ms, small_circle_ms
 
 COLLISION_SPREAD = 1.5  # jitter from a free rival per ms of mean delay; it comes in runs of loops
@@ -34,6 +39,7 @@ class Part(NamedTuple):
     burst_ms: Floats
     jitter_ms: Floats
     servers: Floats
+    gated: Flags
     outside_ms: Floats  # mean delay in a loop from rivals that are not in the part
     clash: Floats  # [j, k]: how much longer both take for what they send at the same time
 
@@ -69,27 +75,35 @@ def outlook(
     burst_ms, own_period_ms = part.burst_ms[job], period_ms[job]
     random_ms, steady_ms = part.outside_ms[job], 0.0
     gap_ms, next_clash = own_period_ms, 1.0
+    pushed_ms, jitter_ms, anchored = 0.0, part.jitter_ms[job], part.gated[job]
     for rival in range(len(period_ms)):
         clash = part.clash[job, rival]
         if clash == 0:
             continue
-        if not in_step(own_period_ms, period_ms[rival]):
+        has_gate = part.gated[job] or part.gated[rival]
+        if not (has_gate and in_step(own_period_ms, period_ms[rival])):
             random_ms += clash * burst_ms * part.burst_ms[rival] / part.loop_ms[rival]
             continue
+        anchored = True
+        if not part.gated[rival]:
+            pushed_ms += max(0.0, period_ms[rival] - part.loop_ms[rival] - part.outside_ms[rival])
+            jitter_ms = math.hypot(jitter_ms, part.jitter_ms[rival])
         circle_ms = small_circle_ms(own_period_ms, period_ms[rival])
         offset_ms = (shift_ms[rival] - shift_ms[job]) % circle_ms
         both_ms = overlap_ms(circle_ms, offset_ms, burst_ms, part.burst_ms[rival])
         steady_ms += _stretch(clash) * both_ms * circle_ms / period_ms[rival]
         if offset_ms - burst_ms < gap_ms:
             gap_ms, next_clash = offset_ms - burst_ms, clash
-    busy_ms = part.loop_ms[job] + random_ms + steady_ms
-    if own_period_ms == 0:
+    busy_ms = part.loop_ms[job] + random_ms + steady_ms + pushed_ms
+    if own_period_ms == 0 or not anchored:
         return busy_ms, 0.0, 0.0
     pad_ms = own_period_ms - busy_ms
-    deviation_ms = math.hypot(part.jitter_ms[job], COLLISION_SPREAD * random_ms)
+    deviation_ms = math.hypot(jitter_ms, COLLISION_SPREAD * random_ms)
     gap_ms = max(0.0, gap_ms - random_ms)
     absorbed_ms = max(0.0, pad_ms) / next_clash  # the overlap whose delay the padding wins back
     skips = _skip_rate(pad_ms, deviation_ms, gap_ms + absorbed_ms / 2)
+    if pushed_ms > 0 > pad_ms:  # the rival would push its way through
+        skips = 1.0
     slip_ms = gap_ms + absorbed_ms + SLIP_DEVIATIONS * deviation_ms + LEAST_SLIP * own_period_ms
     return max(busy_ms, own_period_ms * (1 + skips)), skips, min(slip_ms, MOST_SLIP * own_period_ms)
 
