@@ -1,8 +1,10 @@
-"""Goodput in real bytes: one stream of arriving jobs, under `hocket` and under `best-fit`.
+"""Goodput in real bytes: one stream of arriving jobs, under `hocket`, `best-fit` and `switches`.
 
-The workload is one of the `narrow` family, made to fit a machine: 40 servers, rates 6,000 times
-lower, and arrivals, lengths and time limits 60 times shorter. Loops keep their length. It offers
-more work than the cluster can do. The simulator runs the very same workload beside the labs.
+The racks use the kernel's ECMP, with three servers for each link, about as at the reference site.
+Jobs declare neither profile nor pattern, and half have no time limit. The workload is made to fit a
+machine: 42 servers, rates 6,000 times lower, and arrivals, lengths and time limits 60 times
+shorter. Loops keep their length. It offers more work than the cluster can do. The simulator runs
+the very same workload beside the labs, though with another hash.
 """
 
 import argparse
@@ -10,6 +12,7 @@ import json
 import math
 import statistics
 import time
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -22,16 +25,17 @@ from hocket.sim.presets import PRESETS
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import JobSpec, Workload
 
-CLUSTER = lab_cluster(racks=10, servers_per_rack=4, link_gbps=GBPS)
-SIZES = {8: 10, 16: 15, 24: 25, 40: 25, 48: 15, 56: 10}
+CLUSTER = lab_cluster(racks=7, servers_per_rack=6, spines=2, link_gbps=GBPS)
+SIZES = {8: 10, 16: 7, 32: 26, 40: 6, 64: 30, 80: 9}
 RATE_SCALE = GBPS / 300
 TIME_SCALE = 1 / 60
 WARM_UP_MIN = 2
+POLICIES: tuple[Policy, ...] = ("hocket", "best-fit", "switches")
 
 
 def draw_workload(seed: int, minutes: float) -> Workload:
     preset = replace(
-        PRESETS["narrow"],
+        PRESETS["narrow-blind"],
         racks=CLUSTER.racks,
         servers_per_rack=CLUSTER.servers // CLUSTER.racks,
         sizes=SIZES,
@@ -39,6 +43,9 @@ def draw_workload(seed: int, minutes: float) -> Workload:
         measured_h=minutes,
         load=1.1,
         backlog=10,
+        grid_share=0.15,
+        all_to_all_share=0.15,
+        stoppable_share=0,  # the emulated job writes no checkpoints
     )
     full = generate(preset, seed)
     jobs = tuple(map(_shrunk, full.jobs))
@@ -55,15 +62,27 @@ def _shrunk(job: JobSpec) -> JobSpec:
     )
 
 
+def _emulation(job: JobSpec, seed: int) -> Emulation:
+    return Emulation(
+        name=job.name,
+        servers=CLUSTER.servers_for(job.accelerators),
+        profile=job.profile,
+        seed=seed,
+        loops=job.iterations,
+        time_limit_s=job.time_limit_s,
+        pattern=job.pattern,
+        stages=job.stages,
+        declared=False,
+        recipe=job.recipe,
+    )
+
+
 def run(policy: Policy, workload: Workload) -> dict[str, float]:
     with open_trial(CLUSTER, policy) as trial:
         origin_s = time.time()
         for seed, job in enumerate(workload.jobs):
             time.sleep(max(0, origin_s + job.submit_s - time.time()))
-            servers = CLUSTER.servers_for(job.accelerators)
-            trial.submit(
-                Emulation(job.name, servers, job.profile, seed, job.iterations, job.time_limit_s)
-            )
+            trial.submit(_emulation(job, seed))
         time.sleep(max(0, origin_s + workload.to_s - time.time()))
         window_s = (origin_s + workload.from_s, origin_s + workload.to_s)
         return _from_records(trial, *window_s) | _from_scheduler(trial, *window_s)
@@ -110,10 +129,14 @@ def main() -> None:
             key: round(x, 4) for key, x in (measured | {"simulated_goodput": simulated}).items()
         }
 
-    hocket, best_fit = side_by_side(lambda: figures("hocket"), lambda: figures("best-fit"))
-    gain = round(hocket["goodput"] / best_fit["goodput"], 4)
-    about = {"seed": options.seed, "jobs": len(workload.jobs), "goodput_gain": gain}
-    print(json.dumps(about | {"hocket": hocket, "best_fit": best_fit}))
+    hocket, best_fit, switches = side_by_side(*(partial(figures, policy) for policy in POLICIES))
+    about = {
+        "seed": options.seed,
+        "jobs": len(workload.jobs),
+        "goodput_gain": round(hocket["goodput"] / best_fit["goodput"], 4),
+        "switches_gain": round(hocket["goodput"] / switches["goodput"], 4),
+    }
+    print(json.dumps(about | {"hocket": hocket, "best_fit": best_fit, "switches": switches}))
 
 
 if __name__ == "__main__":

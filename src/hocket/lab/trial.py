@@ -30,6 +30,7 @@ class Emulation(NamedTuple):
     pattern: Pattern = "ring"
     stages: int = 1
     declared: bool = True  # its user gives the true profile and pattern, or else neither
+    recipe: str | None = None
     flags: tuple[str, ...] = ()  # more options for `hocket-emulate`
 
 
@@ -77,6 +78,7 @@ class Trial:
             name=job.name,
             process_per="server",
             time_limit_s=job.time_limit_s,
+            recipe=job.recipe or job.name,
         )
         if job.declared:
             spec = replace(spec, declared=job.profile, pattern=job.pattern, stages=job.stages)
