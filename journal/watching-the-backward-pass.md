@@ -58,3 +58,19 @@ also counts the process group's collectives, to show that they fall inside the b
 By hand, on two ranks, with and without the callback: Lightning 2.6 (accumulating, manual optimisation,
 and FSDP2 by `ModelParallelStrategy`) and Transformers 5.27 (accumulating, reentrant checkpoints, and
 compiled). All six ended with the same weights, and had one burst for each pass that sent.
+
+## Accelerators: not measured
+
+No accelerator could be had, so the cost, the exactness of a turn and the jitter of real loops are
+still unknown. `bench/run gpu` is written to measure all three. It has run only on processors, with
+stand-ins for CUDA's events. tests/gate/cases.py uses NCCL where it can, and has a case for CUDA graphs.
+
+The program runs ahead of the device, so a hook's moment is not the burst's. The choices, by reasoning alone:
+
+- **Wait for the stream, then hold the program.** This is what is built. It is simple, but it empties the
+  device's queue twice a step, even when the job runs free.
+- **Hold the stream, by running the gate as a CUDA host function.** The program keeps its lead. But the
+  gate then needs Python's lock, and a thread that waits for the device while it has that lock would
+  hang the job for good.
+- **Measure with CUDA events, and wait only when there is a turn to meet.** Try this next if the first
+  proves costly. The gate would have to accept times after the fact.
