@@ -24,5 +24,10 @@ server to register, and a registration now brings that list, which is almost alw
 The list can be lost with a server. The job is then held like any other after a restore, and releasing it
 is the same risk as the first time.
 
+The fault schedule `restore-twice` at first passed even with the agents' word ignored. Its jobs count
+through all their earlier attempts, and died of the 13 digits before they had recorded a start. It now
+demands a start, and then fails as it should. A user's script that counts up to `HOCKET_ATTEMPT` would
+fare no better.
+
 The old rule for a released job's attempt, one past its restarts, had also become wrong on its own: a job
 that Hocket stops and starts again has more attempts than restarts.

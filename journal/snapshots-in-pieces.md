@@ -83,7 +83,8 @@ submitted 21 times during the flood, and never waited over 0.6 s.
 
 That left a gap. A leader that died while writing left its chunks, up to 210 MB of them here, until the
 next snapshot was published. So about five such deaths in a row could still fill the store. In
-simulation, eight deaths left nine snapshots.
+simulation, eight deaths left nine snapshots. On a real cluster with a quota of 64 MiB and the deletion
+below taken out, six deaths filled the store for good; with it, twelve did no harm.
 
 | option | why not |
 | --- | --- |

@@ -73,6 +73,7 @@ def test_each_folder_holds_only_its_own_secrets() -> None:
         ("issue replica 3", "no replica 3"),
         ("import-topology cluster.toml --link-gbps 1", "cluster.toml:1: SwitchName"),
         ("store create", "start every replica first"),
+        ("store vouch --yes", "needs most replicas"),
         ("store recover --yes", "does not answer"),
         ("store backup file", "no leader"),
         ("store backup nowhere/file", "no folder nowhere"),

@@ -23,6 +23,7 @@ BURST_SHARE = 0.4
 GBPS = 0.1
 LINGER_EVERY_S = 0.1
 LOCKS_LIMIT = 10
+MOST_ATTEMPTS = 200  # that are numbered in turn; those of a released job have 13 digits
 
 
 class Probe:
@@ -71,7 +72,7 @@ class Probe:
             occupied=[n for n in slots if not self._lock(f"{self._server}.{n}", fcntl.LOCK_EX)],
             survivors=[
                 attempt
-                for attempt in range(1, self._attempt)
+                for attempt in range(1, min(self._attempt, MOST_ATTEMPTS))
                 for rank in range(_number("WORLD_SIZE"))
                 if not self._lock(f"{self._key}.{attempt}.{rank}", fcntl.LOCK_SH)
             ],

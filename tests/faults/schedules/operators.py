@@ -10,6 +10,7 @@ from pathlib import Path
 
 from hocket.model import api, routes
 from hocket.model.errors import HocketError
+from hocket.model.messages import RELEASED_ATTEMPTS
 from hocket.scheduler.store.operator import Operator
 from hocket.site.authority import issue
 from hocket.site.config import load_site
@@ -72,6 +73,8 @@ def restore_twice(scene: Scene) -> None:
             expect("a release", partial(release, job))
         for job in jobs:
             scene.until_finished(job)
+        if not any(start.attempt > RELEASED_ATTEMPTS for start in scene.starts(jobs[0].key)):
+            raise Missed("a released job that runs")
         faults.stop(rig.lab.agents[::2])
         faults.restart(*rig.lab.agents)
         restore_backup(scene)

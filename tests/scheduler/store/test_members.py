@@ -189,6 +189,7 @@ def test_the_operator_vouches_for_a_majority_and_nothing_is_forgotten(tmp_path: 
     asyncio.run(story())
 
 
+@patch("hocket.scheduler.store.member.rules.PATIENCE_S", 1.0)
 def test_a_site_that_trusts_its_disks_reboots_one_while_another_is_off(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_members(tmp_path, trust_disks=True) as members:

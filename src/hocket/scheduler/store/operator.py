@@ -39,7 +39,7 @@ MOST_CLOCK_ERROR_S = 5.0
 
 class MemberView(Struct):
     replica: int
-    state: Literal["voter", "joining", "stopped", "empty", "silent"]
+    state: Literal["voter", "leaderless", "joining", "stopped", "empty", "silent"]
     note: str
     index: int | None = None
     size_bytes: int | None = None
@@ -165,6 +165,7 @@ class Operator:
         match report.status:
             case Running(generation, standing="voter"):
                 member.generation = generation
+                member.state = "voter" if member.state == "voter" else "leaderless"
             case Stopped(Stop(disk=None)):
                 member.state = "empty"
             case Stopped(Stop(disk=Position(generation, _, index))):
