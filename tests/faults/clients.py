@@ -18,7 +18,7 @@ from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.tls import client_context
 from tests.faults import probe
-from tests.faults.records import Call, Order, RecordFile, Seen, Verb
+from tests.faults.records import SAVE_LIMIT_S, Call, Order, RecordFile, Seen, Verb
 
 ANY_REPLICA_S = 8.0
 ONE_REPLICA_S = 1.0
@@ -114,6 +114,8 @@ class Clients:
             restart_if_hung=order.restart_if_hung,
             hung_after_s=1.0,
             grace_s=1.0,
+            stoppable=order.stoppable,
+            save_limit_s=SAVE_LIMIT_S,
         )
 
 

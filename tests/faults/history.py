@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from tests.faults.records import (
     Record,
     Setting,
     Setup,
+    Signalled,
     Started,
     SwitchedOff,
     Verdict,
@@ -31,7 +32,7 @@ from tests.faults.records import (
 Item = TypeVar("Item")
 Label = TypeVar("Label", bound=Hashable)
 
-_Sign = Started | Looped | Lingered | Exited
+_Sign = Started | Looped | Lingered | Signalled | Exited
 
 
 @dataclass
@@ -40,6 +41,7 @@ class Process:
     last_sign_s: float  # of it or its orphan
     loops: list[Looped] = field(default_factory=list)
     exited: Exited | None = None
+    signalled_s: float | None = None
 
     def __str__(self) -> str:
         it = self.started
@@ -59,9 +61,7 @@ class History:
         self._windows: list[Window] = by_type[Window]
         self.calls_of = grouped(self.calls, lambda call: call.key)
         self.verdicts_on = grouped(by_type[Verdict], lambda verdict: int(verdict.server))
-        self.processes = _processes(
-            by_type[Started], by_type[Looped], by_type[Lingered], by_type[Exited]
-        )
+        self.processes = _processes([sign for kind in get_args(_Sign) for sign in by_type[kind]])
         self.processes_of = grouped(self.processes, lambda process: process.started.key)
         self.acknowledged: dict[str, Call] = {}
         for call in self.calls:
@@ -97,18 +97,18 @@ def grouped(items: Iterable[Item], label: Callable[[Item], Label]) -> dict[Label
     return groups
 
 
-def _processes(
-    starts: list[Started], loops: list[Looped], lingerings: list[Lingered], exits: list[Exited]
-) -> list[Process]:
-    processes = {started.process: Process(started, started.at_s) for started in starts}
-    for loop in loops:
-        processes[loop.process].loops.append(loop)
-    for exited in exits:
-        processes[exited.process].exited = exited
-    signs: list[_Sign] = [*loops, *lingerings, *exits]
+def _processes(signs: list[_Sign]) -> list[Process]:
+    processes = {one.process: Process(one, one.at_s) for one in signs if isinstance(one, Started)}
     for sign in signs:
         process = processes[sign.process]
         process.last_sign_s = max(process.last_sign_s, sign.at_s)
+        match sign:
+            case Looped():
+                process.loops.append(sign)
+            case Signalled():
+                process.signalled_s = process.signalled_s or sign.at_s
+            case Exited():
+                process.exited = sign
     return sorted(processes.values(), key=lambda process: process.started.at_s)
 
 

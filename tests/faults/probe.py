@@ -44,7 +44,7 @@ class Probe:
         self._announce()
         if self._order.get("orphan") and os.fork() == 0:
             self._linger()
-        signal.signal(signal.SIGTERM, lambda number, _: self._exit(128 + number))
+        signal.signal(signal.SIGTERM, self._warned)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
         if self._order.get("claims"):
             os.environ["LOCAL_RANK"] = str(RINGS)  # a gate with no ring reports nothing
@@ -52,11 +52,19 @@ class Probe:
             self._loop()
         self._exit(int(self._attempt <= self._order.get("failures", 0)))
 
+    def _warned(self, number: int, _: object) -> None:
+        if not self._order.get("stoppable"):
+            self._exit(128 + number)
+        self._write("Signalled")
+        if not self._order.get("deaf"):
+            time.sleep(self._order.get("save_s", 0.0))
+            self._exit(0)
+
     def _announce(self) -> None:
         slots = _numbers("HOCKET_SLOTS")
         if _number("LOCAL_WORLD_SIZE") > 1:
             slots = [slots[_number("LOCAL_RANK")]]
-        if self._order.get("restarts"):
+        if self._order.get("restarts") or self._order.get("stoppable"):
             self._lock(f"{self._key}.{self._attempt}.{self._rank}", fcntl.LOCK_EX)
         self._write(
             "Started",

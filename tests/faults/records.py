@@ -25,6 +25,8 @@ from hocket.model.job import Profile
 from hocket.model.plan import Turns
 from hocket.model.spec import DEFAULT_TENANT
 
+SAVE_LIMIT_S = 8.0  # of every stoppable job
+
 
 class Record(Struct, frozen=True, tag=True, omit_defaults=True):
     pass
@@ -41,6 +43,9 @@ class Order(Struct, frozen=True, omit_defaults=True):
     tenant: str = DEFAULT_TENANT
     restarts: int = 0
     restart_if_hung: bool = False
+    stoppable: bool = False  # on its signal it takes `save_s`, and then exits with 0
+    save_s: float = 0.0
+    deaf: bool = False  # it is stoppable, but loops on
     failures: int = 0  # this many attempts end with code 1
     orphan: bool = False  # it leaves behind a child that ignores the warning signal
     unmarked: bool = False  # it changes the limit by which an agent without cgroups knows it
@@ -150,6 +155,13 @@ class Lingered(Record, frozen=True):
     at_s: float
 
 
+class Signalled(Record, frozen=True):
+    """A process of a stoppable job got its signal."""
+
+    process: str
+    at_s: float
+
+
 class Exited(Record, frozen=True):
     process: str
     at_s: float
@@ -215,6 +227,7 @@ WindowKind = Literal[
     "one leader",  # nothing is wrong but a hostile user, who must not bring about an election
     "no power-offs",  # the limits of automatic fencing forbid any
     "dead server",  # from a server's death until its job loops again
+    "stops",  # stoppable jobs may be told to save
     "calm",  # no job of several servers arrives, leaves or is switched
     "storm",  # some gangs that take turns with each other stay throughout
     "lied to",  # gangs stay throughout, and some of them lie about their loops

@@ -25,6 +25,7 @@ from tests.faults.records import (
     Seen,
     Setting,
     Setup,
+    Signalled,
     Started,
     SwitchedOff,
     Verdict,
@@ -76,6 +77,9 @@ FAILED = shown(100.5, "failed")
 OTHER = replace(FIRST, process="c", key="other", job="2", at_s=6.0)
 RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
 WATCHED = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1, restart_if_hung=True))
+STOPPABLE = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True))
+STOPS, SIGNALLED = Window("stops", 4.0, 9.0), Signalled("a", 4.6)
+AGAIN = replace(FIRST, process="c", attempt=2, at_s=6.0)
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
 OFF = SwitchedOff(0, 19.0, silent_s=12.0)
@@ -100,6 +104,11 @@ NEWCOMER = replace(OTHER, at_s=3.0)
 
 # The promise, what its checker must say, the lines that are taken out, and those that are put in.
 BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
+    ("P13", "said to have succeeded", [SUBMIT], [STOPPABLE, SIGNALLED]),
+    ("P13", "killed while it saved", [SUBMIT, EXIT], [STOPPABLE, SIGNALLED]),
+    ("P2", "allowed 1", [], [STOPS, SIGNALLED, AGAIN]),
+    ("P2", "allowed 1", [SUBMIT], [STOPPABLE, STOPS, AGAIN]),
+    ("P2", "allowed 1", [SUBMIT], [STOPPABLE, SIGNALLED, AGAIN]),
     ("P1", "later not found", [], [NOT_FOUND]),
     ("P1", "could not be asked for", [END], []),
     ("P1", "is still queued", [END], [shown(100.5, "queued")]),

@@ -2,7 +2,17 @@
 
 from collections.abc import Callable, Container, Iterator
 
-from tests.faults.checkers import answers, fine_print, hangs, jobs, plans, power, progress, settings
+from tests.faults.checkers import (
+    answers,
+    fine_print,
+    hangs,
+    jobs,
+    plans,
+    power,
+    progress,
+    settings,
+    stops,
+)
 from tests.faults.history import History
 
 CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
@@ -18,6 +28,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "P10": answers.caught_up_first,
     "P11": progress.work_proceeds,
     "P12": progress.others_undisturbed,
+    "P13": stops.stops_lose_nothing,
     "holds": plans.holds_are_bounded,
     "permissions": fine_print.permissions_hold,
     "keys": fine_print.keys_stay_expired,

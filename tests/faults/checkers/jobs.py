@@ -68,7 +68,7 @@ def never_twice(history: History) -> Iterator[str]:
         attempts = grouped(processes, lambda process: process.started.attempt)
         for attempt, gang in attempts.items():
             name = f"job {gang[0].started.job}, attempt {attempt},"
-            counted = attempt - _withdrawn(history, key, attempt)
+            counted = attempt - _withdrawn(history, key, attempt) - _stopped(history, key, attempt)
             if counted > allowed and not _was_released_for(history, key, attempt):
                 yield f"{name} ran, though its user allowed {allowed}"
             for rank, starts in Counter(process.started.rank for process in gang).items():
@@ -80,6 +80,23 @@ def never_twice(history: History) -> Iterator[str]:
             began_s = gang[0].started.at_s + history.setup.slack_s
             if began_s < max(earlier_s, default=0) or any(p.started.survivors for p in gang):
                 yield f"{name} began while an earlier attempt still ran"
+
+
+def _stopped(history: History, key: str, before: int) -> int:
+    """Earlier attempts of a stoppable job that got their signal, or that a stop may have met."""
+    calls = history.calls_of[key]
+    if not any(call.order and call.order.stoppable for call in calls):
+        return 0
+    attempts = grouped(history.processes_of[key], lambda process: process.started.attempt)
+    from_s, to_s = min(call.sent_s for call in calls), attempts[before][0].started.at_s
+    if not any(w.began_s < to_s and w.ended_s > from_s for w in history.windows("stops")):
+        return 0
+
+    def was_stopped(gang: list[Process]) -> bool:
+        signalled = any(process.signalled_s for process in gang)
+        return signalled or not any(process.exited for process in gang)
+
+    return sum(was_stopped(attempts.get(attempt, [])) for attempt in range(1, before))
 
 
 def _withdrawn(history: History, key: str, before: int) -> int:

@@ -277,7 +277,7 @@ def _queue(state: State, job: Job, event: Event, sentence: str) -> None:
 
 
 def _finish(state: State, job: Job, event: Event) -> None:
-    job = replace(job, plan=Plan(job.plan.turns), room=())
+    job = replace(job, plan=Plan(job.plan.turns), room=(), backoff_until_s=0.0)
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
     move(state, job, event, _OUTCOMES[event])
 

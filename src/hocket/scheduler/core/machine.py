@@ -76,6 +76,8 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.generation += 1
     ledger.uptime_s += min(max(entry.at_s - ledger.at_s, 0.0), LONGEST_STEP_S)
     ledger.position, ledger.at_s = entry.position, entry.at_s
+    backoff.expire(state)
+    bad_servers.try_again(state)
     for proposal in entry.proposals:
         try:
             result = _HANDLERS[type(proposal.command)](state, proposal.command)
@@ -84,7 +86,5 @@ def apply(state: State, entry: Entry) -> Changes:
         if isinstance(result, Done):
             changes.notes.append(result.message)
         changes.results[proposal.ticket] = result
-    backoff.expire(state)
-    bad_servers.try_again(state)
     admission.forget_old_jobs(state)
     return changes
