@@ -7,7 +7,7 @@ from typing import Any
 from hocket.gate.pytorch import take_turns
 
 
-def _callback_classes() -> list[type]:
+def callback_classes() -> list[type]:
     """Lightning is published under two names, and a Trainer accepts only its own callbacks."""
     classes = []
     for package in "lightning.pytorch", "pytorch_lightning":
@@ -16,6 +16,6 @@ def _callback_classes() -> list[type]:
     return classes
 
 
-class TakeTurns(*_callback_classes()):  # type: ignore[misc]
+class TakeTurns(*callback_classes()):  # type: ignore[misc]
     def on_train_start(self, trainer: Any, pl_module: object) -> None:
         take_turns(trainer.strategy.model)

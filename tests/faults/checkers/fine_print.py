@@ -1,4 +1,4 @@
-"""What docs/promises.md promises beside P1 to P12, judged mostly from the challenges."""
+"""What docs/promises.md promises beside P1 to P13, judged mostly from the challenges."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""Schedules for what docs/promises.md promises beside P1 to P12."""
+"""Schedules for what docs/promises.md promises beside P1 to P13."""
 
 from contextlib import suppress
 from functools import partial

@@ -1,4 +1,4 @@
-"""The promises, checked as things happen. P1 to P12 are in docs/promises.md."""
+"""The promises, checked as things happen. P1 to P13 are in docs/promises.md."""
 
 from collections import Counter, defaultdict
 
