@@ -1,14 +1,17 @@
 """Real processes that are told to save a checkpoint."""
 
 import sys
+from pathlib import Path
 from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
-from hocket.model.messages import Exit, Launch
+from hocket.model.messages import Exit, Launch, Peer
+from hocket.site.create import local_replicas
 from tests.agent.launches import launch
 from tests.agent.rig import Scheduler
+from tests.installed import needs
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.usefixtures("agent")
@@ -22,12 +25,22 @@ while not time_to_save(): time.sleep(0.01)
 time.sleep(0.3)
 assert loader.poll() is None
 print("saved")"""
+LIGHTNING = """import sys, lightning, torch
+from hocket.gate.lightning_saving import SaveOnSignal
+class Model(lightning.LightningModule):
+    def __init__(self): super().__init__(); self.layer = torch.nn.Linear(1, 1)
+    def configure_optimizers(self): return torch.optim.SGD(self.parameters())
+    def training_step(self, batch): print("ready"); return self.layer(batch).sum()
+lightning.Trainer(
+    accelerator="cpu", devices=2, max_epochs=-1, logger=False, enable_checkpointing=False,
+    enable_progress_bar=False, accumulate_grad_batches=2, callbacks=[SaveOnSignal(sys.argv[1])],
+).fit(Model(), torch.utils.data.DataLoader(torch.ones(1000, 1)))"""
 DEAF = "trap '' TERM; echo ready; sleep 600"
 
 
 def tell_to_save(scheduler: Scheduler, *launches: Launch) -> None:
     scheduler.desire(*launches)
-    eventually(lambda: all(scheduler.log(each.job) for each in launches))
+    eventually(lambda: all("ready" in scheduler.log(each.job) for each in launches))
     scheduler.desire(*(replace(each, stop=True, save=True) for each in launches))
 
 
@@ -60,3 +73,12 @@ def test_a_stoppable_job_has_its_time_to_save_at_its_time_limit_too(scheduler: S
     scheduler.desire(launch("1", script, stoppable=True, grace_s=0, time_limit_s=1))
     assert scheduler.exit_of("1").cause == "time_limit"
     assert scheduler.log("1") == "saved\n"
+
+
+@needs("torch", "lightning")
+def test_lightning_saves_in_several_processes(scheduler: Scheduler, tmp_path: Path) -> None:
+    command = sys.executable, "-c", LIGHTNING, str(tmp_path / "saved")
+    peers = (Peer(0, "127.0.0.1", local_replicas(1)[0].api_port),)
+    tell_to_save(scheduler, launch(command=command, slots=(0, 1), peers=peers, stoppable=True))
+    assert scheduler.exit_of("1") == Exit("exited", 0, save="in_time"), scheduler.log("1")
+    assert (tmp_path / "saved").exists()

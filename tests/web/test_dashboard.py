@@ -175,3 +175,17 @@ def test_the_timing_switch_shows_on_the_map_and_in_the_reasons(page: Page, lab: 
     expect(page.locator("main")).to_contain_text("timing is switched off for this job")
     assert run(["timing", "on", "1", *site]) == 0
     expect(page.locator("main")).to_contain_text("It takes turns")
+
+
+def test_a_stop_is_shown_with_its_reason(page: Page, lab: Lab) -> None:
+    site = ["--site", str(lab.folder)]
+    with lab.client() as client:
+        for other in "3", "2":
+            client.cancel(other)
+        job = client.submit(JobSpec(("sleep", "600"), stoppable=True)).job
+        (rank,) = eventually(lambda: client.status(job).ranks)
+    assert run(["drain", rank.server_name, "--move", *site]) == 0
+    visit(page, lab, "admin", f"jobs/{job}")
+    stops = page.locator(".card", has=page.get_by_role("heading", name="Stops"))
+    expect(stops).to_contain_text(f"{rank.server_name} is being drained")
+    expect(stops).to_contain_text("saved")

@@ -1,0 +1,43 @@
+# A server that kills its jobs
+
+A broken server is free again at once, so it gets the next job too. At 140f085 one job's six attempts
+all failed on server0 within a second, with five servers idle, and then ten more jobs did.
+
+The difficulty is that most failures are the job's own fault, and look the same.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Drain a server after three failures in a row, until an operator undoes it | One user with a typo drains the cluster, server by server. |
+| The same, but only for different users | One user's sweep is still eaten whole. And a user who crashes everywhere primes every server, so that anybody's next crash drains it. |
+| Let a user's jobs avoid a server after one failure | Every typo would idle a server for that user. |
+| Pauses that start short and grow (chosen) | See below. |
+
+The chosen rule is like the outlier detection of load balancers: failures in a row, a pause that grows,
+and a cap on how much is ejected. Since a wrong verdict costs a minute, or ten, the evidence can be as
+little as two or three failures. Two things are ours. One user's failures only steer that user's jobs.
+And a user is a witness against one server at most, and against none while their jobs fail elsewhere.
+
+## What it costs and saves
+
+The real state machine, driven by a model: 200 servers kept full for 3 days, 30 users of very uneven
+activity, jobs of 2 hours on average, and 15% of jobs failing early by their own fault (each user has
+their own rate). The bad server fails every job within a minute. Three seeds each.
+
+| | jobs lost to the bad server | good servers set aside |
+| --- | --- | --- |
+| no bad server | | 0, 0 and 2 times: at most 0.002% of server time |
+| one bad server, no rule | 8,616, 8,507 and 8,454 | |
+| one bad server | 37, 28 and 55 | 1, 0 and 1 times |
+| the same, and a single user | 10, 10 and 10 | never |
+
+## Telling the planner
+
+A user may have tens of thousands of jobs waiting, so we do not rewrite them all when a server becomes
+suspect. The applier hands a job back when the planner places it there, now with that server in
+`Request.avoid`. That costs one round for each job that comes up.
+
+When the avoidance ends the planner must be told again. As an ordinary fact that would race with a start
+that is already on its way, and leave the planner thinking that a running job waits. So the leader does
+it between rounds, when no decision is on its way.
