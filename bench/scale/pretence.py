@@ -70,7 +70,7 @@ class _Rank:
 
     def _loop_after(self, number: int, ended_ms: float) -> Loop:
         profile = self.truth.profile
-        version, period_ms, shift_ms, slip_ms, _ = self._timing
+        version, period_ms, shift_ms, slip_ms, *_ = self._timing
         burst_ms = profile.burst_ms
         compute_ms = random.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)
         arrived_ms = began_ms = ended_ms + compute_ms

@@ -46,7 +46,7 @@ class Probe:
             self._linger()
         signal.signal(signal.SIGTERM, self._warned)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
-        if self._order.get("claims"):
+        if self._order.get("mute"):
             os.environ["LOCAL_RANK"] = str(RINGS)  # a gate with no ring reports nothing
         if self._rank or not self._order.get("uneven"):
             self._loop()

@@ -51,7 +51,8 @@ class Order(Struct, frozen=True, omit_defaults=True):
     unmarked: bool = False  # it changes the limit by which an agent without cgroups knows it
     uneven: bool = False  # its first rank ends at once, and well
     changed: bool = False  # it is sent under a key that has already made another job
-    claims: Profile | None = None  # it declares this, and never reports its real loops
+    claims: Profile | None = None  # it declares this, in place of the truth
+    mute: bool = False  # it never reports its real loops
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):

@@ -112,6 +112,18 @@ def test_a_plan_without_a_period_sets_it_free(channel: Path) -> None:
     assert (free.hold_ms, free.drift_ms, free.skips) == (0, 0, 0)
 
 
+@pytest.mark.parametrize("late_ms", range(0, 100, 7))
+def test_a_late_loop_never_waits_a_whole_period_at_once(channel: Path, late_ms: float) -> None:
+    publish(channel, pack_timing(Timing(2, 92, 20, 10, loop_ms=90, burst_ms=40)))
+    host = Host()
+    for _ in range(4):
+        host.loop()
+    loops = [host.loop(compute_ms=50 + late_ms), *(host.loop() for _ in range(4))]
+    assert max(loop.hold_ms for loop in loops) <= 0.55 * 92
+    assert sum(loop.skips for loop in loops) == (late_ms > 12)
+    assert loops[-1].drift_ms <= 10
+
+
 def test_it_never_holds_for_more_than_three_of_its_own_loops(channel: Path) -> None:
     publish(channel, pack_timing(Timing(2, period_ms=167 * 86_400_000)))
     host = Host()
@@ -149,13 +161,13 @@ def test_no_plan_costs_a_job_that_meets_nobody_over_5_points(
     began_ms = host.now_ms
     for number in range(1500):
         if number % loops_a_plan == 0:
-            publish(channel, pack_timing(Timing(2 + number, period_ms, 37 * number, 5, loop_ms=90)))
+            publish(channel, pack_timing(Timing(2 + number, period_ms, 37 * number, 5, 90, 40)))
         host.loop()
     assert 1 - 1500 * 90 / (host.now_ms - began_ms) < 0.05
 
 
 def test_it_bears_more_only_while_running_free_is_seen_to_cost_more(channel: Path) -> None:
-    publish(channel, pack_timing(Timing(2, 100, 20, 15, loop_ms=90)))
+    publish(channel, pack_timing(Timing(2, 100, 20, 15, 90, 40)))
     host = Host()
 
     def turns_taken(loops: int, free_burst_ms: float) -> int:

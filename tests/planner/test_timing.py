@@ -2,8 +2,19 @@
 
 import pytest
 
-from hocket.model.job import Profile, Request
-from hocket.model.planning import JobAdopted, JobQueued, Policy, Replan, Running, TimingSwitched
+from hocket.model.job import Profile, Report, Request
+from hocket.model.plan import Turns
+from hocket.model.planning import (
+    JobAdopted,
+    JobMeasured,
+    JobQueued,
+    Policy,
+    Replan,
+    Running,
+    TimingSwitched,
+)
+from hocket.planner.timing import affinity
+from hocket.planner.timing.payoff import FIRST_REST_LOOPS
 from hocket.sim.network.network import Network
 from hocket.sim.workload import JobSpec
 from tests.planner.driver import Driver, loop, one_spine
@@ -77,6 +88,52 @@ def test_a_neighbour_that_never_sends_what_it_claims_costs_under_5_points() -> N
     driver = chain(loop(400), loop(460))
     assert driver.turns("0").period_ms > 460
     assert simulated_losses(driver, (loop(400), Profile(460, 0.45, gbps=1e-6)))[0] < 0.05
+
+
+def test_a_group_runs_free_for_a_while_when_its_turns_do_not_pay() -> None:
+    driver = chain(loop(500), loop(500))
+
+    def report(loops: int, burst_ms: float, hold_ms: float) -> None:
+        for _ in range(loops // 4):
+            measured = Report(4, 275, 10, burst_ms, 225, 225 * 400 * 125_000, hold_ms, skips=1)
+            driver.tell(JobMeasured("0", measured))
+
+    report(200, burst_ms=230, hold_ms=60)  # far worse than promised, but better than free
+    assert driver.turns("0") and driver.turns("1")
+    report(24, burst_ms=330, hold_ms=120)
+    assert not any(plan.turns for plan in driver.plans.values())
+    report(FIRST_REST_LOOPS, burst_ms=330, hold_ms=0)
+    assert driver.turns("0") and driver.turns("1")
+
+
+def test_a_new_period_leaves_the_next_turn_where_it_was() -> None:
+    driver = chain(loop(500), loop(500))
+    driver.now_s = 1.8e9
+    before = driver.turns("0"), driver.turns("1")
+    for _ in range(3):
+        driver.tell(JobMeasured("1", Report(12, 300, 10, 225, 225, 225 * 400 * 125_000)))
+    after = driver.turns("0"), driver.turns("1")
+    assert after[0].period_ms > before[0].period_ms
+
+    def until_next_ms(turns: Turns) -> float:
+        return (turns.shift_ms - driver.now_s * 1000) % turns.period_ms
+
+    moves_ms = [
+        until_next_ms(new) - until_next_ms(old) for old, new in zip(before, after, strict=True)
+    ]
+    assert min(map(abs, moves_ms)) < 0.01
+
+
+def test_timing_is_not_said_to_save_a_stranger_that_spoils_a_group() -> None:
+    one, other, stranger = (
+        affinity.Node(name, 2, loop_ms, 0.45 * loop_ms, 10, may_time=True)
+        for name, loop_ms in (("one", 500), ("other", 500), ("stranger", 830))
+    )
+    one.link({other: 1.0})
+    for node, turns in list(affinity.solve([one, other])[0].turns()):
+        node.turns = turns
+    stranger.link({one: 1.0})
+    assert affinity.saving(stranger) < 0.5
 
 
 def test_the_untimed_policy_times_nothing() -> None:

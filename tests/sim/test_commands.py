@@ -25,7 +25,7 @@ def test_a_simulation_writes_a_log_that_scores_as_its_summary_says(
     events = [json.loads(line) for line in log.read_text().splitlines()]
     assert {frozenset(event) - {"t", "event", "job"} for event in events} == {
         frozenset(keys)
-        for keys in ([], ["servers"], ["period_ms", "shift_ms", "slip_ms", "loop_ms"])
+        for keys in ([], ["servers"], ["period_ms", "shift_ms", "slip_ms", "loop_ms", "burst_ms"])
     }
 
     assert run(["score", str(workload), str(log), "--json"]) == 0

@@ -24,6 +24,7 @@ class Timing(NamedTuple):
     shift_ms: float = 0.0
     slip_ms: float = 0.0
     loop_ms: float = 0.0
+    burst_ms: float = 0.0
 
 
 class Loop(NamedTuple):
@@ -33,7 +34,7 @@ class Loop(NamedTuple):
     version: int  # of the plan that it ran under
     began_ms: float  # when the burst began, since the Unix epoch
     compute_ms: float
-    hold_ms: float
+    hold_ms: float  # before the burst, and after it if the next turn was given up
     burst_ms: float
     drift_ms: float  # how long after its turn the burst began
     skips: int  # turns that passed unused since the loop before
@@ -43,7 +44,7 @@ class Loop(NamedTuple):
 
 LoopFields = tuple[int, int, float, float, float, float, float, int, float, bool]
 
-_TIMING = struct.Struct("<q4d")
+_TIMING = struct.Struct("<q5d")
 _CHECKSUM_BYTES = 4
 _LOOP_WORDS = len(Loop._fields) + 1
 _WORD_BYTES = 8

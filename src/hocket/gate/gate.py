@@ -3,7 +3,7 @@
 The wall clock only says where the grid of turns lies. Holds and measurements use the monotonic
 clock, so a clock that steps can cost a job one turn and no more.
 
-Hosts of one job never talk about turns. If one takes a turn that another skips, the first waits
+Hosts of one job never talk about turns. If one takes a turn that another does not, the first waits
 inside the collective, they finish together, and their clocks then give both the same next turn.
 
 Compute leaves the processor's caches cold, so every step here costs microseconds. That is why a
@@ -30,7 +30,7 @@ from hocket.gate.channel import (
     unpack_timing,
     write_loop,
 )
-from hocket.gate.rule import MOST_HOLD_LOOPS, NO_TURN, Pacing, count_loop, release_ms
+from hocket.gate.rule import MOST_HOLD_LOOPS, NO_TURN, Pacing, count_loop, pause_ms, release_ms
 
 LOOK_EVERY_S = 0.05  # for a new plan, during a hold
 _BURST_FIELD = Loop._fields.index("burst_ms")
@@ -78,9 +78,11 @@ class Gate:
         self._began_ms = self._clock.time() * 1000.0
         if self._ring is not None and self._finished:
             write_loop(self._ring, self._finished)
-        self._has_new_plan()
-        while self.timing.period_ms and not self._hold():
-            pass
+        while True:
+            if timing := self._new_timing():
+                self._follow(timing)
+            if not self.timing.period_ms or self._hold():
+                return
 
     __enter__ = begin_burst
 
@@ -88,37 +90,46 @@ class Gate:
         self.end_burst(self._sent_bytes)
 
     def end_burst(self, sent_bytes: float = 0) -> None:
-        ended_s = self._clock.monotonic()
+        """A job that is too late for its next turn does part of its waiting here."""
+        pacing, sent_s = self._pacing, self._clock.monotonic()
+        compute_ms = (self._arrived_s - self._ended_s) * 1000.0
+        burst_ms = (sent_s - self._released_s) * 1000.0
+        took_ms, sent_ms = (sent_s - self._ended_s) * 1000.0, self._began_ms + burst_ms
+        took_turn, ended_s = pacing.last_turn != NO_TURN, sent_s
+        wait_ms = pause_ms(pacing, sent_ms, took_ms) if took_turn else 0.0
+        if self._loops:  # the first includes the job's start-up
+            count_loop(pacing, sent_ms + wait_ms, took_ms + wait_ms, compute_ms)
+        if wait_ms:
+            self._sleep_until(sent_s + wait_ms / 1000)
+            ended_s = self._clock.monotonic()
         self._finished = (
             self._loops,
             self.timing.version,
             self._began_ms,
-            (self._arrived_s - self._ended_s) * 1000.0,
-            (self._released_s - self._arrived_s) * 1000.0,
-            (ended_s - self._released_s) * 1000.0,
+            compute_ms,
+            (self._released_s - self._arrived_s + ended_s - sent_s) * 1000.0,
+            burst_ms,
             self._drift_ms,
             self._skips,
             sent_bytes,
-            self._pacing.last_turn != NO_TURN,
+            took_turn,
         )
-        if self._loops:  # the first includes the job's start-up
-            ended_ms = self._began_ms + (ended_s - self._released_s) * 1000.0
-            count_loop(self._pacing, ended_ms, (ended_s - self._ended_s) * 1000.0)
         self._loops += 1
         self._ended_s = ended_s
 
-    def _has_new_plan(self) -> bool:
-        """Takes it up, if there is one."""
+    def _new_timing(self) -> Timing | None:
         if self._channel is None or (record := self._channel[:TIMING_BYTES]) == self._timing_record:
-            return False
-        self._timing_record = record
+            return None
         timing = unpack_timing(record)
-        if timing is None or timing.version <= self.timing.version:
-            return False
-        self.timing, pacing = timing, self._pacing
-        _, pacing.period_ms, pacing.shift_ms, pacing.slip_ms, pacing.loop_ms = timing
-        pacing.last_turn, self._skips, self._drift_ms = NO_TURN, 0, 0.0
-        return True
+        if timing and timing.version > self.timing.version:
+            return timing
+        self._timing_record = record
+        return None
+
+    def _follow(self, timing: Timing) -> None:
+        self.timing, job = timing, self._pacing
+        _, job.period_ms, job.shift_ms, job.slip_ms, job.loop_ms, job.burst_ms = timing
+        job.last_turn, self._skips, self._drift_ms = NO_TURN, 0, 0.0
 
     def _hold(self) -> bool:
         """Waits for a turn of the plan in force. Returns false if a new plan cuts that short."""
@@ -126,10 +137,11 @@ class Gate:
         clock_stepped_back = now_ms < pacing.shift_ms + pacing.last_turn * pacing.period_ms - 1
         if clock_stepped_back:
             pacing.last_turn = NO_TURN
-        last_turn, from_s = pacing.last_turn, self._released_s
-        go_ms = release_ms(pacing, now_ms, self._own_loop_ms())
-        undisturbed = go_ms <= now_ms or self._sleep_until(from_s + (go_ms - now_ms) / 1000)
-        self._began_ms = now_ms + (self._released_s - from_s) * 1000
+        last_turn, from_s, undisturbed = pacing.last_turn, self._released_s, True
+        if (go_ms := release_ms(pacing, now_ms, self._own_loop_ms())) > now_ms:
+            undisturbed = self._sleep_until(from_s + (go_ms - now_ms) / 1000)
+            self._released_s = self._clock.monotonic()
+            self._began_ms += (self._released_s - from_s) * 1000
         self._skips, self._drift_ms = 0, 0.0
         if pacing.last_turn != NO_TURN:
             turn_ms = pacing.shift_ms + pacing.last_turn * pacing.period_ms
@@ -144,14 +156,12 @@ class Gate:
         return burst_ms + (self._arrived_s - self._ended_s - held_s / MOST_HOLD_LOOPS) * 1000
 
     def _sleep_until(self, release_s: float) -> bool:
-        """Returns false if it woke early, for a new plan."""
+        """Returns false if it woke early, because there is a new plan."""
         while (left_s := release_s - self._clock.monotonic()) > LOOK_EVERY_S:
             self._clock.sleep(LOOK_EVERY_S)
-            if self._has_new_plan():
-                self._released_s = self._clock.monotonic()
+            if self._new_timing():
                 return False
         self._clock.sleep(max(0.0, left_s))
-        self._released_s = self._clock.monotonic()
         return True
 
 

@@ -1,16 +1,18 @@
 """The gate rule, which real jobs and the simulator share.
 
 A plan is an absolute grid of turns, so a host corrects its own drift by looking at its clock and
-sends no message to anyone. A job that is early waits for its turn. One that is a little late goes
-at once, and the padding in its period wins the time back. One that is later than that would
-collide and grow later still, so it skips to the next turn.
+sends no message to anyone. A job that is early waits for its turn. One that is late goes at once,
+and the padding in its period wins the time back. One that is too late for that would collide and
+grow later still, so it gives up its next turn. That costs a period, which is more than a collision,
+so the wait is split: part after the late burst, and the rest before the next.
 
 A plan is made from what other jobs say of themselves, which may be false. So the gate keeps a
 budget, from nothing but its own job's loops. A timed loop may take a little longer than an
 unhindered one, or than the job's loops took when it last ran free. A plan that needs more is not
 followed, and one that overdraws the budget is set aside for a *free spell*, which also measures
-what running free costs now. A job's hosts finish each burst together, so their budgets agree.
+what running free costs now.
 
+Both are judged when a burst ends. That is one moment for all of a job's hosts, so they agree.
 The functions use plain numbers only, so that the simulator can compile this very code.
 """
 
@@ -19,10 +21,13 @@ from dataclasses import dataclass
 
 NO_TURN = -(2**62)
 
+LATEST = 0.47  # of the period; a job that is later waits for the next turn, which is as near
+FORESEEN_SLIP = 0.8  # of the slip, which also has room for jitter that cannot be foreseen
+MOST_HOLD_LOOPS = 3.0  # of the job's own
+
 MOST_COST = 0.045  # the share of its time that a job may lose to a plan on trust
 MOST_COST_OVER_FREE = 0.02  # less, since the cost of running free is known only roughly
-MOST_HOLD_LOOPS = 3.0  # of the job's own
-OVERDRAFT_PERIODS, MOST_CREDIT_PERIODS = 2.5, 6.0
+OVERDRAFT_PERIODS, MOST_CREDIT_PERIODS = 3.0, 6.0
 SHORTEST_SPELL_TURNS, LONGEST_SPELL_TURNS, SPELL_GROWTH = 16, 1024, 8
 FREE_LOOPS_REMEMBERED = 48
 FORGET_EVERY_TURNS = 2048  # what running free cost; the neighbours may have gone quiet since
@@ -35,9 +40,12 @@ class Pacing:
     period_ms: float = 0.0  # 0 runs free
     shift_ms: float = 0.0
     slip_ms: float = 0.0
-    loop_ms: float = 0.0  # the job's own, unhindered; 0 follows the grid whatever it costs
+    loop_ms: float = 0.0  # the job's own, unhindered; with 0, `next_turn` is the whole rule
+    burst_ms: float = 0.0
     last_turn: int = NO_TURN  # that the latest burst took; none if it went free
+    given_up: int = 0  # turns after that one
     free_ms: float = 0.0  # the mean of the latest free loops
+    free_compute_ms: float = 0.0
     free_loops: int = 0
     credit_periods: float = 0.0
     spell_turns: int = 0  # the length of the latest free spell; 0 once timing has paid again
@@ -54,36 +62,72 @@ def next_turn(
 
 def release_ms(job: Pacing, now_ms: float, own_loop_ms: float) -> float:
     """When a burst that is ready now may begin. `own_loop_ms` is the latest loop less its hold."""
-    last_turn, job.last_turn = job.last_turn, NO_TURN
+    used, job.last_turn = job.last_turn + job.given_up, NO_TURN
     if job.period_ms == 0 or job.free_until_ms > 0:
         return now_ms
     if job.loop_ms > 0 and job.period_ms > allowed_loop_ms(job):
         return now_ms
-    turn, go_ms = next_turn(now_ms, last_turn, job.period_ms, job.shift_ms, job.slip_ms)
+    slip_ms = LATEST * job.period_ms if job.loop_ms > 0 else job.slip_ms
+    turn, go_ms = next_turn(now_ms, used, job.period_ms, job.shift_ms, slip_ms)
     if go_ms - now_ms > MOST_HOLD_LOOPS * own_loop_ms:
         return now_ms
     job.last_turn = turn
     return go_ms
 
 
-def count_loop(job: Pacing, ended_ms: float, took_ms: float) -> None:
-    """Charge a whole loop, from the end of the burst before it, to the budget."""
+def pause_ms(job: Pacing, ended_ms: float, took_ms: float) -> float:
+    """How long to wait after a burst, in a loop that has taken `took_ms` so far.
+
+    If the next turn is given up, the wait is such that this loop and the next are equally long.
+    """
+    job.given_up = 0
+    if job.last_turn == NO_TURN or job.loop_ms == 0:
+        return 0.0
+    next_ms = job.shift_ms + (job.last_turn + 1) * job.period_ms
+    late_ms = ended_ms + job.loop_ms - job.burst_ms - next_ms
+    if late_ms <= FORESEEN_SLIP * job.slip_ms:
+        return 0.0
+    job.given_up = 1
+    wait_ms = job.period_ms - late_ms
+    return max(0.0, min((wait_ms + job.loop_ms - took_ms) / 2, wait_ms, took_ms))
+
+
+def count_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) -> None:
+    """Charge a whole loop to the budget, or learn from it what running free costs."""
     if job.last_turn == NO_TURN:
-        usual_ms = job.loop_ms or job.free_ms or took_ms
-        job.free_loops = min(job.free_loops + 1, FREE_LOOPS_REMEMBERED)
-        job.free_ms += (min(took_ms, 3 * usual_ms) - job.free_ms) / job.free_loops  # not a stall
-        if not 0 < job.free_until_ms - ended_ms < 2 * LONGEST_SPELL_TURNS * job.period_ms:
-            job.free_until_ms = 0.0
-    elif job.loop_ms > 0:
-        saved_periods = max(-1.0, (allowed_loop_ms(job) - took_ms) / job.period_ms)
-        job.credit_periods = min(job.credit_periods + saved_periods, MOST_CREDIT_PERIODS)
-        if job.credit_periods == MOST_CREDIT_PERIODS:
-            job.spell_turns = 0
-        elif job.credit_periods < -OVERDRAFT_PERIODS:
-            begin_free_spell(job, ended_ms)
-        era_ms = FORGET_EVERY_TURNS * job.period_ms
-        if ended_ms // era_ms != (ended_ms - took_ms) // era_ms:
-            job.free_ms, job.free_loops = 0.0, 0
+        count_free_loop(job, ended_ms, took_ms, compute_ms)
+        return
+    if job.loop_ms == 0:
+        return
+    era_ms = FORGET_EVERY_TURNS * job.period_ms
+    if ended_ms // era_ms != (ended_ms - took_ms) // era_ms:
+        job.free_loops = 0
+    if job.free_loops >= SHORTEST_SPELL_TURNS:
+        took_ms -= compute_ms - job.free_compute_ms  # which is not the plan's doing
+    saved_periods = max(-1.0, min(1.0, (allowed_loop_ms(job) - took_ms) / job.period_ms))
+    job.credit_periods = min(job.credit_periods + saved_periods, MOST_CREDIT_PERIODS)
+    if job.credit_periods == MOST_CREDIT_PERIODS:
+        job.spell_turns = 0
+    elif job.credit_periods < -OVERDRAFT_PERIODS:
+        begin_free_spell(job, ended_ms)
+
+
+def count_free_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) -> None:
+    stall_ms = max(0.0, compute_ms - 2 * (job.loop_ms or job.free_ms or took_ms))
+    job.free_loops = min(job.free_loops + 1, FREE_LOOPS_REMEMBERED)
+    job.free_ms += (took_ms - stall_ms - job.free_ms) / job.free_loops
+    job.free_compute_ms += (compute_ms - stall_ms - job.free_compute_ms) / job.free_loops
+    if not 0 < job.free_until_ms - ended_ms < 2 * LONGEST_SPELL_TURNS * job.period_ms:
+        job.free_until_ms = 0.0
+
+
+def begin_free_spell(job: Pacing, now_ms: float) -> None:
+    """It ends at a round number of turns, so that neighbours come back to the grid together."""
+    job.spell_turns = min(job.spell_turns * SPELL_GROWTH, LONGEST_SPELL_TURNS)
+    job.spell_turns = max(job.spell_turns, SHORTEST_SPELL_TURNS)
+    spell_ms = job.spell_turns * job.period_ms
+    job.free_until_ms = math.ceil(now_ms / spell_ms + 0.5) * spell_ms
+    job.credit_periods = 0.0
 
 
 def allowed_loop_ms(job: Pacing) -> float:
@@ -95,12 +139,3 @@ def allowed_loop_ms(job: Pacing) -> float:
 def trusted_loop_ms(unhindered_ms: float) -> float:
     """The same, with no evidence that running free costs anything."""
     return unhindered_ms / (1 - MOST_COST)
-
-
-def begin_free_spell(job: Pacing, now_ms: float) -> None:
-    """It ends at a round number of turns, so that neighbours come back to the grid together."""
-    job.spell_turns = min(job.spell_turns * SPELL_GROWTH, LONGEST_SPELL_TURNS)
-    job.spell_turns = max(job.spell_turns, SHORTEST_SPELL_TURNS)
-    spell_ms = job.spell_turns * job.period_ms
-    job.free_until_ms = math.ceil(now_ms / spell_ms + 0.5) * spell_ms
-    job.credit_periods = 0.0

@@ -17,6 +17,7 @@ class Turns(Struct, frozen=True, gc=False):
     shift_ms: float
     slip_ms: float  # a job this late for its turn still takes it
     loop_ms: float = 0.0  # the job's own, unhindered, by which its gate judges what turns cost it
+    burst_ms: float = 0.0  # likewise, by which it foresees that it will be late
 
     def keeps_step_with(self, other: "Turns") -> bool:
         """Whether the two grids repeat together within a few periods."""

@@ -32,6 +32,7 @@ from hocket.planner.placement import Candidate, Placer
 from hocket.planner.planner import Job, Planner
 from hocket.planner.prices import Prices
 from hocket.planner.ranks import flows_of
+from hocket.planner.timing.payoff import Payoff
 from hocket.planner.twin import Twin
 from hocket.planner.upkeep import Upkeep
 
@@ -51,6 +52,7 @@ class Phased(Planner):
         self.slots.cut_off = self._network.cut_off()
         self._upkeep = Upkeep(self._network)
         self._learners = defaultdict[str, Learner](lambda: Learner(usual_profile(cluster).gbps))
+        self._payoffs = defaultdict[str, Payoff](Payoff)
         self._relearned: list[str] = []
 
     def tell(self, fact: Fact) -> None:
@@ -77,14 +79,14 @@ class Phased(Planner):
                     self._redraw(each)
 
     def decide(self, now_s: float) -> list[Decision]:
-        changed, self._relearned = self._relearned + self._settle(), []
+        changed, self._relearned = self._relearned + self._settle(now_s), []
         self._twin.advance(now_s)
         started: dict[str, Job] = {}
         while len(started) < self._most_starts():
             if (chosen := self._line.next(self._eligible(), now_s)) is None:
                 break
             started[chosen[0].name] = self._start(*chosen, now_s)
-            changed += self._settle()
+            changed += self._settle(now_s)
         self.busy = len(started) >= self._most_starts() or self._upkeep.busy
         decisions: list[Decision] = [
             Start(name, job.placement, self._plan(job), job.profile)
@@ -99,9 +101,9 @@ class Phased(Planner):
     def _most_starts(self) -> int:
         return STARTS_PER_CALL_IN_A_FLOOD if self._line.hurrying else STARTS_PER_CALL
 
-    def _settle(self) -> list[str]:
+    def _settle(self, now_s: float) -> list[str]:
         """A flood is started first and timed afterwards, since each start would undo the last."""
-        return [] if self._line.hurrying else self._upkeep.settle()
+        return [] if self._line.hurrying else self._upkeep.settle(now_s)
 
     def _eligible(self) -> Iterator[Request]:
         most = self.slots.largest * self.slots.width
@@ -146,6 +148,7 @@ class Phased(Planner):
     def _forget(self, name: str, at_s: float) -> None:
         self._line.forget(name)
         self._learners.pop(name, None)
+        self._payoffs.pop(name, None)
         if job := self.running.get(name):
             self._placer.lifetimes.ended(job.request, job.started_s, at_s)
         if name in self._network.senders:
@@ -155,6 +158,9 @@ class Phased(Planner):
         name = job.request.name
         if len(job.placement.servers) == 1:
             return
+        sender = self._network.senders.get(name)
+        if sender and self._payoffs[name].observe(report, sender.node):
+            self._redraw(name)
         if profile := self._learners[name].learn(
             report, job.profile, self._network.hindrance(name)
         ):
@@ -165,7 +171,9 @@ class Phased(Planner):
     def _redraw(self, name: str) -> None:
         if sender := self._network.senders.get(name):
             job = self.running[name]
-            self._upkeep.changed(sender, self._placer.applicant(job.request, job.profile))
+            applicant = self._placer.applicant(job.request, job.profile)
+            may_time = applicant.may_time and not self._payoffs[name].is_resting
+            self._upkeep.changed(sender, applicant._replace(may_time=may_time))
 
     def _why_waiting(self, request: Request) -> Waiting:
         if request.accelerators > self.slots.width * max(1, self.slots.room):

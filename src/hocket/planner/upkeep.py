@@ -47,7 +47,7 @@ class Upkeep:
         new = network.add(old.node.name, job, old.flows, old.servers, route, old.node.turns)
         self._retime([new.node, *old.node.rivals])
 
-    def settle(self) -> list[str]:
+    def settle(self, now_s: float) -> list[str]:
         """Do a round of what is waiting, and return the jobs whose plans it changed."""
         moved = [
             sender.node.name
@@ -62,7 +62,7 @@ class Upkeep:
             self._retime(node for node in changed if node.timeable)
             for node in nodes:
                 self._to_time.pop(node.name, None)
-            moved += self._solve(nodes)
+            moved += self._solve(nodes, now_s)
         return moved
 
     def _retime(self, nodes: Iterable[Node]) -> None:
@@ -78,8 +78,8 @@ class Upkeep:
             del marked[name]
         return [self._network.senders[name] for name in names if name in self._network.senders]
 
-    def _solve(self, nodes: list[Node]) -> list[str]:
-        timetables = [affinity.gently(best) for best in affinity.solve(nodes)]
+    def _solve(self, nodes: list[Node], now_s: float) -> list[str]:
+        timetables = [affinity.gently(best, now_s) for best in affinity.solve(nodes)]
         moved: dict[Node, Turns | None] = {
             node: turns
             for timetable in timetables

@@ -24,6 +24,7 @@ class Planned(_Event, frozen=True, tag="plan"):
     shift_ms: float | None = None
     slip_ms: Annotated[float, Meta(ge=0)] | None = None
     loop_ms: Annotated[float, Meta(ge=0)] = 0.0
+    burst_ms: Annotated[float, Meta(ge=0)] = 0.0
 
     @classmethod
     def of(cls, t: float, job: str, plan: Plan) -> Self:
@@ -38,8 +39,8 @@ class Planned(_Event, frozen=True, tag="plan"):
         pins = tuple(Pin(int(ends[0]), int(ends[1]), spine) for ends, spine in named)
         if self.period_ms is None:
             return Plan(None, pins)
-        turns = Turns(self.period_ms, self.shift_ms or 0.0, self.slip_ms or 0.0, self.loop_ms)
-        return Plan(turns, pins)
+        grid_ms = self.period_ms, self.shift_ms or 0.0, self.slip_ms or 0.0
+        return Plan(Turns(*grid_ms, self.loop_ms, self.burst_ms), pins)
 
 
 class Stopped(_Event, frozen=True, tag="stop"):

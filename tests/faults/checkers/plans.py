@@ -140,8 +140,8 @@ def holds_are_bounded(history: History) -> Iterator[str]:
     """These jobs send nothing, so all that they are held for is lost beyond running free."""
     for window, process in product(history.windows("lied to"), history.processes):
         submissions = history.calls_of[process.started.key]
-        if any(call.order and call.order.claims for call in submissions):
-            continue  # a job that lies about its own loop is promised nothing
+        if any(call.order and call.order.mute for call in submissions):
+            continue  # a job that hides its own loop is promised nothing
         loops = [loop for loop in process.loops if window.began_s < loop.at_s < window.ended_s]
         held_s = sum(loop.hold_ms for loop in loops) / 1000
         if held_s > MOST_HELD * (window.ended_s - window.began_s) + HOLD_CREDIT_S:

@@ -141,7 +141,7 @@ def _latest_loop(gate: Gate) -> Looped:
     loop = gate.last_loop
     assert loop is not None
     times_ms = (loop.began_ms, loop.compute_ms, loop.hold_ms, loop.burst_ms)
-    version, period_ms, shift_ms, slip_ms, _ = gate.timing
+    version, period_ms, shift_ms, slip_ms, *_ = gate.timing
     return Looped(loop.number, *times_ms, version, period_ms * loop.took_turn, shift_ms, slip_ms)
 
 

@@ -33,6 +33,7 @@ _JITTER_TOLERANCE = 1.35  # a ratio
 _MOST_SKIPS = 0.015  # of the loops
 _MOST_CARE = 2.4  # times the measured jitter
 _ALONE = 1.25  # a hindrance so small that bursts which differ do so by themselves
+_OUT_OF_TURN = 2.0  # the hindrance of one rival that is met
 _UNHINDERED = 1.1  # a mean burst this close to the fastest met no collisions
 
 
@@ -62,6 +63,8 @@ class Learner:
         if sum(pending.loops for pending in self._pending) < LOOPS_PER_STRETCH:
             return None
         stretch, self._pending = _joined(self._pending), []
+        if hindrance > 1 and (stretch.skips or stretch.free_loops):  # it met its rivals after all
+            hindrance = max(hindrance, _OUT_OF_TURN)
         unhindered = stretch.burst_ms <= _UNHINDERED * stretch.fastest_burst_ms
         most_ms = stretch.burst_ms if unhindered else stretch.fastest_burst_ms
         least_ms = stretch.burst_ms / hindrance
@@ -167,5 +170,6 @@ def _joined(reports: Sequence[Report]) -> Report:
         fastest_burst_ms=min(report.fastest_burst_ms for report in reports),
         skips=sum(min(report.skips, 1 + report.loops // 4) for report in reports),
         sent_bytes=sum(report.loops * report.sent_bytes for report in reports) / loops,
+        free_loops=sum(report.free_loops for report in reports),
         gated=reports[-1].gated,
     )

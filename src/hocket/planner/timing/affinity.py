@@ -17,7 +17,7 @@ import numpy as np
 from hocket.model.plan import Turns
 from hocket.planner.compiled import Floats
 from hocket.planner.timing.circle import in_step
-from hocket.planner.timing.drift import Part, longest_fair_loop_ms, lost_servers, outlook
+from hocket.planner.timing.drift import Part, loss_and_excess, lost_servers, outlook
 from hocket.planner.timing.timetable import best_timetable, join
 
 MOST_IN_GROUP = 10
@@ -89,7 +89,8 @@ class Timetable(NamedTuple):
 
     def turns(self) -> Iterable[tuple[Node, Turns | None]]:
         """Every plan comes out through here. If one would be unfair, the whole group runs free."""
-        if not (self.period_ms.any() and self._is_fair(part := _part(self.nodes))):
+        part = _part(self.nodes) if self.period_ms.any() else None
+        if part is None or loss_and_excess(part, self.period_ms, self.shift_ms)[1] > LEEWAY:
             yield from ((node, None) for node in self.nodes)
             return
         for index, node in enumerate(self.nodes):
@@ -98,15 +99,9 @@ class Timetable(NamedTuple):
                 continue
             shift_ms = float(self.shift_ms[index]) % period_ms
             *_, slip_ms = outlook(part, self.period_ms, self.shift_ms, index)
-            turns = Turns(period_ms, round(shift_ms, 3), round(slip_ms, 1), round(node.loop_ms, 3))
+            own_ms = round(node.loop_ms, 3), round(node.burst_ms, 3)
+            turns = Turns(period_ms, round(shift_ms, 3), round(slip_ms, 1), *own_ms)
             yield node, node.turns if _much_the_same(node.turns, turns) else turns
-
-    def _is_fair(self, part: Part) -> bool:
-        return all(
-            outlook(part, self.period_ms, self.shift_ms, job)[0]
-            <= longest_fair_loop_ms(part, job) * (1 + LEEWAY)
-            for job in np.flatnonzero(self.period_ms).tolist()
-        )
 
 
 def affected(changed: Iterable[Node]) -> list[Node]:
@@ -165,7 +160,7 @@ def _mergers(groups: list[Timetable]) -> Iterator[list[Timetable]]:
             yield run
 
 
-def gently(best: Timetable) -> Timetable:
+def gently(best: Timetable, now_s: float = 0.0) -> Timetable:
     """A timetable about as good as `best` that moves the jobs already in step least."""
     nodes = sorted(best.nodes, key=lambda node: (node.turns is None, -node.servers))
     if len(nodes) == 1 or nodes[0].turns is None:
@@ -175,7 +170,9 @@ def gently(best: Timetable) -> Timetable:
         held = held._replace(lost=join(_part(nodes), held.period_ms, held.shift_ms))
     if held.lost <= best.lost + WORTH_MOVING * _servers(nodes):
         return held
-    turn_ms = nodes[0].turns.shift_ms - best.shift_ms[best.nodes.index(nodes[0])]
+    old = nodes[0].turns
+    next_ms = now_s * 1000 + (old.shift_ms - now_s * 1000) % old.period_ms
+    turn_ms = next_ms - best.shift_ms[best.nodes.index(nodes[0])]  # its next turn stays in place
     return best._replace(shift_ms=best.shift_ms + turn_ms)
 
 
@@ -184,10 +181,10 @@ def saving(newcomer: Node) -> float:
     nodes = affected([newcomer])
     if len(nodes) < 2 or newcomer not in nodes:
         return 0.0
-    free = in_force(nodes).lost
+    free = _lost_now(nodes)
     saved = free - sum(group.lost for group in solve(nodes))
     newcomer.unlink()
-    added = free - in_force([node for node in nodes if node is not newcomer]).lost
+    added = free - _lost_now([node for node in nodes if node is not newcomer])
     newcomer.link(newcomer.rivals)
     return min(1.0, max(0.0, saved / added)) if added > 0 else 0.0
 
@@ -196,6 +193,12 @@ def in_force(nodes: Sequence[Node]) -> Timetable:
     period_ms = np.array([node.period_ms for node in nodes])
     shift_ms = np.array([node.turns.shift_ms if node.turns else 0.0 for node in nodes])
     return Timetable(nodes, lost_servers(_part(nodes), period_ms, shift_ms), period_ms, shift_ms)
+
+
+def _lost_now(nodes: Sequence[Node]) -> float:
+    """Under the plans in force, which a newcomer may have made unfair."""
+    held = in_force(nodes)
+    return loss_and_excess(_part(nodes), held.period_ms, held.shift_ms)[0]
 
 
 def _free(node: Node) -> Timetable:
@@ -219,6 +222,7 @@ def _much_the_same(old: Turns | None, new: Turns) -> bool:
         and (old.period_ms, old.shift_ms) == (new.period_ms, new.shift_ms)
         and abs(old.slip_ms - new.slip_ms) < 0.05 * new.period_ms
         and abs(old.loop_ms - new.loop_ms) < 0.005 * new.loop_ms
+        and abs(old.burst_ms - new.burst_ms) < 0.02 * new.loop_ms
     )
 
 

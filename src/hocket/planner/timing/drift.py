@@ -46,14 +46,22 @@ class Part(NamedTuple):
 
 @compiled
 def lost_servers(part: Part, period_ms: Floats, shift_ms: Floats) -> float:
-    """The servers' worth of time that these jobs lose. A period of 0 runs free."""
+    """What a search minimises: the time lost, and far more if the timetable is unfair."""
+    lost, excess = loss_and_excess(part, period_ms, shift_ms)
+    return lost + UNFAIR_COST * excess * float(part.servers.sum())
+
+
+@compiled
+def loss_and_excess(part: Part, period_ms: Floats, shift_ms: Floats) -> tuple[float, float]:
+    """The servers' worth of time that these jobs lose, and the sum of the shares by which their
+    loops are longer than is fair. A period of 0 runs free."""
     lost = excess = 0.0
     for job in range(len(period_ms)):
         mean_ms, skips, _ = outlook(part, period_ms, shift_ms, job)
         lost += part.servers[job] * (1 - part.loop_ms[job] / mean_ms + TAIL_COST * min(skips, RARE))
         if period_ms[job] > 0:
             excess += max(0.0, mean_ms / longest_fair_loop_ms(part, job) - 1)
-    return lost + UNFAIR_COST * excess * float(part.servers.sum())
+    return lost, excess
 
 
 @compiled

@@ -4,6 +4,7 @@ A burst is one bucket, unless it overlaps the backward pass. Then its buckets be
 steps, and each is sent once it is ready and the one before has gone.
 """
 
+import inspect
 import math
 
 from numba.extending import register_jitable
@@ -26,9 +27,11 @@ NOBODY = -1
 NORMALS = 1 << 16  # evenly spaced quantiles, of which each loop draws one
 _MULTIPLIER, _INCREMENT = 6364136223846793005, 1442695040888963407  # Knuth's, modulo 2^64
 
-for _callee in rule.next_turn, rule.allowed_loop_ms, rule.trusted_loop_ms, rule.begin_free_spell:
-    register_jitable(_callee)
-_release_ms, _count_loop = inlined(rule.release_ms), inlined(rule.count_loop)
+for _function in vars(rule).values():
+    if inspect.isfunction(_function) and _function.__module__ == rule.__name__:
+        register_jitable(_function)  # so that they can call each other
+_release_ms, _pause_ms = inlined(rule.release_ms), inlined(rule.pause_ms)
+_count_loop = inlined(rule.count_loop)
 
 
 @entry_point
@@ -64,7 +67,7 @@ def launch(state: State, job: int, at_ms: float) -> None:
 def follow(state: State, job: int, turns: tuple[float, ...], now_ms: float) -> None:
     """Take up new turns, given as the fields of `Turns`. A job that is held obeys them at once."""
     pacing = state.pacings[job]
-    pacing.period_ms, pacing.shift_ms, pacing.slip_ms, pacing.loop_ms = turns
+    pacing.period_ms, pacing.shift_ms, pacing.slip_ms, pacing.loop_ms, pacing.burst_ms = turns
     pacing.last_turn = rule.NO_TURN
     if state.bursts[job].phase == HOLDING and _pass_gate(state, job, now_ms):
         schedule(state, job, now_ms)
@@ -125,8 +128,9 @@ def _bucket_sent(state: State, job: int, now_ms: float) -> None:
     loop = state.loops[job]
     loop.buckets_sent += 1
     if loop.buckets_sent == loop.buckets:
-        _account_loop(state, job, now_ms)
-        _begin_loop(state, job, now_ms)
+        pause_ms = _pause_ms(state.pacings[job], now_ms, now_ms - loop.began_ms)
+        _account_loop(state, job, now_ms, pause_ms)
+        _begin_loop(state, job, now_ms + pause_ms)
         return
     step_ms = (loop.burst_ms - _bucket_ms(state, job)) / (loop.buckets - 1)
     state.bursts[job].phase = BETWEEN_BUCKETS
@@ -134,7 +138,7 @@ def _bucket_sent(state: State, job: int, now_ms: float) -> None:
 
 
 @inlined
-def _account_loop(state: State, job: int, now_ms: float) -> None:
+def _account_loop(state: State, job: int, now_ms: float, pause_ms: float) -> None:
     loop, total, tally = state.loops[job], state.totals[job], state.tallies[job]
     compute_ms = loop.at_gate_ms - loop.began_ms
     hold_ms = loop.burst_began_ms - loop.at_gate_ms
@@ -144,11 +148,11 @@ def _account_loop(state: State, job: int, now_ms: float) -> None:
     alone_ms = max(loop.burst_ms - bucket_ms + slowed_ms, loop.buckets * slowed_ms)
     loop.done += 1
 
-    total.elapsed_ms += now_ms - loop.began_ms
+    total.elapsed_ms += now_ms + pause_ms - loop.began_ms
     total.worth_ms += loop.compute_ms + loop.burst_ms
     total.own_ms += alone_ms - loop.burst_ms
     total.collision_ms += burst_ms - alone_ms
-    total.skip_ms += hold_ms if loop.skipped else 0.0
+    total.skip_ms += pause_ms + (hold_ms if loop.skipped else 0.0)
     total.padding_ms += 0.0 if loop.skipped else hold_ms
 
     tally.loops += 1
@@ -158,7 +162,7 @@ def _account_loop(state: State, job: int, now_ms: float) -> None:
     if tally.loops == 1 or burst_ms < tally.fastest_burst_ms:
         tally.fastest_burst_ms = burst_ms
     tally.work_ms += loop.burst_ms * loop.wire_share
-    tally.hold_ms += hold_ms
+    tally.hold_ms += hold_ms + pause_ms
     tally.skips += loop.skipped
     pacing = state.pacings[job]
     if pacing.last_turn == rule.NO_TURN:
@@ -166,7 +170,7 @@ def _account_loop(state: State, job: int, now_ms: float) -> None:
     else:
         turn_ms = pacing.shift_ms + pacing.last_turn * pacing.period_ms
         tally.drift_ms += loop.burst_began_ms - turn_ms
-    _count_loop(pacing, now_ms, now_ms - loop.began_ms)
+    _count_loop(pacing, now_ms + pause_ms, now_ms + pause_ms - loop.began_ms, compute_ms)
 
 
 @inlined
