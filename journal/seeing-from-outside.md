@@ -19,10 +19,14 @@ when the agent first saw the job, so a storage daemon's old terabytes do not swa
 | list all sockets (the kernel walks its whole table of 524,288 buckets, even for an empty namespace) | 0.4 to 0.6 ms |
 | wake the event loop, and nothing else | 0.07 ms |
 
-At 80 samples a second, listing would take 4% of a core, and the agent may have 2%. So the list is
-read every 1 to 10 s, and only the four busiest sockets are asked for by name in between. A burst's edge
+At 60 samples a second, listing would take 3% of a core, and the agent may have 2%. So the list is
+read every 1 to 10 s, and only the two busiest sockets are asked for by name in between. A burst's edge
 is placed inside a sample by the bytes that the sample holds, so the loop is known more finely than the
-12 ms between samples.
+16 ms between samples.
+
+The first version read four sockets every 12 ms, and an agent then used 1.9 to 2.1% of a core on a busy
+machine. With two every 16 ms it used 1.2 to 1.6%, and the bursts that it saw did not change. Sampling
+stops as soon as a job's gate is heard from.
 
 pyroute2 can do this too. Importing its socket and conntrack classes took the agent from 29 to 38 MiB.
 The three requests that Hocket makes share 60 lines of framing, so it was left out.
@@ -49,6 +53,10 @@ for gates, where the shortest burst is the true one.
 
 A second seed then had errors of 7.1% and 2.9%, both for all-to-all jobs. The planner trusts the fastest
 burst, and among sampled bursts that is the one measured worst. Half a sample is now added to it.
+Then one run learned a loop of 802 ms as 694. A slow flow's acknowledgements come in lumps, so the likely
+cause is that the pieces of the first bursts were reported as tiny loops, before the real gaps had
+recurred. The test with buckets showed that mistake too, once it stopped skipping the first reports.
+Nothing is now reported while longer pauses are too frequent to be stalls.
 
 ## Probes
 

@@ -12,14 +12,14 @@ RATE = 1e9
 
 
 def reports_of(traffic: Iterable[Stretch]) -> list[Report]:
-    """Sampled unevenly, about every 12 ms, and reported every 2 s."""
+    """Sampled unevenly, about every 16 ms, and reported every 2 s."""
     draws, rhythm, reports = random.Random(0), Rhythm(0.0), []
     now_s, sample_s, report_s, unsampled = 0.0, 0.012, 2.0, 0.0
     for lasts_s, rate in traffic:
         end_s = now_s + lasts_s
         while sample_s <= end_s:
             rhythm.sample(sample_s, unsampled + (sample_s - now_s) * rate)
-            now_s, sample_s, unsampled = sample_s, sample_s + draws.uniform(0.011, 0.016), 0.0
+            now_s, sample_s, unsampled = sample_s, sample_s + draws.uniform(0.016, 0.02), 0.0
         unsampled, now_s = unsampled + (end_s - now_s) * rate, end_s
         if now_s > report_s:
             reports.append(rhythm.report())
@@ -52,12 +52,13 @@ def mean_ms(reports: list[Report], field: str) -> float:
 def test_the_loop_and_the_burst_are_found(
     compute_s: float, burst: list[Stretch], jitter_s: float
 ) -> None:
-    reports = reports_of(loops(compute_s, burst, jitter_s))[3:]
+    reports = reports_of(loops(compute_s, burst, jitter_s))
     burst_s = sum(lasts_s for lasts_s, _ in burst)
     loop_ms = 1000 * (compute_s + burst_s)
     assert sum(report.loops for report in reports) > 150
     assert mean_ms(reports, "loop_ms") == pytest.approx(loop_ms, rel=0.02)
     assert mean_ms(reports, "burst_ms") == pytest.approx(1000 * burst_s, abs=0.02 * loop_ms)
+    assert min(report.fastest_burst_ms for report in reports) > 500 * burst_s
     sent_bytes = sum(lasts_s * rate for lasts_s, rate in burst)
     assert reports[-1].sent_bytes == pytest.approx(sent_bytes, rel=0.01)
 

@@ -24,10 +24,10 @@ from hocket.model.messages import Launch, Peer
 
 FIRST_LOOK_S, IDLE_LOOK_S, SETTLED_LOOK_S = 1.0, 2.0, 10.0
 LEAST_BYTES = 256 * 1024  # less may be no more than the ranks' meeting
-SAMPLES_A_LOOP = 60
-FASTEST_SAMPLE_S, SLOWEST_SAMPLE_S = 0.012, 0.05
+SAMPLES_A_LOOP = 40
+FASTEST_SAMPLE_S, SLOWEST_SAMPLE_S = 0.016, 0.05
 IDLE_SAMPLE_S = 0.25
-COUNTERS_SAMPLED = 4
+COUNTERS_SAMPLED = 2
 
 Counter = Connection | Path
 Key = TypeVar("Key", Connection, Path)

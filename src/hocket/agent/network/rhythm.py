@@ -16,6 +16,7 @@ from hocket.model.job import Report
 
 RUNS_KEPT = 128
 LEAST_LOOPS = 4  # so a pause that is rarer than every 32nd run is a stall, and not the loop
+LEAST_WATCHED_S = 2.0
 
 _QUIET = 0.02  # of the highest rate; below it is control traffic
 _LONGER = 1.5  # gaps that differ by this ratio, with none between, are of different kinds
@@ -57,9 +58,9 @@ class Rhythm:
 
         `scale` is the ratio of all that the server sends to what is sampled.
         """
-        loops = _loops(list(self._runs))
-        if loops:
-            self.loop_s = median(gap_s + run.ended_s - run.began_s for gap_s, run in loops)
+        if not (loops := _loops(list(self._runs))) or self._may_be_pieces(loops):
+            return None
+        self.loop_s = median(gap_s + run.ended_s - run.began_s for gap_s, run in loops)
         if not (new := [loop for loop in loops if loop[1].began_s > self._reported_s]):
             return None
         computes_ms = [1000 * gap_s for gap_s, _ in new]
@@ -77,6 +78,14 @@ class Rhythm:
             gated=False,
         )
         return report, last.began_s
+
+    def _may_be_pieces(self, loops: Sequence[tuple[float, Run]]) -> bool:
+        """Of the first few bursts, whose own gaps have not recurred often enough yet."""
+        runs, usual_s = self._runs, median(gap_s for gap_s, _ in loops)
+        now = Run(self._open[0].began_s if self._open else self._sampled_s, 0.0, 0.0)
+        pauses = sum(b.began_s - a.ended_s > 2 * usual_s for a, b in pairwise([*runs, now]))
+        too_many_for_stalls = pauses * RUNS_KEPT > LEAST_LOOPS * len(runs)
+        return too_many_for_stalls or now.began_s - runs[0].began_s < LEAST_WATCHED_S
 
 
 def _run(first: Run, last: Run, sent_bytes: float) -> Run:
