@@ -64,12 +64,12 @@ def test_recipes_reach_the_next_planner_and_a_flood_evicts_only_its_own(
 ) -> None:
     monkeypatch.setattr(recipes, "RECIPES", 6)
     monkeypatch.setattr(recipes, "RECIPES_OF_A_USER", 4)
-    alices = RecipeLearned("alice", "0", RecipeStats("grid", 2))
+    alices = RecipeLearned("alice", "0", RecipeStats(save_s=9.0))
     site.decide(alices)
     for user in "mallory", "eve":
         for number in range(20):
-            site.decide(RecipeLearned(user, str(number), RecipeStats(run_s=(1.0,) * 100)))
+            site.decide(RecipeLearned(user, str(number), RecipeStats(save_s=number)))
         assert max(map(len, site.state.ledger.recipes.values())) <= 4
     first, *rest = briefing(loaded(snapshot.encode(site.state)))
     assert first == alices and len(rest) == 5
-    assert rest[-1] == RecipeLearned("eve", "19", RecipeStats(run_s=(1.0,) * 16))
+    assert rest[-1] == RecipeLearned("eve", "19", RecipeStats(save_s=19))

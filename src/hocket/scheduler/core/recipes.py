@@ -11,15 +11,12 @@ Recipes are kept by user, so nobody's jobs can change what is remembered of anot
 import hashlib
 import re
 
-from msgspec.structs import replace
-
 from hocket.model.planning import RecipeLearned
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import State
 
 RECIPES = 10_000
 RECIPES_OF_A_USER = 500
-RUN_TIMES_KEPT = 16
 LONGEST_TEXT = 2_000  # what follows is not looked at, since every replica does this in line
 
 _LABELS = "seed|lr|id|name|tag|dir|out|output|log|logdir|port|resume|fold|trial"
@@ -45,7 +42,7 @@ def remember(state: State, learned: RecipeLearned) -> None:
     by_user = state.ledger.recipes
     own = by_user.setdefault(learned.user, {})
     is_new = own.pop(learned.recipe, None) is None
-    own[learned.recipe] = replace(learned.stats, run_s=learned.stats.run_s[-RUN_TIMES_KEPT:])
+    own[learned.recipe] = learned.stats
     if is_new and len(own) > RECIPES_OF_A_USER:
         _forget_oldest(state, learned.user)
     elif is_new and sum(map(len, by_user.values())) > RECIPES:
