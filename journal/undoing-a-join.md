@@ -35,3 +35,17 @@ as long after each undoing.
 It now keeps etcd's real list of members, runs `joining.py` on it, delivers a tenth of the changes late
 and those of dead senders too, undoes joins at random moments, and checks at every commit that the write
 is on a majority of replicas. [Vouching](vouching-for-disks.md) has the count of runs.
+
+## With real etcd
+
+Members were killed within 0.4 s of starting, some with wiped disks, while a client wrote and all waits
+were cut to almost nothing. After each round one stayed off, and the rest had to serve. Each run took
+200 s on a busy machine.
+
+| replicas | kills | joins undone (its own included) | foundings | acknowledged writes | lost |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 359 | 28 | 1 | 9,209 | 0 |
+| 5, trusting their disks | 316 | 35 | 16 | 5,957 | 0 |
+| 3, trusting their disks | 220 | 35 | 36 | 1,895 | 0 |
+
+With undoing taken out, the fault schedule `half-join` fails as the site did: no new job runs.

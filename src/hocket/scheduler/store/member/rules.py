@@ -294,7 +294,7 @@ def _waiting_for(absent: list[int], view: View) -> str:
     elif len(absent) < majority(len(view)):
         way_on = "if it is gone for good run `hocket store recover`, as another's disk is empty"
     else:
-        way_on = "start most replicas with empty disks if need be, and run `hocket store recover`"
+        way_on = "if most machines are gone for good, replace them and run `hocket store recover`"
     return (
         f"the store has no leader, and replica {' and '.join(map(str, absent))} may hold writes "
         f"that no other disk has; bring it back, or {way_on}"
