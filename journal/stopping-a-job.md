@@ -62,4 +62,5 @@ It has not been measured at scale, or on accelerators.
 that same entry kept its timer, and the state depended on how commands were batched. Timers now run out
 first. Then 1,500 seeds, with 24,004 faults and 11,618 stops, had none.
 
-The seven schedules of `bench/run faults` for stops passed at their first run.
+The eight schedules of `bench/run faults` for stops have found no violation. One run showed two that
+were the test's own: a schedule that broke off had not recorded that it had allowed stops.

@@ -22,6 +22,7 @@ def told(
     plan: Plan = TIMED,
     now: Circumstances = NOW,
     ranks: tuple[RankView, ...] = RANKS,
+    **changes: object,
 ) -> str:
     job = JobDetail(
         job="7",
@@ -51,7 +52,7 @@ def told(
         measured=None,
         history=[],
     )
-    why = Why(job, explanation, [0, 1], [], None)
+    why = Why(replace(job, **changes), explanation, [0, 1], [], None)
     if isinstance(explanation, Running) and explanation.neighbours:
         why = replace(why, shared_links=SHARED)
     return " ".join(explain(why, now))
@@ -111,3 +112,9 @@ def test_what_is_known_is_told_with_its_source() -> None:
     assert "a loop of 400 ms, as measured" in words and "in a grid, as remembered" in words
     assert "more than its links carry, which costs it 30.0%" in words
     assert "If the guess" in told("running", replace(known, pattern_source="guess"), Plan())
+
+
+def test_a_backoff_an_avoided_server_and_a_kept_room_are_told() -> None:
+    words = told("queued", None, backoff_s=3.2, restarts_used=2, avoids=("gpu7",), room=("gpu1",))
+    for expected in "waits 4s more before restart 2", "avoids gpu7", "kept for it on gpu1":
+        assert expected in words

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 
 import pytest
 
@@ -9,7 +10,7 @@ from hocket.model.messages import Exit, Status
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler import log
-from hocket.scheduler.core import applier, commands, lifecycle, machine, presence
+from hocket.scheduler.core import applier, backoff, commands, lifecycle, machine, presence
 from hocket.scheduler.core.records import Rank, Server
 from hocket.scheduler.core.state import State
 from hocket.scheduler.planner_host import PlannerHost
@@ -81,6 +82,36 @@ def test_nothing_is_placed_on_servers_that_died_in_an_outage(replicas_die: bool)
         network.cuts.clear()
         world.timeline.run_until(30.0)
         assert [job.state for job in truth.jobs.values()] == ["queued"]
+
+
+def test_the_planner_hears_when_a_waiting_job_no_longer_avoids_a_server(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    honest, avoided = PlannerHost.play, list[tuple[int, ...]]()
+
+    def play(host: PlannerHost, round_: Round) -> Outcome:
+        avoided.extend(fact.request.avoid for fact in round_.facts if isinstance(fact, JobQueued))
+        return honest(host, round_)
+
+    monkeypatch.setattr(PlannerHost, "play", play)
+    monkeypatch.setattr(backoff, "AVOID_S", 10.0)
+    with closing(World(0)) as world:
+        for host in world.hosts:
+            host.boot()
+        world.timeline.run_until(5.0)
+        spec = JobSpec(("sleep", "600"), CLUSTER.accelerators, restarts=1)
+        submit = commands.Submit("alice", "key", spec)
+        for command in submit, commands.Drain(0, "so that the restart must wait"):
+            world.network.nodes[0].deliver(0.0, partial(propose, command))
+            world.timeline.run_until(world.timeline.now_s + 2.0)
+        world.hosts[2].power_off()
+        world.hosts[2].boot()
+        world.timeline.run_until(60.0)
+    assert avoided == [(), (2,), ()]
+
+
+def propose(command: commands.Command, replica: Replica) -> None:
+    replica.proposals.propose(command, None)
 
 
 def test_a_job_that_crashes_the_planner_stops_nothing(monkeypatch: pytest.MonkeyPatch) -> None:

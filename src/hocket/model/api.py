@@ -248,6 +248,7 @@ class JobDetail(JobSummary, frozen=True):
     stops: tuple[JobStop, ...] = ()  # the latest few, oldest first
     backoff_s: float = 0.0  # how much longer it waits before its restart
     avoids: tuple[str, ...] = ()  # servers on which it, or its user's other jobs, just failed
+    room: tuple[str, ...] = ()  # servers that are being emptied for it
 
 
 class SharedLink(Struct, frozen=True):

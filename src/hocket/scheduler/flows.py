@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from hocket.model.flows import MOST_DESTINATIONS
 from hocket.model.job import Outflows
 from hocket.model.messages import FLOWS_REPEATED_S, Flows
-from hocket.model.planning import FlowsMeasured
+from hocket.model.planning import FlowsMeasured, JobAdopted
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.mirror import Mirror
@@ -84,6 +84,9 @@ class MeasuredFlows:
             if name in self._jobs and not self._running(name, self._jobs[name].attempt):
                 del self._jobs[name]
                 self._untold.pop(name, None)
+        for fact in changes.facts if changes else ():  # a planner that is put right forgets them
+            if isinstance(fact, JobAdopted) and (job := self._jobs.get(fact.request.name)):
+                self._untold[fact.request.name], job.untold = job, set(job.by_source)
 
     def _running(self, name: str, attempt: int) -> Job | None:
         job = self._mirror.state.jobs.get(name)

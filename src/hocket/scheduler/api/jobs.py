@@ -206,6 +206,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         stops=job.stops,
         backoff_s=max(0.0, job.backoff_until_s - replica.state.ledger.uptime_s),
         avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
+        room=tuple(map(replica.state.server_name, job.room)),
     )
 
 

@@ -33,11 +33,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.state == "queued":
         yield _backoff(job) if job.backoff_s else _waiting(job, why.explanation, cluster)
-        if job.avoids:
-            yield (
-                f"For now it avoids {words.listing(job.avoids)}, where it or other jobs of its "
-                "user have just failed."
-            )
+        yield from _servers_in_view(job)
     elif job.state == "held" and job.cancelled:
         yield f"Job {job.job} is cancelled, and ends once no server can be running it any more."
     elif job.state == "held":
@@ -70,6 +66,14 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
 def _backoff(job: JobDetail) -> str:
     left = words.duration(math.ceil(job.backoff_s))
     return f"Job {job.job} failed, and waits {left} more before restart {job.restarts_used}."
+
+
+def _servers_in_view(job: JobDetail) -> Iterator[str]:
+    if job.room:
+        yield f"Room is kept for it on {words.listing(job.room)}, once the jobs there have left."
+    if job.avoids:
+        servers = words.listing(job.avoids)
+        yield f"For now it avoids {servers}, where it or other jobs of its user have just failed."
 
 
 def _stops(job: JobDetail) -> Iterator[str]:

@@ -34,7 +34,7 @@ def before_restart(state: State, job: Job) -> Job:
 
 def renew_avoidance(state: State, job: Job) -> Job:
     """For a job that goes back to the queue."""
-    if job.stop_cause != "failure":
+    if job.stop_cause != "failure" or not job.avoid:
         return replace(job, avoid=(), avoid_until_s=0.0)
     return replace(job, avoid_until_s=state.ledger.uptime_s + job.backoff_s + AVOID_S)
 
