@@ -55,8 +55,7 @@ class Settings:
         quotas = self._call(routes.USAGE, api.Input(), first).quotas
         span_s = sent_s, time.monotonic()
         for one in servers:
-            drained = int(bool(one.reason) and one.state != "fenced")
-            self._file.append(Setting("drained", one.server, drained, *span_s, "shown"))
+            self._file.append(Setting("drained", one.server, int(one.drained), *span_s, "shown"))
         for tenant, accelerators in quotas.items():
             self._file.append(Setting("quota", tenant, accelerators, *span_s, "shown"))
         return True

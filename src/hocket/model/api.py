@@ -307,6 +307,7 @@ class ServerView(Struct, frozen=True):
     jobs: list[str]
     strays: int  # ranks that the log does not know; nothing is placed here until they are gone
     replica: str | None  # the one its agent is connected to
+    drained: bool = False  # by an operator, whatever else its state says
 
 
 class ServerList(Struct, frozen=True):

@@ -26,6 +26,7 @@ async def servers(replica: Replica) -> api.ServerList:
             jobs=[rank.job for rank in server.ranks],
             strays=len(server.strays),
             replica=None if server.replica is None else names(server.replica),
+            drained=server.drained is not None,
         )
         async for some in in_slices(enumerate(state.servers))
         for number, server in some
