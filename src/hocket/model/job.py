@@ -45,6 +45,11 @@ class Request(Struct, frozen=True, gc=False):
     ran_s: float = 0.0  # in earlier attempts that ended with a checkpoint
     avoid: tuple[int, ...] = ()  # servers to use only if the job could not run without them
 
+    @property
+    def owner(self) -> str:
+        """Whose history it shares. A workload may name tenants only."""
+        return self.user or self.tenant
+
 
 class Outflows(Struct, frozen=True, array_like=True, gc=False):
     """What one server of a running job was seen to send to the job's other servers."""
@@ -55,13 +60,23 @@ class Outflows(Struct, frozen=True, array_like=True, gc=False):
     spines: tuple[int, ...]  # by destination; -1 where it is not known, or no one spine is taken
 
 
+class SeenPattern(Struct, frozen=True, array_like=True, gc=False):
+    servers: int
+    pattern: Pattern
+    stages: int
+
+
+class SeenRun(Struct, frozen=True, array_like=True, gc=False):
+    run_s: float
+    time_limit_s: float | None
+
+
 class RecipeStats(Struct, frozen=True, omit_defaults=True, gc=False):
     """What earlier jobs of one recipe were seen to do. Its size is bounded."""
 
-    pattern: Pattern | None = None
-    stages: int = 1
+    patterns: tuple[SeenPattern, ...] = ()  # of the latest few, oldest first
+    runs: tuple[SeenRun, ...] = ()  # likewise
     profile: Profile | None = None
-    run_s: tuple[float, ...] = ()  # the latest run times
     save_s: float | None = None
     load_s: float | None = None
 

@@ -25,7 +25,7 @@ from hocket.model.planning import (
     TimingSwitched,
     Waiting,
 )
-from hocket.planner.queue import Queue
+from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
 
 TICK_S = 60.0

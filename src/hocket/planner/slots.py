@@ -1,6 +1,8 @@
 """Which accelerators are free, indexed by rack and by how full each server is."""
 
 from bisect import insort
+from collections.abc import Iterator
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +17,7 @@ class Slots:
         self.width = cluster.accelerators_per_server
         self._free = [set(range(self.width)) for _ in range(cluster.servers)]
         self._unusable: set[int] = set()
+        self.kept: set[int] = set()  # for one job, so that nothing of them counts as free
         self._shared: list[list[int]] = [[] for _ in range(self.width)]  # by free slots
         self._small_jobs = [0] * cluster.servers
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
@@ -69,9 +72,23 @@ class Slots:
             self._unusable.add(server)
         self._list(server)
 
+    def set_kept(self, server: int, kept: bool) -> None:
+        self._unlist(server)
+        (self.kept.add if kept else self.kept.discard)(server)
+        self._list(server)
+
+    def is_usable(self, server: int) -> bool:
+        return server not in self._unusable
+
+    def free_on(self, server: int) -> int:
+        return len(self._free[server])
+
+    def shared_with_room(self, accelerators: int) -> Iterator[int]:
+        """The servers that already hold a job and have room for this many more, fullest first."""
+        return chain.from_iterable(self._shared[accelerators:])
+
     def fullest_shared(self, accelerators: int) -> int | None:
-        """The fullest server that already holds a job and has room for this many more."""
-        return next((servers[0] for servers in self._shared[accelerators:] if servers), None)
+        return next(self.shared_with_room(accelerators), None)
 
     def lowest_shared(self, accelerators: int) -> int | None:
         return min((servers[0] for servers in self._shared[accelerators:] if servers), default=None)
@@ -106,7 +123,7 @@ class Slots:
 
     def _index(self, server: int) -> list[int] | None:
         free = len(self._free[server])
-        if free == 0 or server in self._unusable:
+        if free == 0 or server in self._unusable or server in self.kept:
             return None
         return self.idle[self._rack_of[server]] if free == self.width else self._shared[free]
 

@@ -5,12 +5,16 @@ keep step in, have their spines and timing worked out again; nobody else gets a 
 """
 
 from collections.abc import Iterable
+from dataclasses import replace
 from itertools import islice
 
+import numpy as np
+
 from hocket.model.plan import Turns
-from hocket.planner.applicant import Applicant
-from hocket.planner.fabric import PINNED
-from hocket.planner.network import Network, Sender
+from hocket.planner.network.features import Features
+from hocket.planner.network.routes import UNSET
+from hocket.planner.network.senders import Network, Paths, Sender, pins_of
+from hocket.planner.network.collisions import MOST_STEERED_ALL_TO_ALL
 from hocket.planner.timing import affinity
 from hocket.planner.timing.affinity import Node
 
@@ -20,7 +24,7 @@ CHANGES_PER_PART = 4
 WORTH_REROUTING = 0.002  # of the job's time
 
 
-class Upkeep:
+class Replanner:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._to_time: dict[str, None] = {}
@@ -36,15 +40,15 @@ class Upkeep:
 
     def left(self, sender: Sender) -> None:
         self._retime(sender.node.rivals)
-        near = (other.node for other in self._network.in_racks_of(sender.route.lanes))
+        near = (other.node for other in self._network.in_racks(sender.paths.route.racks.tolist()))
         self.reroute(islice((node for node in near if node.rivals), MOST_REROUTED))
 
-    def changed(self, old: Sender, job: Applicant) -> None:
-        """Draw a job's arcs again, from a new profile or on links of a new size."""
-        network = self._network
+    def changed(self, old: Sender, job: Features, paths: Paths | None = None) -> None:
+        """Draw a job's arcs again: from a new profile, on new paths, or on links of a new size."""
+        network, paths = self._network, paths or old.paths
         network.remove(old.node.name)
-        route = network.route(job, old.flows, old.servers, old.route.spines)
-        new = network.add(old.node.name, job, old.flows, old.servers, route, old.node.turns)
+        way = network.route(job, paths.flows, paths.servers, paths.route.spines)
+        new = network.add(old.node.name, job, replace(paths, route=way), old.node.turns)
         self._retime([new.node, *old.node.rivals])
 
     def settle(self, now_s: float) -> list[str]:
@@ -69,7 +73,7 @@ class Upkeep:
         self._to_time.update((node.name, None) for node in nodes)
 
     def reroute(self, nodes: Iterable[Node]) -> None:
-        if self._network.fabric.steering == PINNED:
+        if self._network.cluster.routing == "pinned" and self._network.fabric.width > 1:
             self._to_route.update((node.name, None) for node in nodes)
 
     def _take(self, marked: dict[str, None], count: int) -> list[Sender]:
@@ -90,22 +94,22 @@ class Upkeep:
             node.turns = turns
         for timetable in timetables:
             if any(node in moved for node in timetable.nodes):
-                self._network.redraw(list(timetable.nodes))
+                self._network.retimed(list(timetable.nodes))
         return [node.name for node in moved]
 
     def _move_flows(self, old: Sender) -> bool:
         """Choose a job's spines afresh, and keep them if they are clearly better."""
-        network, name = self._network, old.node.name
-        network.remove(name)
-        job = old.job._replace(
-            lifetime_s=0.0
-        )  # spines can change again, so only the present counts
-        route = network.route(job, old.flows, old.servers)
-        before, after = network.cost(job, old.route), network.cost(job, route)
+        network, name, paths = self._network, old.node.name, old.paths
+        if len(paths.flows.share) > MOST_STEERED_ALL_TO_ALL**2:
+            return False
+        job = old.job._replace(run_s=0.0)  # spines can change again, so only the present counts
+        with network.without([name]):
+            unset = np.full(len(paths.flows.share), UNSET)
+            way = network.route(job, paths.flows, paths.servers, unset, choose=True)
+            before, after = network.cost(job, paths.route), network.cost(job, way)
         better = after.free < 0.8 * before.timed - WORTH_REROUTING * job.servers
-        better |= network.is_broken(old.route) and not network.is_broken(route)
-        route = route if better else old.route
-        new = network.add(name, old.job, old.flows, old.servers, route, old.node.turns)
+        better |= network.is_broken(paths.route) and not network.is_broken(way)
         if better:
-            self._retime([new.node, *old.node.rivals])
+            pins = pins_of(paths.flows, paths.servers, way)
+            self.changed(old, old.job, replace(paths, route=way, pins=pins))
         return better

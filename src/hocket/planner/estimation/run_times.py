@@ -1,0 +1,149 @@
+"""How long jobs will run, learned from those that have ended, and so when servers will be free.
+
+Run times are often of two kinds, such as crashes and runs to the limit, so an estimate is a few
+sample times rather than one. They come from the job's recipe, then its user, then the whole site.
+Where both a past job and this one have a time limit, the past time is scaled by their ratio.
+"""
+
+import math
+from collections import OrderedDict, deque
+from collections.abc import Sequence
+
+import numpy as np
+
+from hocket.model.job import Request, SeenRun
+from hocket.model.plan import Placement
+from hocket.planner.compiled import Floats, Ints, compiled
+
+SAMPLES = 16
+SITE_RUNS = 500
+USER_RUNS = 32
+MOST_USERS = 4096
+_QUANTILES = (np.arange(SAMPLES) + 0.5) / SAMPLES
+_FIRST_GUESS_S = 3600.0 * np.geomspace(1 / 4, 4, SAMPLES)
+_FIRST_SHARES = np.geomspace(1 / 6, 1, SAMPLES)  # of the time limit
+_ENOUGH = 8  # runs, before a first guess is dropped
+_DOUBT = 2  # runs: with this many of its own, a recipe or a user supplies half of the samples
+
+
+class RunTimes:
+    """Estimates for jobs that have not started."""
+
+    def __init__(self) -> None:
+        self._site: deque[SeenRun] = deque(maxlen=SITE_RUNS)
+        self._users: OrderedDict[str, deque[SeenRun]] = OrderedDict()
+        self._site_s, self._site_shares = _FIRST_GUESS_S, _FIRST_SHARES
+
+    def add(self, user: str, run: SeenRun) -> None:
+        self._site.append(run)
+        self._users.setdefault(user, deque(maxlen=USER_RUNS)).append(run)
+        self._users.move_to_end(user)
+        if len(self._users) > MOST_USERS:
+            self._users.popitem(last=False)
+
+    def review(self, ages_s: Floats) -> None:
+        """The first jobs to end are the short ones, so those that still run count too."""
+        ended_s = [run.run_s for run in self._site]
+        if len(ended_s) >= _ENOUGH:
+            running_s = 2 * ages_s[: SITE_RUNS - len(ended_s)] + 1
+            self._site_s = np.quantile(np.append(running_s, ended_s), _QUANTILES)
+        shares = [run.run_s / run.time_limit_s for run in self._site if run.time_limit_s]
+        if len(shares) >= _ENOUGH:
+            self._site_shares = np.quantile(shares, _QUANTILES)
+
+    def samples_s(self, request: Request, user: str, recipe_runs: Sequence[SeenRun]) -> Floats:
+        """Times, in ascending order, that the whole job may well run for."""
+        limit_s = request.time_limit_s
+        samples_s = self._site_shares * limit_s if limit_s else self._site_s
+        for runs in (self._users.get(user, ()), recipe_runs):
+            if limit_s:
+                own_s = [run_s * limit_s / then_s for run_s, then_s in map(_pair, runs) if then_s]
+            else:
+                own_s = [run.run_s for run in runs]
+            if own_s:
+                count = round(SAMPLES * len(own_s) / (len(own_s) + _DOUBT))
+                parts = _spread(np.sort(own_s), count), _spread(samples_s, SAMPLES - count)
+                samples_s = np.sort(np.concatenate(parts))
+        return np.maximum(samples_s, 1.0)
+
+
+class Departures:
+    """Estimates for the jobs that run. Each is kept under its servers and its first slot."""
+
+    def __init__(self, servers: int, width: int) -> None:
+        self._samples_s = np.zeros((servers, width, SAMPLES), np.float32)
+        self._began_s = np.full((servers, width), np.nan)  # as if it had never been stopped
+        self._limit_ends_s = np.full((servers, width), -np.inf)
+        self.left_s = np.zeros(servers)  # until the server is empty, as of the last look
+        self._now_s = -math.inf
+
+    def started(
+        self, request: Request, placement: Placement, samples_s: Floats, at_s: float
+    ) -> None:
+        servers, slot = np.array(placement.servers), placement.slots[0]
+        self._samples_s[servers, slot] = samples_s
+        self._began_s[servers, slot] = at_s - request.ran_s
+        self._limit_ends_s[servers, slot] = at_s + (request.time_limit_s or np.inf)
+        self._update(servers, max(at_s, self._now_s))
+
+    def ended(self, placement: Placement, at_s: float) -> None:
+        servers, slot = np.array(placement.servers), placement.slots[0]
+        self._began_s[servers, slot], self._limit_ends_s[servers, slot] = np.nan, -np.inf
+        self._update(servers, at_s)
+
+    def look(self, now_s: float) -> None:
+        self._now_s = now_s
+        self._update(np.arange(len(self.left_s)), now_s)
+
+    def ages_s(self, now_s: float) -> Floats:
+        """Of the running jobs, about: neighbouring servers of one age count once."""
+        began_s = np.unique(self._began_s[~np.isnan(self._began_s)])
+        return np.maximum(0.0, now_s - began_s)
+
+    def limits_left_s(self, now_s: float) -> Floats:
+        """By server, until time limits will have emptied it."""
+        left_s: Floats = np.maximum(0.0, self._limit_ends_s.max(axis=1) - now_s)
+        return left_s
+
+    def _update(self, servers: Ints, now_s: float) -> None:
+        _find_left(self._samples_s, self._began_s, self._limit_ends_s, servers, now_s, self.left_s)
+
+
+@compiled
+def expected_left_s(samples_s: Floats, age_s: float) -> float:
+    """A job that has outlived every sample is expected to run half as long again."""
+    total_s, count = 0.25 * age_s, 0.5 if age_s > 0 else 1e-9
+    for sample_s in samples_s:
+        if sample_s > age_s:
+            total_s, count = total_s + sample_s - age_s, count + 1
+    return float(total_s / count + 1)
+
+
+@compiled
+def _find_left(
+    samples_s: Floats,
+    began_s: Floats,
+    limit_ends_s: Floats,
+    servers: Ints,
+    now_s: float,
+    left_s: Floats,
+) -> None:
+    """The last of several jobs ends later than any is expected to: about their root sum square."""
+    for server in servers:
+        squares = 0.0
+        for slot in range(began_s.shape[1]):
+            if not np.isnan(began_s[server, slot]):
+                job_s = expected_left_s(samples_s[server, slot], now_s - began_s[server, slot])
+                if limit_ends_s[server, slot] > now_s:
+                    job_s = min(job_s, limit_ends_s[server, slot] - now_s + 1)
+                squares += job_s**2
+        left_s[server] = math.sqrt(squares)
+
+
+def _pair(run: SeenRun) -> tuple[float, float | None]:
+    return run.run_s, run.time_limit_s
+
+
+def _spread(ascending: Floats, count: int) -> Floats:
+    """That many of the values, evenly from among them."""
+    return ascending[(2 * np.arange(count) + 1) * len(ascending) // (2 * max(1, count))]

@@ -1,0 +1,1 @@
+"""Link arithmetic: what jobs put on links, and what they lose where they meet."""

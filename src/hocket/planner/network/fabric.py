@@ -1,0 +1,83 @@
+"""The network as the planner can know it.
+
+A *lane* is one way out of a rack or into it. Usually that is one link. Where flows are sprayed
+over all spines, a rack's links in one direction count as a single lane.
+"""
+
+import zlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from hocket.model.cluster import Cluster
+from hocket.planner.compiled import Floats, Ints, compiled
+
+UP, DOWN = 0, 1
+DEAD_GBPS = 1e-3
+
+# How a flow comes by its lane.
+ONE_LANE = 0  # there is one spine, or flows are sprayed
+KNOWN_HASH = 1
+CHOSEN = 2  # the planner names it: routing is probed or pinned
+UNKNOWN_HASH = 3  # it is seen only once the job runs
+
+
+class Fabric(NamedTuple):
+    steering: int
+    hash_known: bool
+    width: int  # lanes out of a rack, and as many into it
+    rack_of: Ints
+    rack_size: Ints
+    lane_gbps: Floats  # [rack, 2 * spine + direction]
+    # CRC-32 is linear, so the hash of "source>destination" is a source's part xor a destination's.
+    source_hash: Ints  # [server, digits in the destination]
+    destination_hash: Ints
+    digits: Ints
+
+
+def fabric_of(cluster: Cluster, seed: int) -> Fabric:
+    """Where the hash is unknown a random one stands in for it, until a job's spines are seen."""
+    if cluster.spines == 1 or cluster.routing == "sprayed":
+        steering = ONE_LANE
+    elif cluster.routing == "hashed":
+        steering = KNOWN_HASH if cluster.hash_known else UNKNOWN_HASH
+    else:
+        steering = CHOSEN
+    names = [str(server).encode() for server in range(cluster.servers)]
+    blanks = [bytes(digits) for digits in range(len(names[-1]) + 1)]
+    if cluster.hash_known:
+        sources = np.array([[zlib.crc32(n + b">" + blank) for blank in blanks] for n in names])
+        destinations = np.array([zlib.crc32(n) ^ zlib.crc32(blanks[len(n)]) for n in names])
+    else:
+        random = np.random.default_rng(seed)
+        sources = random.integers(2**32, size=(len(names), len(blanks)))
+        destinations = random.integers(2**32, size=len(names))
+    rack_of = np.array(cluster.rack_of)
+    return Fabric(
+        steering=steering,
+        hash_known=cluster.hash_known,
+        width=1 if steering == ONE_LANE else cluster.spines,
+        rack_of=rack_of,
+        rack_size=np.bincount(rack_of, minlength=cluster.racks),
+        lane_gbps=lane_capacities(steering, cluster.spines, cluster.link_gbps),
+        source_hash=sources,
+        destination_hash=destinations,
+        digits=np.array([len(name) for name in names]),
+    )
+
+
+def lane_capacities(steering: int, spines: int, link_gbps: Sequence[float]) -> Floats:
+    """Under an unknown hash a rack's links share the loss of one, as ECMP routes around it."""
+    gbps = np.array(link_gbps, dtype=np.float64).reshape(-1, spines, 2)
+    if steering == ONE_LANE:
+        gbps = gbps.sum(axis=1)
+    elif steering == UNKNOWN_HASH:
+        gbps = np.where((gbps == 0).any(axis=1, keepdims=True), gbps.mean(1, keepdims=True), gbps)
+    return np.maximum(gbps, DEAD_GBPS).reshape(len(gbps), -1)
+
+
+@compiled
+def hashed_spine(fabric: Fabric, source: int, destination: int) -> int:
+    from_source = fabric.source_hash[source, fabric.digits[destination]]
+    return int((from_source ^ fabric.destination_hash[destination]) // 256 % fabric.width)

@@ -1,0 +1,123 @@
+"""Who sends on each rack's lanes, and how the load on them varies.
+
+Jobs that run free meet in every combination, and a burst moves at the speed of its fullest lane,
+so losses do not add up lane by lane. A rack's traffic is therefore kept as a few *states*: which
+of its senders are bursting, the chance of that, and the load on every lane then. With up to four
+senders the states are exact. Further senders, the lightest, are sampled.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hocket.planner.compiled import Floats, Ints, compiled
+
+EXACT_SENDERS = 4
+STATES = 2**EXACT_SENDERS
+_GOLDEN = 0.6180339887  # spreads a sampled sender's bursts evenly over the states
+
+# The columns of `Traffic.jobs`.
+SERVERS, GROUP_SERVERS, PERIOD_MS, BURST_MS, MAY_TIME, LEFT_S = range(6)
+
+
+class Traffic(NamedTuple):
+    """Loads are shares of a lane. A job has a row for as long as it sends between racks."""
+
+    jobs: Floats  # [row, column]
+    senders: Ints  # [rack]: how many
+    row: Ints  # [rack, sender]
+    sent: Floats  # [rack, sender, lane]
+    peak: Floats  # [rack, lane]: the load if all sent at once
+    chance: Floats  # [rack, state]; the first that is 0 ends the states
+    bursting: Floats  # [rack, state]: the servers of the jobs that are sending
+    load: Floats  # [rack, state, lane]
+    exposed: Floats  # [rack, state, lane]: the servers of the jobs that are sending on it
+
+
+def empty_traffic(racks: int, lanes: int, most_senders: int, rows: int) -> Traffic:
+    return Traffic(
+        jobs=np.ones((rows, LEFT_S + 1)),
+        senders=np.zeros(racks, np.int64),
+        row=np.zeros((racks, most_senders), np.int64),
+        sent=np.zeros((racks, most_senders, lanes)),
+        peak=np.zeros((racks, lanes)),
+        chance=np.zeros((racks, STATES + 1)),
+        bursting=np.zeros((racks, STATES)),
+        load=np.zeros((racks, STATES, lanes)),
+        exposed=np.zeros((racks, STATES, lanes)),
+    )
+
+
+@compiled
+def enter(traffic: Traffic, row: int, racks: Ints, sent: Floats) -> None:
+    for piece, rack in enumerate(racks):
+        sender = traffic.senders[rack]
+        traffic.row[rack, sender] = row
+        for lane in range(sent.shape[1]):
+            traffic.sent[rack, sender, lane] = sent[piece, lane]
+        traffic.senders[rack] += 1
+        _find_states(traffic, rack)
+
+
+@compiled
+def leave(traffic: Traffic, row: int, racks: Ints) -> None:
+    for rack in racks:
+        traffic.senders[rack] -= 1
+        last = traffic.senders[rack]
+        for sender in range(last):
+            if traffic.row[rack, sender] == row:
+                traffic.row[rack, sender] = traffic.row[rack, last]
+                for lane in range(traffic.sent.shape[2]):
+                    traffic.sent[rack, sender, lane] = traffic.sent[rack, last, lane]
+        _find_states(traffic, rack)
+
+
+@compiled
+def clashes(traffic: Traffic, racks: Ints, sent: Floats) -> dict[int, float]:
+    """By row, the most by which it and a job that sends this would overload a lane."""
+    clash: dict[int, float] = {}
+    for piece, rack in enumerate(racks):
+        for sender in range(traffic.senders[rack]):
+            row = traffic.row[rack, sender]
+            excess = clash[row] if row in clash else 0.0  # noqa: SIM401
+            for lane in range(sent.shape[1]):
+                excess = max(excess, sent[piece, lane] + traffic.sent[rack, sender, lane] - 1)
+            clash[row] = excess
+    return clash
+
+
+@compiled
+def _find_states(traffic: Traffic, rack: int) -> None:
+    senders, lanes = traffic.senders[rack], traffic.sent.shape[2]
+    states = 1 << min(senders, EXACT_SENDERS)
+    traffic.chance[rack] = 0
+    traffic.chance[rack, :states] = 1
+    traffic.peak[rack], traffic.bursting[rack] = 0, 0
+    traffic.load[rack], traffic.exposed[rack] = 0, 0
+    for sender in range(senders):
+        sent, job = traffic.sent[rack, sender], traffic.jobs[traffic.row[rack, sender]]
+        duty = min(0.999, job[BURST_MS] / job[PERIOD_MS])
+        place = _heavier_than(traffic, rack, sender)
+        for state in range(states):
+            if place < EXACT_SENDERS:
+                bursts = state >> place & 1 == 1
+                traffic.chance[rack, state] *= duty if bursts else 1 - duty
+            else:
+                bursts = ((state + 1) * place * _GOLDEN) % 1 < duty
+            if bursts:
+                traffic.bursting[rack, state] += job[SERVERS]
+                for lane in range(lanes):
+                    traffic.load[rack, state, lane] += sent[lane]
+                    traffic.exposed[rack, state, lane] += job[SERVERS] * (sent[lane] > 0)
+        for lane in range(lanes):
+            traffic.peak[rack, lane] += sent[lane]
+
+
+@compiled
+def _heavier_than(traffic: Traffic, rack: int, sender: int) -> int:
+    """How many of a rack's senders send more than this one."""
+    own, heavier = traffic.sent[rack, sender].sum(), 0
+    for other in range(traffic.senders[rack]):
+        theirs = traffic.sent[rack, other].sum()
+        heavier += theirs > own or (theirs == own and other < sender)
+    return heavier

@@ -1,0 +1,1 @@
+"""Where a job goes: which racks, which servers, and in what order."""

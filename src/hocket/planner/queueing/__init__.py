@@ -1,0 +1,1 @@
+"""Which job goes next, and how long the others may be kept waiting."""
