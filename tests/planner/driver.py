@@ -5,7 +5,17 @@ from collections.abc import Iterable
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.plan import Placement, Plan, Turns
-from hocket.model.planning import Fact, JobAdopted, JobGone, Policy, Replan, Start
+from hocket.model.planning import (
+    Fact,
+    JobAdopted,
+    JobGone,
+    Policy,
+    RecipeLearned,
+    Replan,
+    RoomKept,
+    Start,
+    Stop,
+)
 from hocket.planner.policies import make_planner
 
 LINK_GBPS = 400.0
@@ -27,6 +37,9 @@ class Driver:
         self.now_s = 0.0
         self.placements: dict[str, Placement] = {}
         self.plans: dict[str, Plan] = {}
+        self.stops: list[Stop] = []
+        self.rooms: list[RoomKept] = []
+        self.learned: list[RecipeLearned] = []
 
     def tell(self, *facts: Fact, after_s: float = 0.0) -> list[Start | Replan]:
         self.now_s += after_s
@@ -43,6 +56,9 @@ class Driver:
             if self.planner.busy:
                 decisions += self.planner.decide(self.now_s)
         assert not self.planner.busy
+        self.stops += (each for each in decisions if isinstance(each, Stop))
+        self.rooms += (each for each in decisions if isinstance(each, RoomKept))
+        self.learned += (each for each in decisions if isinstance(each, RecipeLearned))
         plans = [decision for decision in decisions if isinstance(decision, Start | Replan)]
         for decision in plans:
             if isinstance(decision, Start):

@@ -5,11 +5,14 @@ import math
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, precondition, rule
+from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster, Routing
-from hocket.model.job import Pattern, Profile, Report, Request
+from hocket.model.job import Outflows, Pattern, Profile, Report, Request
 from hocket.model.planning import (
     Fact,
+    FlowsMeasured,
+    JobGone,
     JobMeasured,
     JobQueued,
     LinkChanged,
@@ -33,7 +36,9 @@ reports = st.builds(Report, st.integers(1, 10**6), amounts, amounts, amounts, am
 
 
 class AnyFacts(RuleBasedStateMachine):
-    @initialize(routing=st.sampled_from(["hashed", "pinned", "sprayed"]), hash_known=st.booleans())
+    @initialize(
+        routing=st.sampled_from(["hashed", "probed", "pinned", "sprayed"]), hash_known=st.booleans()
+    )
     def build(self, routing: Routing, hash_known: bool) -> None:
         cluster = Cluster(RACK_OF, (400.0,) * LINKS, 2, routing=routing, hash_known=hash_known)
         self.driver = Driver(cluster)
@@ -49,7 +54,7 @@ class AnyFacts(RuleBasedStateMachine):
 
     @rule(
         accelerators=st.sampled_from([1, 3, 8, 16, 16, 32, 32, 48]),
-        pattern=st.sampled_from(["ring", "grid", "all_to_all"]),
+        pattern=st.sampled_from([None, "ring", "grid", "all_to_all"]),
         profile=profiles,
         limit_s=st.none() | st.floats(1e-3, 3e7),
         priority=st.integers(0, 1),
@@ -57,7 +62,7 @@ class AnyFacts(RuleBasedStateMachine):
     def submit(
         self,
         accelerators: int,
-        pattern: Pattern,
+        pattern: Pattern | None,
         profile: Profile | None,
         limit_s: float | None,
         priority: int,
@@ -65,7 +70,27 @@ class AnyFacts(RuleBasedStateMachine):
         name, stages = str(len(self.sizes)), 2 if pattern == "grid" and accelerators > 8 else 1
         self.sizes[name] = accelerators
         request = Request(name, accelerators, 0.0, pattern, stages, profile, limit_s, priority)
-        self.tell(JobQueued(request))
+        self.tell(JobQueued(replace(request, recipe=name[-1], stoppable=name[-1] != "1")))
+
+    @precondition(lambda self: self.driver.stops)
+    @rule()
+    def save(self) -> None:
+        if job := self.driver.planner.running.get(self.driver.stops.pop().job):
+            assert job.request.stoppable
+            again = JobQueued(replace(job.request, ran_s=1800.0))
+            self.tell(JobGone(job.request.name, self.driver.now_s, finished=False), again)
+
+    @precondition(lambda self: self.driver.placements)
+    @rule(data=st.data())
+    def measure_flows(self, data: st.DataObject) -> None:
+        name = data.draw(st.sampled_from(list(self.driver.placements)))
+        own = self.driver.placements[name].servers
+        peers = st.sampled_from(own) | st.integers(0, 99)
+        outflows = []
+        for source in own:
+            sent = data.draw(st.lists(st.tuples(peers, shares, st.integers(-1, 3)), min_size=1))
+            outflows.append(Outflows(source, *zip(*sent, strict=True)))
+        self.tell(FlowsMeasured(name, tuple(outflows)))
 
     @precondition(lambda self: self.sizes)
     @rule(data=st.data())

@@ -7,19 +7,18 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.flows import link_shares
 from hocket.model.job import Pattern, Profile, Request
-from hocket.model.planning import JobAdopted, JobQueued, LinkChanged, Running, ServerChanged
-from hocket.planner.fabric import fabric_of, hashed_spine
-from hocket.planner.network import Network
-from hocket.planner.placement import Placer
-from hocket.planner.prices import Prices
-from hocket.planner.ranks import flows_of
-from hocket.planner.slots import Slots
+from hocket.model.planning import JobAdopted, JobQueued, LinkChanged, Policy, Running, ServerChanged
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.network.collisions import cost_of, meet_in_rack
+from hocket.planner.network.fabric import fabric_of, hashed_spine
+from hocket.planner.network.features import RING
+from hocket.planner.network.senders import Network
 from tests.planner.driver import Driver, loop, one_spine
 
 
 def test_the_compiled_hash_is_the_fabrics() -> None:
     cluster = Cluster.regular(480, 25, spines=8)
-    fabric = fabric_of(cluster)
+    fabric = fabric_of(cluster, seed=0)
     random = np.random.default_rng(0)
     for source, destination in (12_000 ** random.random((500, 2))).astype(int).tolist():
         assert hashed_spine(fabric, source, destination) == cluster.hashed_spine(
@@ -90,18 +89,15 @@ def test_a_job_is_split_finely_rather_than_across_a_rack_that_is_cut_off() -> No
     assert set(driver.placements["wide"].servers) == set(one_a_rack)
 
 
-def test_the_servers_of_a_rack_that_is_cut_off_do_not_count_as_unshared() -> None:
-    slots = Slots(one_spine(3, 2))
-    slots.cut_off[0] = True
-    slots.take(slots.placement([2], 1))
-    assert slots.unshared_servers == 3
-
-
-def test_a_rack_behind_a_dead_link_gets_only_jobs_that_stay_inside_it() -> None:
-    driver = Driver(one_spine(3, 2))
+@pytest.mark.parametrize("policy", ["hocket", "best-fit", "first-fit", "switches", "cassini"])
+def test_a_rack_behind_a_dead_link_gets_only_jobs_that_stay_inside_it(policy: Policy) -> None:
+    driver = Driver(one_spine(3, 2), policy)
     driver.tell(LinkChanged(driver.cluster.uplink(0, 0), 0.0))
     driver.tell(JobQueued(Request("wide", 32, declared=loop(500))))
     assert set(driver.placements["wide"].servers) == {2, 3, 4, 5}
+    driver.end("wide")
+    driver.adopt("half", (2, 4), None)
+    assert driver.tell(JobQueued(Request("three", 24))) == []
 
 
 def test_two_free_jobs_are_expected_to_lose_f_squared() -> None:
@@ -120,14 +116,26 @@ def test_where_the_hash_is_unknown_every_flow_between_racks_is_pinned() -> None:
     assert len(driver.plans["all"].pins) == 2 * 4 * 4
 
 
-@pytest.mark.parametrize(("hash_known", "like"), [(True, "hashed"), (False, "sprayed")])
+@pytest.mark.parametrize("hash_known", [True, False])
 def test_a_job_too_large_to_pin_is_laid_by_the_hash_only_where_that_is_known(
-    hash_known: bool, like: Routing
+    hash_known: bool,
 ) -> None:
     cluster = Cluster.regular(13, 5, spines=4, routing="pinned", hash_known=hash_known)
-    network, profile = Network(cluster, seed=0), loop(500)
-    placer = Placer(cluster, Slots(cluster), network, Prices(), seed=0)
-    job = placer.applicant(Request("all", 65 * 8, pattern="all_to_all"), profile)
-    way = network.route(job, flows_of("all_to_all", 65, 1), np.arange(65))
-    shares = link_shares(replace(cluster, routing=like), range(65), "all_to_all")
-    assert dict(zip(way.lanes, way.gbps / profile.gbps, strict=True)) == pytest.approx(shares)
+    network, servers = Network(cluster, seed=0), np.arange(65)
+    job = Estimator(cluster).features(Request("all", 520, pattern="all_to_all", declared=loop(500)))
+    paths = network.expected_paths(job, servers, network.choose_pins(job, servers))
+    shares = link_shares(replace(cluster, routing="hashed"), range(65), "all_to_all")
+    sent = dict(enumerate(paths.route.sent.ravel() * cluster.link_gbps[0] / job.gbps))
+    assert paths.known == hash_known == (sent == pytest.approx(shares))
+
+
+def test_under_an_unknown_hash_a_meeting_costs_its_chance() -> None:
+    """Two rings meet if they draw one spine of four on the way up, or one on the way down."""
+    cluster = Cluster.regular(2, 4, spines=4, oversubscription=1, hash_known=False)
+    network = Network(cluster, seed=0)
+    job = Estimator(cluster).features(Request("ring", 16, declared=loop(500)))
+    network.add("first", job, network.expected_paths(job, np.array([0, 4]), {}), None)
+    job = job._replace(run_s=0.0)
+    cost = cost_of(job, meet_in_rack(network.fabric, network.traffic, job, RING, 0, 1))
+    slower = (1 - 0.75**2) * 0.45**2
+    assert cost.suffered == pytest.approx(2 * slower / (1 + slower))

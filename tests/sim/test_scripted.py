@@ -69,7 +69,7 @@ def test_a_stop_worked_out_by_hand() -> None:
     ]
     assert [fact for fact in planner.facts if isinstance(fact, JobQueued | JobGone)] == [
         JobQueued(JOB.request),
-        JobGone("a", 1830),
+        JobGone("a", 1830, finished=False),
         JobQueued(replace(JOB.request, ran_s=1800)),
         JobGone("a", 3160),
     ]

@@ -55,6 +55,7 @@ class RankLeft(Struct, frozen=True, tag=True):
 class JobMeasured(Struct, frozen=True, tag=True):
     job: str
     report: Report
+    looping_s: float | None = None  # the attempt had begun to loop by then
 
 
 class FlowsMeasured(Struct, frozen=True, tag=True):

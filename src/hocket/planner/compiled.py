@@ -31,13 +31,8 @@ def compiled(function: _Function) -> _Function:
     return _cached(function)
 
 
-def vectorized(function: _Function) -> _Function:
-    """Compiled with leave to reorder sums, which lets a loop use the processor's wide registers."""
-    return _cached(function, fastmath=True)
-
-
-def entry_point(function: _Function) -> _Function:
-    """For what Python calls, where nothing is allocated and so no references need be counted."""
+def lean(function: _Function) -> _Function:
+    """For what allocates nothing: not counting references to its arrays makes it much faster."""
     return _cached(function, _nrt=False)
 
 

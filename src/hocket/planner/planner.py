@@ -17,6 +17,7 @@ from hocket.model.planning import (
     JobAdopted,
     JobGone,
     JobQueued,
+    LinkChanged,
     QuotaSet,
     RankLeft,
     RankLingers,
@@ -82,8 +83,15 @@ class Planner(ABC):
             case RankLeft(server):
                 self.slots.release(self.slots.whole(server))
                 self._held[self._lingering.pop(server)] -= self.slots.width
+            case _:
+                self._change_site(fact)
+
+    def _change_site(self, fact: Fact) -> None:
+        match fact:
             case ServerChanged(server, usable):
                 self.slots.set_usable(server, usable)
+            case LinkChanged(link, gbps):
+                self.slots.set_link(link, gbps)
             case QuotaSet(tenant, None):
                 self._quotas.pop(tenant, None)
             case QuotaSet(tenant, int(accelerators)):
@@ -109,7 +117,7 @@ class Planner(ABC):
 
     def _may_start(self, request: Request) -> bool:
         """Once there is room. One that could not must hold up nobody."""
-        fits = request.accelerators <= self.slots.usable_servers * self.slots.width
+        fits = request.accelerators <= self.slots.largest * self.slots.width
         return fits and self.within_quota(request)
 
     def _switch_timing(self, name: str, on: bool) -> None:

@@ -1,7 +1,7 @@
 """Which accelerators are free, indexed by rack and by how full each server is."""
 
 from bisect import insort
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain
 
 import numpy as np
@@ -14,18 +14,20 @@ from hocket.model.plan import Placement
 class Slots:
     def __init__(self, cluster: Cluster) -> None:
         self._rack_of = cluster.rack_of
+        self._racks = np.array(cluster.rack_of)
         self.width = cluster.accelerators_per_server
         self._free = [set(range(self.width)) for _ in range(cluster.servers)]
         self._unusable: set[int] = set()
         self.kept: set[int] = set()  # for one job, so that nothing of them counts as free
         self._shared: list[list[int]] = [[] for _ in range(self.width)]  # by free slots
-        self._small_jobs = [0] * cluster.servers
         self.idle = [list(servers) for servers in cluster.servers_by_rack()]  # by rack, in order
         self.idle_counts = np.array([len(servers) for servers in self.idle])
         self.usable_by_rack = self.idle_counts.copy()
-        self.cut_off = np.zeros(cluster.racks, np.bool_)  # by rack: it has no working link
-        self._shared_by_rack = np.zeros_like(self.idle_counts)  # of the usable servers
+        self._link_down = np.array(cluster.link_gbps).reshape(cluster.racks, -1, 2) == 0
+        self.cut_off = self._link_down.all(axis=1).any(axis=1)  # by rack: no way out, or none in
+        self._any_cut_off = bool(self.cut_off.any())
         self.idle_servers = cluster.servers
+        self.is_idle = np.ones(cluster.servers, np.bool_)  # by server
         self.held = np.zeros(cluster.servers, np.bool_)  # by server: usable, and has a job
         self.changes = 0
         self.free_accelerators = cluster.accelerators
@@ -35,31 +37,25 @@ class Slots:
         return len(self._free) - len(self._unusable)
 
     @property
-    def unshared_servers(self) -> int:
-        """The `largest`, if servers that hold jobs smaller than a server do not count."""
-        return self._most_connected(self.usable_by_rack - self._shared_by_rack)
-
-    @property
     def room(self) -> int:
         """The most idle servers that can all reach each other."""
-        return self._most_connected(self.idle_counts)
+        return self.most_connected(self.idle_counts) if self._any_cut_off else self.idle_servers
 
     @property
     def largest(self) -> int:
         """The same of usable servers, idle or not."""
-        return self._most_connected(self.usable_by_rack)
+        usable = self.usable_servers
+        return self.most_connected(self.usable_by_rack) if self._any_cut_off else usable
 
     def take(self, placement: Placement) -> None:
         for server in placement.servers:
             self._unlist(server)
-            self._small_jobs[server] += len(placement.slots) < self.width
             self._free[server].difference_update(placement.slots)
             self._list(server)
 
     def release(self, placement: Placement) -> None:
         for server in placement.servers:
             self._unlist(server)
-            self._small_jobs[server] -= len(placement.slots) < self.width
             self._free[server].update(placement.slots)
             self._list(server)
 
@@ -72,13 +68,37 @@ class Slots:
             self._unusable.add(server)
         self._list(server)
 
+    def set_link(self, link: int, gbps: float) -> None:
+        self._link_down.flat[link] = gbps == 0
+        self.cut_off = self._link_down.all(axis=1).any(axis=1)
+        self._any_cut_off = bool(self.cut_off.any())
+
+    def idle_for(self, servers: int) -> list[list[int]]:
+        """By rack, the idle servers that a job of this size could use together."""
+        if not self._any_cut_off or servers == 1:
+            return self.idle
+        if self.idle_counts[~self.cut_off].sum() >= servers:
+            return [[] if cut else idle for idle, cut in zip(self.idle, self.cut_off, strict=True)]
+        roomiest = max(self.idle, key=len)
+        return [idle if idle is roomiest else [] for idle in self.idle]
+
     def set_kept(self, server: int, kept: bool) -> None:
         self._unlist(server)
         (self.kept.add if kept else self.kept.discard)(server)
         self._list(server)
 
-    def is_usable(self, server: int) -> bool:
-        return server not in self._unusable
+    def are_usable(self, servers: Iterable[int]) -> bool:
+        return self._unusable.isdisjoint(servers)
+
+    def is_cut_off(self) -> NDArray[np.bool_]:
+        """By server."""
+        return np.asarray(self.cut_off[self._racks])
+
+    def idle_but(self, avoided: set[int]) -> list[list[int]]:
+        """By rack."""
+        return (
+            [[s for s in idle if s not in avoided] for idle in self.idle] if avoided else self.idle
+        )
 
     def free_on(self, server: int) -> int:
         return len(self._free[server])
@@ -94,7 +114,7 @@ class Slots:
         return min((servers[0] for servers in self._shared[accelerators:] if servers), default=None)
 
     def fits(self, accelerators: int) -> bool:
-        enough_idle = accelerators <= self.idle_servers * self.width
+        enough_idle = accelerators <= self.room * self.width
         return enough_idle or self.fullest_shared(accelerators) is not None
 
     def placement(self, servers: list[int], accelerators: int) -> Placement:
@@ -104,19 +124,17 @@ class Slots:
     def whole(self, server: int) -> Placement:
         return Placement((server,), tuple(range(self.width)))
 
-    def _most_connected(self, by_rack: NDArray[np.int64]) -> int:
+    def most_connected(self, by_rack: NDArray[np.int64]) -> int:
         return int(max(by_rack.max(), by_rack[~self.cut_off].sum()))
 
     def _list(self, server: int) -> None:
         self.changes += 1
         self.held[server] = len(self._free[server]) < self.width and server not in self._unusable
-        self._count_shared(server, +1)
         if (index := self._index(server)) is not None:
             insort(index, server)
             self._count(server, +1)
 
     def _unlist(self, server: int) -> None:
-        self._count_shared(server, -1)
         if (index := self._index(server)) is not None:
             index.remove(server)
             self._count(server, -1)
@@ -127,13 +145,10 @@ class Slots:
             return None
         return self.idle[self._rack_of[server]] if free == self.width else self._shared[free]
 
-    def _count_shared(self, server: int, sign: int) -> None:
-        if self._small_jobs[server] and server not in self._unusable:
-            self._shared_by_rack[self._rack_of[server]] += sign
-
     def _count(self, server: int, sign: int) -> None:
         free = len(self._free[server])
         self.free_accelerators += sign * free
         if free == self.width:
             self.idle_counts[self._rack_of[server]] += sign
             self.idle_servers += sign
+            self.is_idle[server] = sign > 0

@@ -1,8 +1,16 @@
 """Run every compiled loop once, so that no real decision waits for the compiler or its cache."""
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Profile, Request
-from hocket.model.planning import JobGone, JobQueued, ServerChanged, TimingSwitched
+from hocket.model.job import Outflows, Profile, Request
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import (
+    FlowsMeasured,
+    JobAdopted,
+    JobGone,
+    JobQueued,
+    ServerChanged,
+    TimingSwitched,
+)
 from hocket.planner.policies import make_planner
 
 
@@ -21,10 +29,32 @@ def warm_up() -> None:
     planner.tell(TimingSwitched("first", on=False))
     planner.decide(2e5)
     planner.tell(TimingSwitched("first", on=True))
+    planner.tell(FlowsMeasured("first", (Outflows(0, (2,), (1.0,), (0,)),)))
     planner.decide(2e5)
     planner.explain("first")
     planner.tell(JobGone("first", 2e5))
     planner.decide(2e5)
+    _make_room()
+    _join_a_group()
+
+
+def _join_a_group() -> None:
+    planner = make_planner("hocket", Cluster.regular(2, 3, oversubscription=3))
+    profile = Profile(500.0, 0.3, 400.0)
+    for server in range(3):
+        placement = Placement((server, server + 3), tuple(range(8)))
+        request = Request(str(server), 16, declared=profile)
+        planner.tell(JobAdopted(request, placement, 0.0, Plan(), profile))
+        planner.tell(TimingSwitched(request.name, on=True))
+        planner.decide(0.0)
+
+
+def _make_room() -> None:
+    planner = make_planner("hocket", Cluster.regular(1, 2))
+    planner.tell(JobQueued(Request("small", 8, stoppable=True)))
+    planner.decide(0.0)
+    planner.tell(JobQueued(Request("large", 16, priority=1)))
+    planner.decide(86_400.0)
 
 
 if __name__ == "__main__":

@@ -158,7 +158,7 @@ class Planning:
         measured, self._measured = self._measured, {}
         jobs = self._mirror.state.jobs
         return [
-            JobMeasured(name, measurement.report)
+            JobMeasured(name, measurement.report, _first_loop_s(measurement))
             for name, measurement in measured.items()
             if name in jobs and jobs[name].version == measurement.version
         ]
@@ -170,6 +170,10 @@ class Planning:
                 propose(Decided(generation, _bounded(decision)), None) for decision in decisions
             ]
             await results[-1]
+
+
+def _first_loop_s(measurement: Measurement) -> float:
+    return measurement.last_burst_s - measurement.report.loops * measurement.report.loop_ms / 1000
 
 
 def _bounded(decision: Decision) -> Decision:

@@ -117,7 +117,7 @@ class _Simulation:
             facts.append(self._gone(done))
         for job in playback.release_saved():
             again = structs.replace(jobs[job].request, ran_s=playback.looped_s(job))
-            facts += [self._gone(job), JobQueued(again)]
+            facts += [self._gone(job, finished=False), JobQueued(again)]
         while self._arrivals and self._arrivals[0].submit_s <= now_s:
             facts.append(JobQueued(self._arrivals.popleft().request))
         if now_s >= self._tick_s:
@@ -125,12 +125,14 @@ class _Simulation:
             for job, report in playback.network.reports():
                 if outflows := playback.network.new_outflows(job):
                     facts.append(FlowsMeasured(jobs[job].name, outflows))
-                facts.append(JobMeasured(jobs[job].name, report))
+                facts.append(
+                    JobMeasured(jobs[job].name, report, playback.attempts[job][-1].loaded_s)
+                )
         return facts
 
-    def _gone(self, job: int) -> JobGone:
+    def _gone(self, job: int, finished: bool = True) -> JobGone:
         self._held -= _slots(self._placements.pop(job))
-        return JobGone(self._workload.jobs[job].name, self._playback.now_s)
+        return JobGone(self._workload.jobs[job].name, self._playback.now_s, finished)
 
     def _step(self, done: int | None) -> None:
         started: set[int] = set()

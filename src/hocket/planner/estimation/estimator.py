@@ -15,10 +15,11 @@ from hocket.planner.compiled import Floats
 from hocket.planner.estimation.profiles import LEAST_JITTER, Learner, usual_profile
 from hocket.planner.estimation.recipes import REMEMBERED, Recipes, code_of
 from hocket.planner.estimation.run_times import RunTimes, expected_left_s
-from hocket.planner.knobs import K
 from hocket.planner.network.features import RING, Features
+from hocket.planner.timing.payoff import Payoff
 
 FIRST_SAVE_S, FIRST_LOAD_S = 60.0, 180.0
+CAUTIOUS = 0.75  # a job that was never seen is taken to send faster than this share of jobs
 RECENT = 200  # observations that make the site's usual value
 
 
@@ -29,6 +30,8 @@ class Measured:
     learner: Learner
     profile: Profile | None = None
     pattern: int | None = None
+    gated: bool = True  # it waits at a gate, and so can be timed
+    payoff: Payoff = field(default_factory=Payoff)
     outflows: dict[int, Outflows] = field(default_factory=dict)  # of this attempt, by server
     save_s: float | None = None
     load_s: float | None = None
@@ -61,7 +64,7 @@ class Estimator:
             burst_ms=max(1e-3, float(profile.burst_ms)),
             gbps=max(1e-9, min(float(profile.gbps), 10 * self._cluster.server_gbps)),
             jitter=max(LEAST_JITTER, float(profile.jitter)),
-            may_time=self.may_time and request.timing and source != "guess",
+            may_time=source != "guess" and self.may_be_timed(request),
             run_s=expected_left_s(samples_s, float(request.ran_s + age_s)),
             confidence=max(0.0, 1 - math.log(samples_s[-3] / samples_s[2]) / 2),
         )
@@ -86,12 +89,17 @@ class Estimator:
         patterns = self.recipes.patterns(request, self._cluster.servers_for(request.accelerators))
         return patterns, "remembered" if self.recipes.of(request).patterns else "guess"
 
+    def may_be_timed(self, request: Request) -> bool:
+        """Unless it has been seen to have no gate, or to gain nothing by its turns."""
+        measured = self._jobs.get(request.name)
+        able = measured is None or (measured.gated and not measured.payoff.is_resting)
+        return able and self.may_time and request.timing
+
+    def payoff(self, request: Request) -> Payoff:
+        return self._measured(request).payoff
+
     def samples_s(self, request: Request) -> Floats:
         return self.run_times.samples_s(request, request.owner, self.recipes.of(request).runs)
-
-    def save_s(self, request: Request) -> float:
-        measured = self._jobs.get(request.name)
-        return (measured and measured.save_s) or self._usual_save_s
 
     def stop_s(self, request: Request) -> float:
         """How long a job takes to save a checkpoint and load it again."""
@@ -107,7 +115,7 @@ class Estimator:
             self._usual = Profile(
                 iteration_ms=median(profile.iteration_ms for profile in self._profiles),
                 comm_fraction=median(profile.comm_fraction for profile in self._profiles),
-                gbps=float(np.quantile([profile.gbps for profile in self._profiles], K.gq)),
+                gbps=float(np.quantile([profile.gbps for profile in self._profiles], CAUTIOUS)),
             )
 
     def recall(self, learned: RecipeLearned) -> None:
@@ -126,6 +134,7 @@ class Estimator:
     ) -> Profile | None:
         """A new profile, if the known one is now shown to be wrong."""
         measured = self._measured(request)
+        measured.gated = report.gated
         if profile := measured.learner.learn(report, known, hindrance):
             if measured.profile is None and self.recipes.of(request).profile is None:
                 self._profiles.append(profile)
@@ -154,7 +163,7 @@ class Estimator:
         """The job has left its servers, and will run again."""
         measured = self._measured(request)
         measured.save_s, measured.outflows = save_s, {}
-        measured.learner = Learner(self._usual.gbps)
+        measured.learner, measured.payoff = Learner(self._usual.gbps), Payoff()
         self._saves_s.append(save_s)
         self.recipes.update(request, save_s=save_s)
 

@@ -107,7 +107,11 @@ class Recipes:
     def _sources(self, request: Request, servers: int) -> tuple[Chances, Chances, Chances]:
         site = self._site_guess(servers)
         recipe, habit = self.of(request), self._get(request.owner, _habit(request))
-        return _chances(recipe.patterns, servers, site), _chances(habit.patterns, servers, site), site
+        return (
+            _chances(recipe.patterns, servers, site),
+            _chances(habit.patterns, servers, site),
+            site,
+        )
 
     def _site_guess(self, servers: int) -> Chances:
         """Jobs of about the same size count most."""

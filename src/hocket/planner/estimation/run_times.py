@@ -2,7 +2,8 @@
 
 Run times are often of two kinds, such as crashes and runs to the limit, so an estimate is a few
 sample times rather than one. They come from the job's recipe, then its user, then the whole site.
-Where both a past job and this one have a time limit, the past time is scaled by their ratio.
+Where both a past job and this one have a time limit, the past time is scaled by their ratio, as far
+as limits have been seen to say anything.
 """
 
 import math
@@ -33,6 +34,7 @@ class RunTimes:
         self._site: deque[SeenRun] = deque(maxlen=SITE_RUNS)
         self._users: OrderedDict[str, deque[SeenRun]] = OrderedDict()
         self._site_s, self._site_shares = _FIRST_GUESS_S, _FIRST_SHARES
+        self._power = 1.0  # run times grow as this power of the limit: 0 if it says nothing
 
     def add(self, user: str, run: SeenRun) -> None:
         self._site.append(run)
@@ -45,43 +47,59 @@ class RunTimes:
         """The first jobs to end are the short ones, so those that still run count too."""
         ended_s = [run.run_s for run in self._site]
         if len(ended_s) >= _ENOUGH:
-            running_s = 2 * ages_s[: SITE_RUNS - len(ended_s)] + 1
-            self._site_s = np.quantile(np.append(running_s, ended_s), _QUANTILES)
-        shares = [run.run_s / run.time_limit_s for run in self._site if run.time_limit_s]
-        if len(shares) >= _ENOUGH:
-            self._site_shares = np.quantile(shares, _QUANTILES)
+            ages_s = ages_s[: SITE_RUNS - len(ended_s)]
+            mean_s = (sum(ended_s) + ages_s.sum()) / len(ended_s)
+            more_s = -mean_s * np.log(_QUANTILES[np.arange(len(ages_s)) % SAMPLES])
+            self._site_s = np.quantile(np.append(ages_s + more_s, ended_s), _QUANTILES)
+        limited = [(run.run_s, run.time_limit_s) for run in self._site if run.time_limit_s]
+        if len(limited) >= _ENOUGH:
+            run_s, limit_s = np.array(limited).T
+            weights = np.minimum(1, run_s / run_s.mean())  # so that crashes hardly count
+            spread, together = np.cov(np.log(limit_s), np.log(run_s), aweights=weights, ddof=0)[0]
+            self._power = float(np.clip((together + 0.01) / (spread + 0.01), 0, 1))
+            self._site_shares = np.quantile(run_s / limit_s**self._power, _QUANTILES)
 
     def samples_s(self, request: Request, user: str, recipe_runs: Sequence[SeenRun]) -> Floats:
         """Times, in ascending order, that the whole job may well run for."""
         limit_s = request.time_limit_s
-        samples_s = self._site_shares * limit_s if limit_s else self._site_s
+        samples_s = self._site_shares * limit_s**self._power if limit_s else self._site_s
         for runs in (self._users.get(user, ()), recipe_runs):
             if limit_s:
-                own_s = [run_s * limit_s / then_s for run_s, then_s in map(_pair, runs) if then_s]
+                own_s = [
+                    run.run_s * (limit_s / run.time_limit_s) ** self._power
+                    for run in runs
+                    if run.time_limit_s
+                ]
             else:
                 own_s = [run.run_s for run in runs]
             if own_s:
                 count = round(SAMPLES * len(own_s) / (len(own_s) + _DOUBT))
                 parts = _spread(np.sort(own_s), count), _spread(samples_s, SAMPLES - count)
                 samples_s = np.sort(np.concatenate(parts))
-        return np.maximum(samples_s, 1.0)
+        return samples_s.clip(1.0, max(1.0, 2 * limit_s) if limit_s else None)
 
 
 class Departures:
     """Estimates for the jobs that run. Each is kept under its servers and its first slot."""
 
     def __init__(self, servers: int, width: int) -> None:
-        self._samples_s = np.zeros((servers, width, SAMPLES), np.float32)
+        self._samples_s = np.zeros((servers, width, SAMPLES))
         self._began_s = np.full((servers, width), np.nan)  # as if it had never been stopped
         self._limit_ends_s = np.full((servers, width), -np.inf)
+        self._is_first = np.zeros((servers, width), np.bool_)  # of a job's servers
         self.left_s = np.zeros(servers)  # until the server is empty, as of the last look
         self._now_s = -math.inf
+
+    @property
+    def next_s(self) -> float:
+        """Until the first server is expected to empty."""
+        return float(self.left_s.min(initial=math.inf, where=self.left_s > 0))
 
     def started(
         self, request: Request, placement: Placement, samples_s: Floats, at_s: float
     ) -> None:
         servers, slot = np.array(placement.servers), placement.slots[0]
-        self._samples_s[servers, slot] = samples_s
+        self._samples_s[servers, slot], self._is_first[servers[0], slot] = samples_s, True
         self._began_s[servers, slot] = at_s - request.ran_s
         self._limit_ends_s[servers, slot] = at_s + (request.time_limit_s or np.inf)
         self._update(servers, max(at_s, self._now_s))
@@ -89,6 +107,7 @@ class Departures:
     def ended(self, placement: Placement, at_s: float) -> None:
         servers, slot = np.array(placement.servers), placement.slots[0]
         self._began_s[servers, slot], self._limit_ends_s[servers, slot] = np.nan, -np.inf
+        self._is_first[servers[0], slot] = False
         self._update(servers, at_s)
 
     def look(self, now_s: float) -> None:
@@ -96,14 +115,10 @@ class Departures:
         self._update(np.arange(len(self.left_s)), now_s)
 
     def ages_s(self, now_s: float) -> Floats:
-        """Of the running jobs, about: neighbouring servers of one age count once."""
-        began_s = np.unique(self._began_s[~np.isnan(self._began_s)])
-        return np.maximum(0.0, now_s - began_s)
-
-    def limits_left_s(self, now_s: float) -> Floats:
-        """By server, until time limits will have emptied it."""
-        left_s: Floats = np.maximum(0.0, self._limit_ends_s.max(axis=1) - now_s)
-        return left_s
+        """Of the running jobs."""
+        began_s = self._began_s[self._is_first]
+        ages_s: Floats = np.maximum(0.0, now_s - began_s)
+        return ages_s
 
     def _update(self, servers: Ints, now_s: float) -> None:
         _find_left(self._samples_s, self._began_s, self._limit_ends_s, servers, now_s, self.left_s)
@@ -138,10 +153,6 @@ def _find_left(
                     job_s = min(job_s, limit_ends_s[server, slot] - now_s + 1)
                 squares += job_s**2
         left_s[server] = math.sqrt(squares)
-
-
-def _pair(run: SeenRun) -> tuple[float, float | None]:
-    return run.run_s, run.time_limit_s
 
 
 def _spread(ascending: Floats, count: int) -> Floats:

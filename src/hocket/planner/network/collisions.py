@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hocket.planner.compiled import Floats, Ints, compiled
+from hocket.planner.compiled import Floats, Ints, lean
 from hocket.planner.network.fabric import CHOSEN, DOWN, KNOWN_HASH, ONE_LANE, UP, Fabric
 from hocket.planner.network.features import ALL_TO_ALL, Features, crossing_flows
 from hocket.planner.network.traffic import (
@@ -26,7 +26,6 @@ from hocket.planner.network.traffic import (
 
 MOST_STEERED_ALL_TO_ALL = 64  # servers; a hash spreads the flows of a larger job about as well
 _TINY = 1e-12
-_SURE = np.array([0.0, 1.0])  # the chances of 0 and 1 flows on a lane, where there is no doubt
 
 
 class Overload(NamedTuple):
@@ -63,12 +62,12 @@ class Cost(NamedTuple):
         return self.own + (self.suffered + self.inflicted) * self.untimed
 
 
-@compiled
+@lean
 def overload(chance: float, mean: float) -> Overload:
     return Overload(1 - chance, chance, mean, mean)
 
 
-@compiled
+@lean
 def worst(one: Overload, other: Overload) -> Overload:
     return Overload(
         one.spared * other.spared,
@@ -78,18 +77,18 @@ def worst(one: Overload, other: Overload) -> Overload:
     )
 
 
-@compiled
+@lean
 def mean_of(overloads: Overload) -> float:
     if_any = overloads.means / max(_TINY, overloads.chances)
     return max(overloads.largest, (1 - overloads.spared) * if_any)
 
 
-@compiled
+@lean
 def no_meeting() -> Meeting:
     return Meeting(overload(0.0, 0.0), overload(0.0, 0.0), 0.0, 0.0, 0.0)
 
 
-@compiled
+@lean
 def both(one: Meeting, other: Meeting) -> Meeting:
     return Meeting(
         worst(one.own, other.own),
@@ -100,7 +99,7 @@ def both(one: Meeting, other: Meeting) -> Meeting:
     )
 
 
-@compiled
+@lean
 def cost_of(job: Features, met: Meeting) -> Cost:
     burst_ms = job.burst_ms * (1 + mean_of(met.own))
     loop_ms = job.loop_ms - job.burst_ms + burst_ms
@@ -111,17 +110,20 @@ def cost_of(job: Features, met: Meeting) -> Cost:
     return Cost(own, suffered, burst_ms / loop_ms * met.harm, untimed)
 
 
-@compiled
+@lean
 def meet_on_route(traffic: Traffic, job: Features, racks: Ints, sent: Floats) -> Meeting:
     """For a job whose loads, by rack and lane, are known."""
-    met, fullest = no_meeting(), sent.max()
-    for piece, rack in enumerate(racks):
-        own = _sure_overload(fullest)
-        met = both(met, _meet(traffic, job, rack, sent[piece], _SURE, own))
+    met, fullest = no_meeting(), 0.0
+    for piece in range(len(racks)):
+        fullest = max(fullest, _largest(sent[piece]))
+    own, chances = _sure_overload(fullest), traffic.scratch[2, :2]
+    chances[0], chances[1] = 0.0, 1.0
+    for piece in range(len(racks)):
+        met = both(met, _meet(traffic, job, racks[piece], sent[piece], chances, own))
     return met
 
 
-@compiled
+@lean
 def meet_in_rack(
     fabric: Fabric, traffic: Traffic, job: Features, pattern: int, rack: int, taken: int
 ) -> Meeting:
@@ -129,23 +131,29 @@ def meet_in_rack(
     flows, flow_gbps = crossing_flows(job, pattern, taken)
     if flows == 0:
         return no_meeting()
-    sent = flow_gbps / fabric.lane_gbps[rack]  # by one flow
-    if fabric.steering == ONE_LANE:
-        sent *= flows
-    elif is_steered(fabric, job, pattern):
-        _steer(traffic.peak[rack], sent, flows)
-    elif flows >= 2 * fabric.width:
-        return _meet_spread(traffic, job, rack, sent, flows)
+    sent, width = traffic.scratch[0, : 2 * fabric.width], fabric.width
+    chances = traffic.scratch[2, :2]
+    chances[0], chances[1] = 0.0, 1.0
+    for lane in range(2 * width):
+        sent[lane] = flow_gbps / fabric.lane_gbps[rack, lane]  # by one flow
+    if fabric.steering == ONE_LANE or is_steered(fabric, job, pattern):
+        _steer(traffic.peak[rack], sent, flows, traffic.scratch[1])
+        own = _sure_overload(_largest(sent))
+    elif flows >= 2 * width:  # so many that every lane gets about its share
+        mean, deviation = flows / width, math.sqrt(flows * (width - 1)) / width
+        fullest = mean + deviation * math.sqrt(1.3 * math.log(2 * width))
+        own = _sure_overload(_largest(sent) * fullest)
+        for lane in range(2 * width):
+            sent[lane] *= mean + deviation / 2
     else:
-        chances, own = _binomial(flows, 1 / fabric.width), overload(0.0, 0.0)
-        for share in sent:
-            own = worst(own, _overload_of(chances, share, 0.0))
-        return _meet(traffic, job, rack, sent, chances, own)
-    own = _sure_overload(sent.max())
-    return _meet(traffic, job, rack, sent, _SURE, own)
+        own, chances = overload(0.0, 0.0), traffic.scratch[2, : flows + 1]
+        _binomial(chances, 1 / width)
+        for lane in range(2 * width):
+            own = worst(own, _overload_of(chances, sent[lane], 0.0))
+    return _meet(traffic, job, rack, sent, chances, own)
 
 
-@compiled
+@lean
 def is_steered(fabric: Fabric, job: Features, pattern: int) -> bool:
     """Whether the planner can put such flows on the lanes that it likes."""
     if pattern == ALL_TO_ALL:
@@ -153,11 +161,11 @@ def is_steered(fabric: Fabric, job: Features, pattern: int) -> bool:
     return fabric.steering in (CHOSEN, KNOWN_HASH)
 
 
-@compiled
-def _steer(peak: Floats, sent: Floats, flows: int) -> None:
+@lean
+def _steer(peak: Floats, sent: Floats, flows: int, counts: Floats) -> None:
     """Turn one flow's load into all of theirs, with each on the lane that is emptiest so far."""
-    batches = min(flows, 2 * len(sent))
-    counts = np.zeros(len(sent))
+    batches = min(flows, len(sent)) if len(sent) > 2 else 1
+    counts[:] = 0
     for direction in (UP, DOWN):
         for _ in range(batches):
             least, emptiest = np.inf, direction
@@ -166,27 +174,17 @@ def _steer(peak: Floats, sent: Floats, flows: int) -> None:
                 if load < least:
                     least, emptiest = load, lane
             counts[emptiest] += flows / batches
-    sent *= counts
+    for lane in range(len(sent)):
+        sent[lane] *= counts[lane]
 
 
-@compiled
-def _meet_spread(traffic: Traffic, job: Features, rack: int, sent: Floats, flows: int) -> Meeting:
-    """For so many hashed flows that every lane gets about its share."""
-    width = len(sent) // 2
-    mean, deviation = flows / width, math.sqrt(flows * (width - 1)) / width
-    fullest = sent.max() * (mean + deviation * math.sqrt(1.3 * math.log(2 * width)))
-    sent *= mean + deviation / 2
-    own = _sure_overload(fullest)
-    return _meet(traffic, job, rack, sent, _SURE, own)
-
-
-@compiled
+@lean
 def _meet(
     traffic: Traffic, job: Features, rack: int, sent: Floats, chances: Floats, own: Overload
 ) -> Meeting:
     """A lane gets k times its `sent` with the chance `chances[k]`."""
     speed = 1 / (1 + own.largest)
-    chance, mean, harm, state = 0.0, 0.0, 0.0, 0
+    chance, mean, harm, state = 0.0, 0.0, 0.0, 1  # in state 0 nobody else is bursting
     while traffic.chance[rack, state] > 0:
         shared, hurt = overload(0.0, 0.0), 0.0
         for lane in range(len(sent)):
@@ -207,7 +205,7 @@ def _meet(
     return Meeting(own, shared, harm * together / (1 + mean / 2), mean, mean * untimed)
 
 
-@compiled
+@lean
 def _overload_of(chances: Floats, sent: float, load: float) -> Overload:
     """What a job's flows add to a lane's overload, beyond what they would have made alone."""
     chance, mean = 0.0, 0.0
@@ -220,7 +218,7 @@ def _overload_of(chances: Floats, sent: float, load: float) -> Overload:
     return overload(chance, mean)
 
 
-@compiled
+@lean
 def _rivals(
     traffic: Traffic, job: Features, rack: int, sent: Floats, speed: float
 ) -> tuple[float, float]:
@@ -241,7 +239,7 @@ def _rivals(
     return together / weights, untimed / weights
 
 
-@compiled
+@lean
 def _bursts_ms(traffic: Traffic, rack: int, lane: int) -> float:
     bursts_ms = 0.0
     for sender in range(traffic.senders[rack]):
@@ -250,7 +248,7 @@ def _bursts_ms(traffic: Traffic, rack: int, lane: int) -> float:
     return bursts_ms
 
 
-@compiled
+@lean
 def _left_by_timing(
     job: Features, burst_ms: float, rival: Floats, clash: float, bursts_ms: float
 ) -> float:
@@ -265,15 +263,23 @@ def _left_by_timing(
     return float(min(1.0, padding * (1 + slower) / slower / (job.servers + rival[SERVERS])))
 
 
-@compiled
-def _binomial(trials: int, chance: float) -> Floats:
-    chances = np.empty(trials + 1)
+@lean
+def _binomial(chances: Floats, chance: float) -> None:
+    """Fill in the chances that 0, 1, 2... of so many flows take one lane."""
+    trials = len(chances) - 1
     chances[0] = (1 - chance) ** trials
     for count in range(trials):
         chances[count + 1] = chances[count] * (trials - count) / (count + 1) * chance / (1 - chance)
-    return chances
 
 
-@compiled
+@lean
+def _largest(values: Floats) -> float:
+    largest = 0.0
+    for index in range(len(values)):
+        largest = max(largest, values[index])
+    return largest
+
+
+@lean
 def _sure_overload(load: float) -> Overload:
     return overload(1.0, load - 1) if load > 1 else overload(0.0, 0.0)

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from hocket.planner.compiled import Floats, Ints, compiled
+from hocket.planner.compiled import Floats, Ints, lean
 
 RING, ALL_TO_ALL = 1, 0  # a pattern is its number of rows: a ring is a grid of one row
 
@@ -21,7 +21,7 @@ class Features(NamedTuple):
     confidence: float  # in that: 1 if they are all alike, and 0 if they could be anything
 
 
-@compiled
+@lean
 def crossing_flows(job: Features, pattern: int, taken: int) -> tuple[int, float]:
     """How many flows leave a rack that holds `taken` of the job's servers, and the rate of each."""
     rest = job.servers - taken

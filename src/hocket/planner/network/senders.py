@@ -8,7 +8,7 @@ import numpy as np
 
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Pin, Plan, Turns
-from hocket.planner.compiled import Flags, Floats, Ints
+from hocket.planner.compiled import Floats, Ints
 from hocket.planner.network import traffic
 from hocket.planner.network.collisions import Cost, cost_of, is_steered, meet_on_route
 from hocket.planner.network.fabric import CHOSEN, DEAD_GBPS, fabric_of, lane_capacities
@@ -17,9 +17,9 @@ from hocket.planner.network.routes import UNSET, Flows, Route, flows_of, route
 from hocket.planner.timing import affinity
 from hocket.planner.timing.affinity import Node
 from hocket.planner.timing.circle import in_step
-from hocket.planner.knobs import K
 
 GRAZE = 0.1  # the share of their bursts by which jobs in step may be planned to overlap
+WORTH_PINNING = 0.1  # the least chance that a job is all-to-all for which all its pairs are pinned
 LEAST_CLASH = 0.01  # a smaller overload makes no edge
 
 Pins = dict[tuple[int, int], int]  # the spine, by source and destination server
@@ -34,6 +34,10 @@ class Paths:
     route: Route
     pins: Pins
     known: bool  # the route is the true one, not a stand-in for it
+
+    def is_like(self, other: "Paths") -> bool:
+        same_load = np.allclose(self.route.sent, other.route.sent, rtol=0.1, atol=0.02)
+        return self.known == other.known and same_load
 
 
 @dataclass(eq=False, slots=True)
@@ -99,7 +103,9 @@ class Network:
         if self.fabric.steering != CHOSEN:
             return pins
         for pattern in sorted(job.patterns.tolist(), key=lambda pattern: pattern == ALL_TO_ALL):
-            unlikely = pattern == ALL_TO_ALL and job.chances[job.patterns == pattern] < K.pin_least
+            unlikely = (
+                pattern == ALL_TO_ALL and job.chances[job.patterns == pattern] < WORTH_PINNING
+            )
             if is_steered(self.fabric, job, pattern) and not unlikely:
                 flows = flows_of(pattern, job.servers)
                 way = self.route(job, flows, servers, _pinned_spines(flows, servers, pins), True)
@@ -108,6 +114,15 @@ class Network:
 
     def cost(self, job: Features, way: Route) -> Cost:
         return cost_of(job, meet_on_route(self.traffic, job, way.racks, way.sent))
+
+    def loss_in_place(self, sender: Sender, left_s: float) -> float:
+        """What a running job loses and inflicts where it is, under the plans in force."""
+        node = sender.node
+        with self.without([node.name]):
+            cost = self.cost(sender.job._replace(run_s=left_s), sender.paths.route)
+        if node.turns and (free_ms := node.delay_ms(node.rivals)) > 0:
+            return cost._replace(untimed=(node.planned_loop_ms() - node.loop_ms) / free_ms).timed
+        return cost.free
 
     def timing_saves(self, job: Features, paths: Paths) -> float:
         """The share of a job's collisions that timing would save if it came this way."""
@@ -169,10 +184,6 @@ class Network:
         fabric.lane_gbps[:] = lane_capacities(fabric.steering, spines, self._link_gbps)
         return self.in_racks([link // (2 * spines)])
 
-    def cut_off(self) -> Flags:
-        """By rack, whether all its links are down in one direction."""
-        return cut_off_racks(self._link_gbps, self.cluster.spines)
-
     def is_broken(self, way: Route) -> bool:
         return bool((way.sent[self.fabric.lane_gbps[way.racks] <= DEAD_GBPS] > 0).any())
 
@@ -221,15 +232,12 @@ class Network:
             jitter_ms=job.jitter * job.loop_ms,
             may_time=job.may_time and paths.known,
         )
-        clashes = traffic.clashes(self.traffic, way.racks, _at_its_speed(way)) if paths.known else {}
+        clashes = (
+            traffic.clashes(self.traffic, way.racks, _at_its_speed(way)) if paths.known else {}
+        )
         rivals = ((self._by_row[row], clash) for row, clash in clashes.items())
         node.link({s.node: clash for s, clash in rivals if clash > LEAST_CLASH and s.paths.known})
         return node
-
-
-def cut_off_racks(link_gbps: list[float], spines: int) -> Flags:
-    cut_off: Flags = (np.array(link_gbps).reshape(-1, spines, 2) == 0).all(axis=1).any(axis=1)
-    return cut_off
 
 
 def pins_of(flows: Flows, servers: Ints, way: Route) -> Pins:

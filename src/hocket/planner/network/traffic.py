@@ -32,6 +32,7 @@ class Traffic(NamedTuple):
     bursting: Floats  # [rack, state]: the servers of the jobs that are sending
     load: Floats  # [rack, state, lane]
     exposed: Floats  # [rack, state, lane]: the servers of the jobs that are sending on it
+    scratch: Floats  # three rows for `collisions` to work in, so that it allocates nothing
 
 
 def empty_traffic(racks: int, lanes: int, most_senders: int, rows: int) -> Traffic:
@@ -45,6 +46,7 @@ def empty_traffic(racks: int, lanes: int, most_senders: int, rows: int) -> Traff
         bursting=np.zeros((racks, STATES)),
         load=np.zeros((racks, STATES, lanes)),
         exposed=np.zeros((racks, STATES, lanes)),
+        scratch=np.zeros((3, lanes + 1)),
     )
 
 
@@ -103,7 +105,7 @@ def _find_states(traffic: Traffic, rack: int) -> None:
                 bursts = state >> place & 1 == 1
                 traffic.chance[rack, state] *= duty if bursts else 1 - duty
             else:
-                bursts = ((state + 1) * place * _GOLDEN) % 1 < duty
+                bursts = state > 0 and (state * place * _GOLDEN) % 1 < duty
             if bursts:
                 traffic.bursting[rack, state] += job[SERVERS]
                 for lane in range(lanes):

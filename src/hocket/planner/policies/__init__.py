@@ -2,20 +2,16 @@
 
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
-
 from hocket.planner.planner import Planner
 from hocket.planner.policies.baselines import BestFit, FirstFit
 from hocket.planner.policies.cassini import Cassini
+from hocket.planner.policies.phased import Phased
 from hocket.planner.policies.switches import Switches
 
 
 def make_planner(policy: Policy, cluster: Cluster, seed: int = 0) -> Planner:
-    from hocket.planner.phased import Phased
-
-    if policy == "hocket":
-        return Phased(cluster, seed, may_time=True)
-    if policy == "hocket-untimed":
-        return Phased(cluster, seed, may_time=False)
+    if policy in ("hocket", "hocket-untimed"):
+        return Phased(cluster, seed, may_time=policy == "hocket")
     if policy == "cassini":
         return Cassini(cluster)
     if policy == "switches":

@@ -54,7 +54,7 @@ class InOrder(Planner):
 
     def _front(self, depth: int) -> list[Request]:
         """The first jobs in the queue that could start if there were room."""
-        most = self.slots.usable_servers * self.slots.width
+        most = self.slots.largest * self.slots.width
         fitting = (request for request in self.queue if request.accelerators <= most)
         return list(islice(filter(self.within_quota, fitting) if self._quotas else fitting, depth))
 
@@ -88,7 +88,7 @@ class InOrder(Planner):
 class FirstFit(InOrder):
     def choose(self, request: Request) -> list[int]:
         wanted = self.cluster.servers_for(request.accelerators)
-        servers = sorted(chain.from_iterable(self.slots.idle))[:wanted]
+        servers = sorted(chain.from_iterable(self.slots.idle_for(wanted)))[:wanted]
         shared = self.slots.lowest_shared(request.accelerators)
         return servers if shared is None else [min([shared, *servers])]
 
@@ -97,7 +97,8 @@ class BestFit(InOrder):
     def choose(self, request: Request) -> list[int]:
         if (shared := self.slots.fullest_shared(request.accelerators)) is not None:
             return [shared]
-        return tightest_racks(self.slots.idle, self.cluster.servers_for(request.accelerators))
+        wanted = self.cluster.servers_for(request.accelerators)
+        return tightest_racks(self.slots.idle_for(wanted), wanted)
 
 
 def tightest_racks(idle: list[list[int]], wanted: int) -> list[int]:

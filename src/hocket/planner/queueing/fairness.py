@@ -16,9 +16,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from hocket.model.job import Request
-from hocket.planner.knobs import K
 from hocket.planner.queueing.shadow import Group, Shadow
 
+MEAN = 1.1  # times the shadow's
+TAIL = 1.1
+GRACE_S, TAIL_GRACE_S = 120.0, 600.0
+MEMORY_S = 6 * 3600.0  # how long "lately" is
 SIZES = (1, 8, 32)  # servers: the largest of each group but the last
 
 
@@ -51,31 +54,30 @@ class Fairness:
 
     def advance(self, now_s: float) -> None:
         """Call this before the queues change, here or in the shadow."""
-        weight = -math.expm1(-max(0.0, now_s - self._now_s) / K.bank_s)
+        weight = -math.expm1(-max(0.0, now_s - self._now_s) / MEMORY_S)
         if math.isfinite(self._now_s):
             for group, waiting in self._waiting.items():
-                ahead = K.fair * self._shadow.waiting[group] - waiting
+                ahead = MEAN * self._shadow.waiting[group] - waiting
                 self._ahead[group] += weight * (ahead - self._ahead[group])
         self._now_s = now_s
 
     def mark_due(self, names: Iterable[str], now_s: float) -> None:
-        """Among these waiting jobs, which come oldest first."""
+        """Among these waiting jobs."""
         shadow = self._shadow
         excess = {
-            group: waiting - K.fair * shadow.waiting[group] - K.bank * self._ahead[group]
+            group: waiting - MEAN * shadow.waiting[group] - self._ahead[group]
             for group, waiting in self._waiting.items()
         }
         longest_s = {group: shadow.longest_wait_s(group) for group in excess}
-        for name in names:
+        for name in sorted(names, key=lambda name: self.tickets[name].since_s):
             ticket = self.tickets[name]
             waited_s = now_s - ticket.since_s
             usual_s = min(longest_s[group] for group in ticket.groups)
-            late = waited_s >= K.tail * max(shadow.wait_s(name), usual_s) + 600
+            late = waited_s >= TAIL * max(shadow.wait_s(name), usual_s) + TAIL_GRACE_S
             if late:
                 ticket.late_s = min(ticket.late_s, now_s)
-            if ticket.due_s > now_s and waited_s >= K.grace:
-                if late or any(excess[group] > 0 for group in ticket.groups):
-                    ticket.due_s = now_s
+            if late or (waited_s >= GRACE_S and any(excess[g] > 0 for g in ticket.groups)):
+                ticket.due_s = min(ticket.due_s, now_s)
             if ticket.due_s <= now_s:
                 for group in ticket.groups:
                     excess[group] -= 1

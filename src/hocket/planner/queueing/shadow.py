@@ -22,10 +22,9 @@ from hocket.model.planning import Fact, JobAdopted, JobGone, JobQueued, Start
 from hocket.planner.compiled import Floats
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import expected_left_s
-from hocket.planner.knobs import K
 from hocket.planner.network.features import Features
 from hocket.planner.network.senders import Network
-from hocket.planner.policies.baselines import BestFit
+from hocket.planner.planner import Planner
 
 MOST_BEHIND = 20_000  # jobs that have really ended and that the shadow still has to run
 RECENT = 50  # waits remembered for each group
@@ -48,9 +47,9 @@ class _Life:
 
 
 class Shadow:
-    def __init__(self, cluster: Cluster, estimator: Estimator) -> None:
+    def __init__(self, cluster: Cluster, estimator: Estimator, best_fit: Planner) -> None:
         self._cluster, self._estimator = cluster, estimator
-        self._planner = BestFit(cluster)
+        self._planner = best_fit
         routing = "sprayed" if cluster.routing == "sprayed" else "hashed"
         self._network = Network(replace(cluster, routing=routing), seed=0)
         self._lives: dict[str, _Life] = {}
@@ -160,12 +159,12 @@ class Shadow:
             del self._lives[name]
 
     def _loss(self, life: _Life, placement: Placement) -> float:
-        """What the job's arrival costs the shadow, as a share of the job's own time."""
+        """How much longer the job runs, if its neighbours there go on being like those it finds."""
         if len(self._cluster.racks_of(placement.servers)) == 1:
             return 0.0
         job = life.job or self._estimator.features(life.request)
         paths = self._network.expected_paths(job, np.array(placement.servers), {})
         cost = self._network.cost(job._replace(run_s=0.0), paths.route)
         self._network.add(life.request.name, job, paths, None)
-        own = cost.own + cost.suffered
-        return (own + K.inflict * cost.inflicted) / max(job.servers - own, 0.1 * job.servers)
+        lost = cost.own + cost.suffered
+        return lost / max(job.servers - lost, 0.1 * job.servers)

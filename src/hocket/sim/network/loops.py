@@ -10,7 +10,7 @@ import math
 from numba.extending import register_jitable
 
 from hocket.gate import rule
-from hocket.planner.compiled import entry_point, inlined
+from hocket.planner.compiled import inlined, lean
 from hocket.sim.network.agenda import ROOT, schedule
 from hocket.sim.network.sharing import begin_burst, end_burst
 from hocket.sim.network.state import (
@@ -34,7 +34,7 @@ _release_ms, _pause_ms = inlined(rule.release_ms), inlined(rule.pause_ms)
 _count_loop = inlined(rule.count_loop)
 
 
-@entry_point
+@lean
 def advance(state: State, until_ms: float) -> tuple[int, float]:
     """Run until a job is done, and return it and the time; or else `NOBODY` and `until_ms`."""
     while state.due_ms[ROOT] <= until_ms:
@@ -57,13 +57,13 @@ def advance(state: State, until_ms: float) -> tuple[int, float]:
     return NOBODY, until_ms
 
 
-@entry_point
+@lean
 def launch(state: State, job: int, at_ms: float) -> None:
     """The job goes on from the loops that it has done, at a moment that may lie ahead."""
     _begin_loop(state, job, at_ms)
 
 
-@entry_point
+@lean
 def follow(state: State, job: int, turns: tuple[float, ...], now_ms: float) -> None:
     """Take up new turns, given as the fields of `Turns`. A job that is held obeys them at once."""
     pacing = state.pacings[job]
@@ -73,7 +73,7 @@ def follow(state: State, job: int, turns: tuple[float, ...], now_ms: float) -> N
         schedule(state, job, now_ms)
 
 
-@entry_point
+@lean
 def halt(state: State, job: int) -> None:
     burst = state.bursts[job]
     burst.phase, burst.first, burst.stop = ABSENT, 0, 0

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from hocket.planner.compiled import Records, entry_point, inlined
+from hocket.planner.compiled import Records, inlined, lean
 from hocket.sim.network.sharing import FULL, join, settle
 from hocket.sim.network.state import BURSTING, State
 
@@ -20,7 +20,7 @@ def rewire(state: State, edges: Records, now_ms: float) -> State:
     return wired
 
 
-@entry_point
+@lean
 def _rewire(state: State, edges: Records, now_ms: float) -> None:
     for link in state.links:
         link.demand, link.dominated = 0.0, False

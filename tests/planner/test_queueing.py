@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.planning import (
-    JobGone,
     JobQueued,
     LinkChanged,
     Policy,
@@ -17,11 +16,9 @@ from hocket.model.planning import (
     TimingSwitched,
     Waiting,
 )
-from hocket.planner.network import Network
-from hocket.planner.placement import Placer
-from hocket.planner.prices import Prices
-from hocket.planner.slots import Slots
-from hocket.planner.twin import Twin
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.policies.baselines import BestFit
+from hocket.planner.queueing.shadow import Shadow
 from tests.planner.driver import LINK_GBPS, Driver, loop, one_spine
 
 HOUR_S = 3600.0
@@ -34,9 +31,9 @@ def full_of_single_servers(racks: int, servers_per_rack: int) -> Driver:
     return driver
 
 
-def twin_of_one_server() -> Twin:
+def shadow_of_one_server() -> Shadow:
     cluster = one_spine(1, 1)
-    return Twin(cluster, Placer(cluster, Slots(cluster), Network(cluster, 0), Prices(), 0))
+    return Shadow(cluster, Estimator(cluster), BestFit(cluster))
 
 
 def test_small_jobs_share_a_server() -> None:
@@ -170,26 +167,50 @@ def test_a_tenants_later_jobs_cannot_keep_its_quota_from_an_earlier_one() -> Non
     assert [decision.job for decision in driver.end("first")] == ["large"]
 
 
-def test_the_time_that_a_restarted_job_ran_does_not_count_as_a_fair_wait() -> None:
-    twin, request = twin_of_one_server(), Request("again", 8)
+def test_the_time_that_a_restarted_job_ran_does_not_count_as_a_wait_in_the_shadow() -> None:
+    shadow, request, group = shadow_of_one_server(), Request("again", 8), ("size", 0)
     for now_s in (0, 72 * HOUR_S):
-        twin.advance(now_s)
-        twin.tell(JobGone(request.name, now_s))
-        twin.tell(JobQueued(request))
-        twin.advance(now_s)
-        twin.really_started(request.name, now_s)
-    assert (twin.fair_wait_s(request), twin.usual_wait_s(request)) == (0, 0)
+        shadow.advance(now_s)
+        shadow.ended(request.name, now_s)
+        shadow.queued(request, (group,), now_s)
+        shadow.advance(now_s)
+        shadow.started(request.name, now_s)
+    assert (shadow.wait_s(request.name), shadow.longest_wait_s(group)) == (0, 0)
 
 
-def test_the_twin_goes_on_after_a_job_that_ends_as_it_starts() -> None:
-    twin, request = twin_of_one_server(), Request("next", 8)
-    twin.tell(JobQueued(Request("instant", 8)))
-    twin.tell(JobQueued(request))
-    twin.really_started("instant", 0)
-    twin.tell(JobGone("instant", 0))
-    twin.advance(0)
-    twin.advance(1)
-    assert twin.fair_wait_s(request) == 1
+def test_the_shadow_goes_on_after_a_job_that_ends_as_it_starts() -> None:
+    shadow = shadow_of_one_server()
+    for name in ("instant", "next"):
+        shadow.queued(Request(name, 8), (), 0)
+    shadow.started("instant", 0)
+    shadow.stopped("instant", 0.001)
+    shadow.ended("instant", 0)
+    shadow.advance(0)
+    shadow.advance(1)
+    assert shadow.wait_s("next") == 1
+
+
+@pytest.mark.parametrize("jobs", [4, 5, 10, 200])
+def test_small_jobs_do_not_wait_beside_idle_servers_after_a_change_of_leader(jobs: int) -> None:
+    driver = Driver(Cluster.regular(4, 4))
+    for number, gang in enumerate([(0, 6, 7), (1, 2, 3), (4, 10, 11), (8, 9, 15)]):
+        driver.adopt(f"gang{number}", gang, Profile(200, 0.3, 400))
+    started = driver.tell(*(JobQueued(Request(str(number), 1)) for number in range(jobs)))
+    assert len(started) == min(jobs, 32)
+
+
+def test_a_restart_keeps_off_the_server_that_failed_unless_it_cannot_do_without() -> None:
+    driver = Driver(one_spine(1, 3))
+    driver.adopt("old", (2,), None)
+    for size in (1, 8):
+        driver.tell(JobQueued(Request("again", size, avoid=(0,))))
+        assert driver.placements["again"].servers == (1,)
+        driver.end("again")
+    assert driver.tell(JobQueued(Request("pair", 16, avoid=(0,)))) == []
+    driver.end("old")
+    assert set(driver.placements["pair"].servers) == {1, 2}
+    driver.tell(JobQueued(Request("all", 24, avoid=(0,))))
+    assert [decision.job for decision in driver.end("pair")] == ["all"]
 
 
 def test_a_clock_that_steps_back_holds_no_job_up() -> None:

@@ -11,10 +11,10 @@ from itertools import islice
 import numpy as np
 
 from hocket.model.plan import Turns
+from hocket.planner.network.collisions import MOST_STEERED_ALL_TO_ALL
 from hocket.planner.network.features import Features
 from hocket.planner.network.routes import UNSET
 from hocket.planner.network.senders import Network, Paths, Sender, pins_of
-from hocket.planner.network.collisions import MOST_STEERED_ALL_TO_ALL
 from hocket.planner.timing import affinity
 from hocket.planner.timing.affinity import Node
 
@@ -43,13 +43,16 @@ class Replanner:
         near = (other.node for other in self._network.in_racks(sender.paths.route.racks.tolist()))
         self.reroute(islice((node for node in near if node.rivals), MOST_REROUTED))
 
-    def changed(self, old: Sender, job: Features, paths: Paths | None = None) -> None:
+    def changed(
+        self, old: Sender, job: Features, paths: Paths | None = None, retime: bool = True
+    ) -> None:
         """Draw a job's arcs again: from a new profile, on new paths, or on links of a new size."""
         network, paths = self._network, paths or old.paths
         network.remove(old.node.name)
         way = network.route(job, paths.flows, paths.servers, paths.route.spines)
         new = network.add(old.node.name, job, replace(paths, route=way), old.node.turns)
-        self._retime([new.node, *old.node.rivals])
+        if retime:
+            self._retime([new.node, *old.node.rivals])
 
     def settle(self, now_s: float) -> list[str]:
         """Do a round of what is waiting, and return the jobs whose plans it changed."""
@@ -65,7 +68,8 @@ class Replanner:
             nodes = affinity.affected(changed)
             self._retime(node for node in changed if node.timeable)
             for node in nodes:
-                self._to_time.pop(node.name, None)
+                if node in changed or all(rival in nodes for rival in node.rivals):
+                    self._to_time.pop(node.name, None)
             moved += self._solve(nodes, now_s)
         return moved
 

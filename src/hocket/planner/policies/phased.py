@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Outflows, Report, Request
+from hocket.model.job import Outflows, Request
 from hocket.model.plan import Plan
 from hocket.model.planning import (
     Decision,
@@ -21,10 +21,13 @@ from hocket.model.planning import (
     JobGone,
     JobMeasured,
     JobQueued,
+    JobStopping,
     LinkChanged,
     QuotaSet,
+    RankLeft,
     RecipeLearned,
     Replan,
+    RoomKept,
     Running,
     ServerChanged,
     Start,
@@ -39,14 +42,18 @@ from hocket.planner.network.routes import measured_flows
 from hocket.planner.network.senders import Network
 from hocket.planner.placement.placer import Candidate, Placer
 from hocket.planner.planner import Job, Planner
+from hocket.planner.policies.baselines import BestFit
 from hocket.planner.queueing.fairness import Fairness
 from hocket.planner.queueing.selection import Selector
 from hocket.planner.queueing.shadow import Shadow
-from hocket.planner.timing.replanning import Replanner
+from hocket.planner.queueing.window import Window
+from hocket.planner.replanning import Replanner
+from hocket.planner.stops.mover import Mover
+from hocket.planner.stops.rooms import Rooms
 
 STARTS_PER_CALL = 8
 STARTS_PER_CALL_IN_A_FLOOD = 32  # the caller commits one call's before it makes the next
-LOOK_S = 30.0  # how often running jobs' ends are estimated again
+LOOK_S = 30.0  # how often running jobs' ends are estimated again, and stops are considered
 REVIEW_S = 600.0  # and what is usual at the site
 RECIPES_SAVED = 64  # at each look
 
@@ -54,20 +61,25 @@ RECIPES_SAVED = 64  # at each look
 class Phased(Planner):
     def __init__(self, cluster: Cluster, seed: int, may_time: bool) -> None:
         super().__init__(cluster)
-        self._may_time = may_time
+        slots, self._may_time = self.slots, may_time
         self._estimator = estimator = Estimator(cluster)
         estimator.may_time = may_time
-        self._departures = Departures(cluster.servers, self.slots.width)
+        self._departures = departures = Departures(cluster.servers, slots.width)
         self._network = network = Network(cluster, seed)
-        self._placer = Placer(self.slots, network, self._departures, seed)
-        self._shadow = Shadow(cluster, estimator)
+        self._placer = placer = Placer(slots, network, departures, seed)
+        self._shadow = Shadow(cluster, estimator, BestFit(cluster))
         self._fairness = Fairness(self._shadow)
-        self._selector = Selector(
-            self.slots, self._placer, estimator, self._departures, self._fairness, network.fabric.rack_of
+        self._window = window = Window(slots, estimator, placer, self._fairness)
+        self._selector = selector = Selector(
+            slots, window, placer, departures, network.fabric.rack_of
         )
+        self._rooms = rooms = Rooms(slots)
+        self._mover = Mover(slots, network, estimator, departures, placer, window, selector, rooms)
         self._replanner = Replanner(network)
-        self.slots.cut_off = network.cut_off()
         self._relearned: list[str] = []
+        self._adopted: set[str] = set()  # whose flows only an earlier planner has seen
+        self._loading: set[str] = set()  # started again, and not yet seen to loop
+        self._stopped: set[str] = set()  # gone since the last call, and expected back
         self._now_s = self._looked_s = self._reviewed_s = -math.inf
 
     def tell(self, fact: Fact) -> None:
@@ -80,73 +92,111 @@ class Phased(Planner):
             case JobAdopted(request):
                 self._adopt(self.running[request.name])
                 self._shadow.adopted(fact)
-            case JobMeasured(name, report) if name in self.running:
-                self._learn_profile(self.running[name], report)
+            case JobStopping(name, at_s) if name in self.running:
+                self._rooms.stopping.setdefault(name, at_s)
+            case RoomKept(name, servers):
+                self._rooms.keep(name, servers, told=True)
+            case JobMeasured(name) if name in self.running:
+                self._learn_profile(self.running[name], fact)
             case FlowsMeasured(name, outflows) if name in self.running:
                 self._learn_flows(self.running[name], outflows)
             case RecipeLearned():
                 self._estimator.recall(fact)
-            case ServerChanged() | QuotaSet():
-                self._shadow.tell(fact)
+            case _:
+                self._site_changed(fact)
+
+    def _site_changed(self, fact: Fact) -> None:
+        if isinstance(fact, ServerChanged | LinkChanged | QuotaSet):
+            self._shadow.tell(fact)
+        match fact:
+            case ServerChanged(server) | RankLeft(server):
+                self._selector.freed([server], self._now_s)
             case LinkChanged(link, gbps):
                 for sender in self._network.set_link(link, gbps):
                     self._redraw(sender.node.name)
                     self._replanner.reroute([sender.node])
-                self.slots.cut_off = self._network.cut_off()
-                self._selector.reconsider()
+                self._window.reconsider()
             case TimingSwitched(str(name)):
                 self._redraw(name)
             case TimingSwitched():
                 self._estimator.may_time = self._may_time and self.timing_on
-                self._selector.reconsider()
+                self._window.reconsider()
                 for each in list(self._network.senders):
                     self._redraw(each)
 
     def decide(self, now_s: float) -> list[Decision]:
-        decisions: list[Decision] = [*self._advance(now_s)]
+        looking = abs(now_s - self._looked_s) >= LOOK_S
+        self._advance(now_s, looking)
         changed, self._relearned = self._relearned + self._settle(), []
-        started: dict[str, Job] = {}
-        self._placer.observe(now_s, not self._selector._room_for_all)
-        self._selector.look(self._eligible(), now_s)
-        while len(started) < self._most_starts() and (chosen := self._selector.next()):
-            entry, candidate = chosen
-            job = self._selector.features(entry)
-            started[entry.request.name] = self._start(entry.request, job, candidate)
-            self._placer.observe(now_s, not self._selector._room_for_all)
+        started = {job.request.name: job for job in self._start_in_rooms()}
+        self._window.look(self._eligible(), now_s)
+        while len(started) < self._most_starts() and (choice := self._selector.next()):
+            entry, candidate = choice
+            job = self._start(entry.request, self._window.features(entry), candidate)
+            started[entry.request.name] = job
             changed += self._settle()
+        changed += self._settle() if started else []
         self.busy = len(started) >= self._most_starts() or self._replanner.busy
-        decisions += (Start(n, job.placement, self._plan(job), job.profile) for n, job in started.items())
+        stops = [] if started else self._mover.stops()
+        self.busy |= bool(stops)
+        decisions: list[Decision] = [
+            *(
+                Start(name, job.placement, self._plan(job), job.profile)
+                for name, job in started.items()
+            ),
+            *self._rooms.news(),
+            *stops,
+            *self._estimator.recipes.take_unsaved(RECIPES_SAVED if looking else 0),
+        ]
         for name in dict.fromkeys(changed):
             if name in self.running and name not in started:
                 job = self.running[name]
                 decisions.append(Replan(name, self._plan(job), job.profile))
         return decisions
 
-    def _advance(self, now_s: float) -> list[RecipeLearned]:
+    def _advance(self, now_s: float, looking: bool) -> None:
         self._now_s = now_s
+        for name in self._stopped:  # cancelled, or finished just as they were signalled
+            self._ended(name, now_s)
+        self._stopped.clear()
         self._fairness.advance(now_s)
+        if looking:
+            self._looked_s = now_s
+            self._departures.look(now_s)
         if abs(now_s - self._reviewed_s) >= REVIEW_S:
             self._reviewed_s = now_s
             self._estimator.review(self._departures.ages_s(now_s))
-            usual = Request("", self.slots.width * (int(self._network.fabric.rack_size.max()) // 2 * 2 + 2), pattern=None)
+            servers = int(self._network.fabric.rack_size.max()) // 2 * 2 + 2
+            usual = Request("", servers * self.slots.width, pattern=None)
             self._placer.review(self._estimator.features(usual))
         self._shadow.advance(now_s)
-        if abs(now_s - self._looked_s) < LOOK_S:
-            return []
-        self._looked_s = now_s
-        self._departures.look(now_s)
-        return self._estimator.recipes.take_unsaved(RECIPES_SAVED)
+
+    def _start_in_rooms(self) -> Iterator[Job]:
+        """The jobs for which others were stopped, once those have left."""
+        for name in self._rooms:
+            request = self.queue.get(name)
+            if self._rooms.is_spoilt(name, self._now_s) or not (request or name in self.running):
+                self._selector.freed(list(self._rooms.give_up(name)), self._now_s)
+            elif request and self._rooms.is_ready(name):
+                servers = self._rooms.give_up(name)
+                self._selector.freed(list(servers), self._now_s)
+                job = self._estimator.features(request)
+                if self.within_quota(request) and (candidate := self._placer.on(job, servers)):
+                    yield self._start(request, job, candidate)
 
     def _most_starts(self) -> int:
-        return STARTS_PER_CALL_IN_A_FLOOD if self._selector.hurrying else STARTS_PER_CALL
+        return STARTS_PER_CALL_IN_A_FLOOD if self._window.flooded else STARTS_PER_CALL
 
     def _settle(self) -> list[str]:
         """A flood is started first and timed afterwards, since each start would undo the last."""
-        return [] if self._selector.hurrying else self._replanner.settle()
+        return [] if self._window.flooded else self._replanner.settle(self._now_s)
 
     def _eligible(self) -> Iterator[Request]:
         most = self.slots.largest * self.slots.width
-        return self._claim_quotas(request for request in self.queue if request.accelerators <= most)
+        claimants = self._claim_quotas(
+            request for request in self.queue if request.accelerators <= most
+        )
+        return (request for request in claimants if request.name not in self._rooms)
 
     def _plan(self, job: Job) -> Plan:
         sender = self._network.senders.get(job.request.name)
@@ -162,6 +212,9 @@ class Phased(Planner):
         servers = self.cluster.servers_for(request.accelerators)
         pattern = next(iter(self._estimator.patterns(request)[0])) if servers > 2 else 1
         since_s = request.submit_s + request.ran_s
+        if request.name not in self._stopped:  # a failed attempt's time was no wait
+            since_s = max(since_s, self._now_s)
+        self._stopped.discard(request.name)
         self._fairness.queued(request, servers, pattern, since_s)
 
     def _start(self, request: Request, features: Features, candidate: Candidate) -> Job:
@@ -171,16 +224,21 @@ class Phased(Planner):
         job = Job(request, placement, self._now_s, Plan(), own)
         self._run(job)
         self._shadow.started(request.name, self._now_s)
+        if request.ran_s:
+            self._loading.add(request.name)
         if candidate.paths:
             features = features._replace(may_time=features.may_time and own is not None)
-            self._replanner.arrived(self._network.add(request.name, features, candidate.paths, None))
+            self._replanner.arrived(
+                self._network.add(request.name, features, candidate.paths, None)
+            )
         return job
 
     def _run(self, job: Job) -> None:
         super()._run(job)
         request = job.request
-        self._selector.forget(request.name)
+        self._window.forget(request.name)
         self._fairness.left(request.name)
+        self._mover.started(job)
         samples_s = self._estimator.samples_s(request)
         self._departures.started(request, job.placement, samples_s, job.started_s)
 
@@ -188,6 +246,7 @@ class Phased(Planner):
         self._estimator.adopt(job.request, job.profile)
         if len(self.cluster.racks_of(job.placement.servers)) > 1:
             network, features = self._network, self._features(job)
+            self._adopted.add(job.request.name)
             pins = {(pin.source, pin.destination): pin.spine for pin in job.plan.pins}
             paths = network.expected_paths(features, np.array(job.placement.servers), pins)
             sender = network.add(job.request.name, features, paths, job.plan.turns)
@@ -196,16 +255,29 @@ class Phased(Planner):
 
     def _gone(self, fact: JobGone) -> None:
         name, at_s = fact.job, fact.at_s
-        self._selector.forget(name)
+        self._window.forget(name)
         self._fairness.left(name)
+        self._mover.gone(name)
+        self._adopted.discard(name)
+        self._loading.discard(name)
+        stopped_s = self._rooms.stopping.pop(name, None)
         if job := self.running.get(name):
-            ran_s = max(1e-3, at_s - job.started_s)
+            request, ran_s = job.request, max(1e-3, at_s - job.started_s)
             self._departures.ended(job.placement, at_s)
-            self._selector.freed_s[list(job.placement.servers)] = at_s
-            self._estimator.learn_run(job.request, job.request.ran_s + ran_s)
+            self._selector.freed(list(job.placement.servers), at_s)
             self._shadow.stopped(name, ran_s * self._speed(name))
+            if stopped_s is None:
+                self._estimator.learn_run(request, request.ran_s + ran_s)
+            elif not fact.finished:
+                self._estimator.learn_save(request, max(1e-3, at_s - stopped_s))
         if name in self._network.senders:
             self._replanner.left(self._network.remove(name))
+        if stopped_s is None or fact.finished:
+            self._ended(name, at_s)
+        else:
+            self._stopped.add(name)
+
+    def _ended(self, name: str, at_s: float) -> None:
         self._shadow.ended(name, at_s)
         self._estimator.forget(name)
 
@@ -213,25 +285,37 @@ class Phased(Planner):
         sender = self._network.senders.get(name)
         return sender.job.loop_ms / sender.node.planned_loop_ms() if sender else 1.0
 
-    def _learn_profile(self, job: Job, report: Report) -> None:
-        name = job.request.name
+    def _learn_profile(self, job: Job, fact: JobMeasured) -> None:
+        request, name = job.request, job.request.name
+        if name in self._loading and fact.looping_s is not None:
+            self._loading.remove(name)
+            self._estimator.learn_load(
+                request, min(max(1e-3, fact.looping_s - job.started_s), 3600)
+            )
         if len(job.placement.servers) == 1:
             return
-        hindrance = self._network.hindrance(name)
-        if profile := self._estimator.learn_profile(job.request, report, job.profile, hindrance):
+        hindrance, timeable = self._network.hindrance(name), self._estimator.may_be_timed(request)
+        if sender := self._network.senders.get(name):
+            self._estimator.payoff(request).observe(fact.report, sender.node)
+        if profile := self._estimator.learn_profile(request, fact.report, job.profile, hindrance):
             job.profile = profile
             self._relearned.append(name)
+        if profile or timeable != self._estimator.may_be_timed(request):
             self._redraw(name)
 
     def _learn_flows(self, job: Job, outflows: tuple[Outflows, ...]) -> None:
-        servers = job.placement.servers
+        name, servers = job.request.name, job.placement.servers
         seen = self._estimator.learn_flows(job.request, servers, outflows)
-        if (sender := self._network.senders.get(job.request.name)) and 2 * len(seen) >= len(servers):
-            features = self._features(job)
-            flows, spines = measured_flows(servers, seen)
-            paths = self._network.measured_paths(features, sender.paths, flows, spines)
-            self._replanner.changed(sender, features, paths)
-            self._replanner.reroute([sender.node])
+        if (sender := self._network.senders.get(name)) is None or 2 * len(seen) < len(servers):
+            return
+        features = self._features(job)
+        paths = self._network.measured_paths(features, sender.paths, *measured_flows(servers, seen))
+        if not paths.is_like(sender.paths):
+            news = name not in self._adopted  # or else its plan was made for these very paths
+            self._replanner.changed(sender, features, paths, retime=news)
+            self._replanner.reroute([sender.node] if news else [])
+        if paths.known:
+            self._adopted.discard(name)
 
     def _redraw(self, name: str) -> None:
         if sender := self._network.senders.get(name):
@@ -242,7 +326,8 @@ class Phased(Planner):
             return Waiting("slots")
         if request.tenant in self._quotas and request not in self._eligible():
             return Waiting("quota")
-        return self._selector.why(request) or super()._why_waiting(request)
+        entry = self._window.get(request.name)
+        return (entry and entry.why) or super()._why_waiting(request)
 
     def _why_running(self, job: Job) -> Running:
         patterns, pattern_source = self._estimator.patterns(job.request)

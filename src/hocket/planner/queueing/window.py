@@ -1,0 +1,118 @@
+"""The waiting jobs that are considered: the first few of each size, near the front of the queue."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from itertools import islice
+
+from hocket.model.job import Request
+from hocket.model.planning import Waiting
+from hocket.planner.compiled import Floats, Ints
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.network.features import Features
+from hocket.planner.placement.placer import Placer, Shape
+from hocket.planner.queueing.fairness import Fairness, Ticket
+from hocket.planner.slots import Slots
+
+SCANNED = 1000  # jobs at the front of the queue
+OF_ONE_SIZE = 32
+FLOOD = 50  # waiting jobs that all have room, and are started in order with little search
+STALE_S = 900.0  # what is believed of a waiting job is worked out again this often
+
+
+@dataclass(eq=False, slots=True)
+class Entry:
+    request: Request
+    ticket: Ticket
+    servers: int
+    seen_s: float  # when it came into the window
+    why: Waiting | None = None
+    retry: tuple[object, float] = (None, 0.0)  # while holes are as they were, not before then
+    reserving_since_s: float = math.inf
+    lent: set[int] = field(default_factory=set)  # servers kept for it that others borrowed
+    stops_tried_s: float = -math.inf
+    believed_s: float = -math.inf  # when the following were worked out
+    job: Features | None = None
+    shape: Shape | None = None
+    run_times_s: Floats | None = None
+
+    @property
+    def is_due(self) -> bool:
+        return self.ticket.due_s < math.inf
+
+
+class Window:
+    def __init__(
+        self, slots: Slots, estimator: Estimator, placer: Placer, fairness: Fairness
+    ) -> None:
+        self._slots, self._estimator, self._placer = slots, estimator, placer
+        self._fairness = fairness
+        self._by_name: dict[str, Entry] = {}
+        self.entries: list[Entry] = []  # in the order of the queue
+        self.now_s = 0.0
+        self.room_for_all = False
+        self.flooded = False
+
+    def look(self, waiting: Iterable[Request], now_s: float) -> None:
+        """Choose the jobs to consider, and find which of them are due."""
+        self.now_s, self.entries = now_s, []
+        sizes: Counter[tuple[int, int]] = Counter()
+        room, scanned = self._slots.room * self._slots.width, 0
+        for request in islice(waiting, SCANNED):
+            room, scanned = room - request.accelerators, scanned + 1
+            sizes[request.priority, request.accelerators] += 1
+            if sizes[request.priority, request.accelerators] <= OF_ONE_SIZE:
+                self.entries.append(self._entry(request))
+        self.room_for_all = room >= 0
+        self.flooded = self.room_for_all and scanned >= (1 if self.flooded else FLOOD)
+        self._fairness.mark_due((entry.request.name for entry in self.entries), now_s)
+
+    def get(self, name: str) -> Entry | None:
+        return self._by_name.get(name)
+
+    def forget(self, name: str) -> None:
+        if (entry := self._by_name.pop(name, None)) in self.entries:
+            self.entries.remove(entry)
+
+    def reconsider(self) -> None:
+        for entry in self._by_name.values():
+            entry.job, entry.retry = None, (None, 0.0)
+
+    def features(self, entry: Entry) -> Features:
+        if entry.job is None or abs(self.now_s - entry.believed_s) > STALE_S:
+            entry.job, entry.believed_s = self._estimator.features(entry.request), self.now_s
+            entry.shape = entry.run_times_s = None
+        return entry.job
+
+    def shape(self, entry: Entry) -> Shape:
+        job = self.features(entry)
+        entry.shape = entry.shape or self._placer.shape(job)
+        return entry.shape
+
+    def run_times_s(self, entry: Entry) -> Floats:
+        """Times that the job may well still run for."""
+        if entry.run_times_s is None:
+            left_s = self._estimator.samples_s(entry.request) - entry.request.ran_s
+            entry.run_times_s = left_s[left_s > 0]
+        return entry.run_times_s
+
+    def avoided(self, entry: Entry) -> set[int]:
+        """The servers that a job must keep off. None, if it could not run without them."""
+        avoid = entry.request.avoid
+        return set(avoid) if avoid and entry.servers + len(avoid) <= self._slots.largest else set()
+
+    def offered(self, entry: Entry, idle: Ints) -> Ints:
+        """By rack, how many of so many idle servers a job may take."""
+        if avoided := self.avoided(entry):
+            return idle.clip(max=[len(servers) for servers in self._slots.idle_but(avoided)])
+        return idle
+
+    def _entry(self, request: Request) -> Entry:
+        if (entry := self._by_name.get(request.name)) is None:
+            servers = -(-request.accelerators // self._slots.width)
+            ticket = self._fairness.tickets[request.name]
+            entry = self._by_name[request.name] = Entry(request, ticket, servers, self.now_s)
+        elif entry.request is not request:
+            entry.request, entry.job = request, None
+        return entry
