@@ -47,7 +47,9 @@ def test_a_finished_job_may_be_forgotten_only_once_the_history_is_full(
     ran: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def lost_after(others: int, user: str = "alice") -> bool:
-        job = summary(Job("1", "alice", "key", SPEC, 0, 1.0, True, "cancelled", cancelled=True))
+        job = summary(
+            Job("1", "alice", "key", SPEC, 0, 1.0, True, state="cancelled", cancelled=True)
+        )
         cancel = Call(routes.CANCEL, "alice", api.Input(), "1", 4.0, 4.0, 5.0, job)
         seen = [*RUNNING, Ended(5.0, 0, "1", 1, 0)] if ran else []
         made: list[Call[Any]] = [SUBMITTED] if ran else [SUBMITTED, cancel]
