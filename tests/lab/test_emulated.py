@@ -13,7 +13,7 @@ from tests.waiting import eventually
 
 
 def start_ranks(
-    folder: Path, servers: int, per_server: int, loops: int
+    folder: Path, servers: int, per_server: int, loops: int, *flags: str
 ) -> list[subprocess.Popen[str]]:
     shared = {
         **os.environ,
@@ -21,7 +21,7 @@ def start_ranks(
         "WORLD_SIZE": str(servers * per_server),
         "LOCAL_WORLD_SIZE": str(per_server),
     }
-    command = [EMULATE, f"--loops={loops}", "--iteration-ms=20", f"--record={folder}"]
+    command = [EMULATE, f"--loops={loops}", "--iteration-ms=20", f"--record={folder}", *flags]
     return [
         subprocess.Popen(
             command, env=shared | {"RANK": str(rank)}, stderr=subprocess.PIPE, text=True
@@ -39,6 +39,13 @@ def test_every_process_of_a_job_records_every_loop(tmp_path: Path) -> None:
         assert [loop.number for loop in record.loops] == [0, 1, 2, 3, 4]
         assert isinstance(record.exited, Exited)
         assert record.exited.code == 0
+
+
+def test_an_overlapped_burst_lasts_its_whole_span(tmp_path: Path) -> None:
+    for rank in start_ranks(tmp_path, 2, 1, 2, "--iteration-ms=400", "--wire-share=0.2"):
+        assert rank.communicate()[1] == ""
+    first, _ = read_records(tmp_path)
+    assert min(loop.burst_ms for loop in first.loops) > 0.8 * 180
 
 
 def test_a_rank_fails_when_another_is_stopped(tmp_path: Path) -> None:

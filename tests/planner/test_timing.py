@@ -1,6 +1,7 @@
 """Who is timed with whom, and whether it does what was promised when the bursts are simulated."""
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.job import Profile, Report, Request
 from hocket.model.plan import Turns
@@ -16,8 +17,8 @@ from hocket.model.planning import (
 from hocket.planner.timing import affinity
 from hocket.planner.timing.payoff import FIRST_REST_LOOPS
 from hocket.sim.network.network import Network
-from hocket.sim.workload import JobSpec
-from tests.planner.driver import Driver, loop, one_spine
+from hocket.sim.workload import JobSpec, Overlap
+from tests.planner.driver import LINK_GBPS, Driver, loop, one_spine
 
 
 def chain(*profiles: Profile, policy: Policy = "hocket") -> Driver:
@@ -33,6 +34,10 @@ def simulated_losses(driver: Driver, profiles: tuple[Profile, ...]) -> list[floa
     specs = [
         JobSpec("", 0, 16, 10**9, p.iteration_ms, p.comm_fraction, p.gbps, jitter=p.jitter)
         for p in profiles
+    ]
+    specs = [
+        replace(spec, gbps=LINK_GBPS, overlap=Overlap(p.gbps / LINK_GBPS)) if p.overlaps else spec
+        for spec, p in zip(specs, profiles, strict=True)
     ]
     network = Network(driver.cluster, specs)
     for index in range(len(profiles)):
@@ -64,6 +69,21 @@ def test_timed_jobs_lose_little_and_about_what_the_planner_expects(
         assert driver.turns(str(index))
         assert isinstance(why, Running)
         assert why.planned_loss == pytest.approx(loss, abs=0.015)
+
+
+def overlapped(span: float, on_the_wire: float) -> Profile:
+    return Profile(500, span, LINK_GBPS * on_the_wire / span, overlaps=True)
+
+
+def test_jobs_whose_link_is_mostly_idle_are_left_alone() -> None:
+    driver = chain(overlapped(0.7, 0.24), overlapped(0.7, 0.24))
+    assert not any(plan.turns for plan in driver.plans.values())
+
+
+def test_bursts_that_overlap_compute_gain_by_turns_though_their_spans_must_meet() -> None:
+    profiles = overlapped(0.7, 0.55), overlapped(0.7, 0.55)
+    free = simulated_losses(chain(*profiles, policy="hocket-untimed"), profiles)
+    assert max(simulated_losses(chain(*profiles), profiles)) < 0.65 * min(free)
 
 
 def test_jobs_run_free_when_padding_would_cost_more_than_collisions() -> None:

@@ -144,6 +144,7 @@ def summarise(rank: RankId, loops: Sequence[Loop]) -> Measurement:
         drift_ms=fmean(loop.drift_ms for loop in loops),
         skips=sum(loop.skips for loop in loops),
         free_loops=sum(not loop.took_turn for loop in loops),
+        overlaps=last.overlaps,
     )
     return Measurement(
         job=rank.job,

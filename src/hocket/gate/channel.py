@@ -40,9 +40,10 @@ class Loop(NamedTuple):
     skips: int  # turns that passed unused since the loop before
     sent_bytes: float
     took_turn: bool = True  # false if it ran free, with or without a plan
+    overlaps: bool = False  # the burst includes compute
 
 
-LoopFields = tuple[int, int, float, float, float, float, float, int, float, bool]
+LoopFields = tuple[int, int, float, float, float, float, float, int, float, bool, bool]
 
 _TIMING = struct.Struct("<q5d")
 _CHECKSUM_BYTES = 4
@@ -89,9 +90,9 @@ def unpack_loop(record: bytes) -> Loop | None:
     expected = reduce(add, words, _FIRST_SUM)  # from Python 3.12, `sum` rounds differently
     if total != expected or not math.isfinite(total):
         return None
-    number, version, began, compute, hold, burst, drift, skips, sent, took_turn = words
+    number, version, began, compute, hold, burst, drift, skips, sent, *flags = words
     times_ms = began, compute, hold, burst, drift
-    return Loop(int(number), int(version), *times_ms, int(skips), sent, bool(took_turn))
+    return Loop(int(number), int(version), *times_ms, int(skips), sent, *map(bool, flags))
 
 
 def _sealed(body: bytes) -> bytes:

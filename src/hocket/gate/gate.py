@@ -49,7 +49,9 @@ class Clock(Protocol):
 class Gate:
     """Make one in each process of a job, and pass through it once a loop."""
 
-    def __init__(self, clock: Clock = time) -> None:
+    def __init__(self, clock: Clock = time, *, overlaps: bool = False) -> None:
+        """`overlaps` says that bursts include compute, and send each part as it becomes ready."""
+        self._overlaps = overlaps
         self.timing = Timing()  # in force for the latest burst
         self._clock = clock
         self._channel = _open_channel()
@@ -113,6 +115,7 @@ class Gate:
             self._skips,
             sent_bytes,
             took_turn,
+            self._overlaps,
         )
         self._loops += 1
         self._ended_s = ended_s

@@ -76,7 +76,7 @@ class _Pass:
 class _Turns:
     def __init__(self, parallel: Parallel) -> None:
         self.parallel = parallel
-        self._gate = Gate()
+        self._gate = Gate(overlaps=True)
         self._pass: weakref.ref[_Pass] | None = None
         self._is_free = False
         self._hooks = parallel.watch(self._safely(self._on_gradient))

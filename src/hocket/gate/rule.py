@@ -21,7 +21,7 @@ from dataclasses import dataclass
 
 NO_TURN = -(2**62)
 
-LATEST = 0.47  # of the period; a job that is later waits for the next turn, which is as near
+LATEST = 0.7  # of the period; a job that is later waits for the next turn, which is near
 FORESEEN_SLIP = 0.8  # of the slip, which also has room for jitter that cannot be foreseen
 MOST_HOLD_LOOPS = 3.0  # of the job's own
 

@@ -18,6 +18,7 @@ class Profile(Struct, frozen=True, gc=False):
     gbps: float  # what each server sends during the burst
     jitter: float = DEFAULT_JITTER  # standard deviation of compute, as a share of the loop
     gated: bool = True  # false: it has no gate, so it can be timed around but not held
+    overlaps: bool = False  # the burst includes compute, so `gbps` is a mean that it can exceed
 
     @property
     def burst_ms(self) -> float:
@@ -95,6 +96,7 @@ class Report(Struct, frozen=True, gc=False):
     skips: int = 0  # turns that passed unused
     free_loops: int = 0  # that took no turn: there was no plan, or the gate had set it aside
     gated: bool = True  # false: seen only in its traffic. It has no gate, so it cannot be held
+    overlaps: bool = False  # the burst includes compute; its bytes tell its time on the wire
 
     @property
     def loop_ms(self) -> float:

@@ -121,12 +121,18 @@ class Stream:
 
 
 class Collective:
-    def __init__(self, gang: Gang, flows: Sequence[Flow], profile: Profile) -> None:
+    def __init__(
+        self, gang: Gang, flows: Sequence[Flow], profile: Profile, wire_share: float = 1.0
+    ) -> None:
+        """It sends for `wire_share` of the burst. For the rest it waits, as for a backward pass."""
         self._gang = gang
         self._burst_s = profile.burst_ms / 1000
         self._bytes_per_s = profile.gbps * 1e9 / 8
-        burst_bytes = self._bytes_per_s * self._burst_s
-        self._steps = math.ceil(max(1, profile.burst_ms / STEP_MS, burst_bytes / MAX_STEP_BYTES))
+        wire_s = wire_share * self._burst_s
+        burst_bytes = self._bytes_per_s * wire_s
+        self._steps = math.ceil(max(1, 1000 * wire_s / STEP_MS, burst_bytes / MAX_STEP_BYTES))
+        last_ready_s = (self._burst_s - wire_s / self._steps) * (wire_share < 1)
+        self._ready_every_s = last_ready_s / max(1, self._steps - 1)
         self._step_bytes = burst_bytes / self._steps
         self._outgoing = [self._dial(flow) for flow in flows if flow[0] == gang.rank]
         awaited = {flow[0]: flow for flow in flows if flow[1] == gang.rank}
@@ -137,8 +143,11 @@ class Collective:
     def exchange(self) -> None:
         if not self._outgoing:
             time.sleep(self._burst_s)
+        began_s = time.monotonic()
         for step in range(self._steps + STEPS_AHEAD):
             if step < self._steps:
+                if (early_s := began_s + step * self._ready_every_s - time.monotonic()) > 0:
+                    time.sleep(early_s)
                 for stream in self._outgoing:
                     stream.send()
             if step >= STEPS_AHEAD:

@@ -27,8 +27,8 @@ class _WrongClock:
         return time.time() + self._error_s
 
 
-def make_gate(kind: Kind, clock_error_ms: float) -> Gate:
+def make_gate(kind: Kind, clock_error_ms: float, overlaps: bool) -> Gate:
     if kind == "none":  # a gate with no channel is only a stopwatch, for the job's own records
         os.environ.pop(CHANNEL_VARIABLE, None)
     make = _HeedlessGate if kind == "heedless" else Gate
-    return make(_WrongClock(clock_error_ms)) if clock_error_ms else make()
+    return make(_WrongClock(clock_error_ms) if clock_error_ms else time, overlaps=overlaps)

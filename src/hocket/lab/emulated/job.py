@@ -52,6 +52,7 @@ def _parse_options() -> argparse.Namespace:
     add("--iteration-ms", type=float, default=500.0, help="one loop, when nothing holds it back")
     add("--comm-fraction", type=float, default=0.45, help="the burst's share of that loop")
     add("--gbps", type=float, default=0.1, help="what each server sends during the burst")
+    add("--wire-share", type=float, default=1.0, help="of the burst; the rest is the backward pass")
     add("--jitter", type=float, default=DEFAULT_JITTER, help="of compute, as a share of the loop")
     add("--pattern", choices=get_args(Pattern), default="ring", help="who sends to whom")
     add("--stages", type=int, default=1, help="the rows of a grid")
@@ -65,6 +66,8 @@ def _parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if min(options.iteration_ms, options.gbps) <= 0 or not 0 <= options.comm_fraction <= 1:
         parser.error("the loop and the rate must be above 0, and the burst's share from 0 to 1")
+    if not 0 < options.wire_share <= 1:
+        parser.error("--wire-share must be above 0, and at most 1")
     if options.stages < 1 or _servers() % options.stages:
         parser.error(f"--stages must divide the number of servers, which is {_servers()}")
     return options
@@ -88,15 +91,16 @@ def _train(options: argparse.Namespace, recorder: Recorder) -> None:
     gang = _meet(random.getrandbits(32) if options.seed is None else options.seed)
     stride = _number("LOCAL_WORLD_SIZE", 1)
     between_servers = flows(options.pattern, _servers(), options.stages)
-    collective = Collective(
-        gang, [(a * stride, b * stride, share) for a, b, share in between_servers], profile
-    )
+    between_ranks = [(a * stride, b * stride, share) for a, b, share in between_servers]
+    collective = Collective(gang, between_ranks, profile, options.wire_share)
     time_to_save = SaveSignal(gang.any) if options.checkpoint else None
     first = _load(options)
     draws = random.Random(gang.seed)
     time.sleep(draws.uniform(0, profile.iteration_ms) / 1000)
     on_last_server = gang.rank // stride == _servers() - 1
-    gate = gates.make_gate(options.gate, options.clock_error_ms * on_last_server)
+    gate = gates.make_gate(
+        options.gate, options.clock_error_ms * on_last_server, options.wire_share < 1
+    )
     recent, ended_s = [], time.monotonic()
     for number in itertools.count(first) if options.loops < 0 else range(first, options.loops):
         compute_ms = draws.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)

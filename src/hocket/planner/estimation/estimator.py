@@ -67,6 +67,7 @@ class Estimator:
             may_time=source != "guess" and self.may_be_timed(request),
             run_s=expected_left_s(samples_s, float(request.ran_s + age_s)),
             confidence=max(0.0, 1 - math.log(samples_s[-3] / samples_s[2]) / 2),
+            overlaps=profile.overlaps,
         )
 
     def profile(self, request: Request) -> tuple[Profile, Source]:

@@ -63,7 +63,8 @@ class Learner:
         if sum(pending.loops for pending in self._pending) < LOOPS_PER_STRETCH:
             return None
         stretch, self._pending = _joined(self._pending), []
-        if hindrance > 1 and (stretch.skips or stretch.free_loops):  # it met its rivals after all
+        may_have_met = stretch.skips or stretch.free_loops or stretch.overlaps  # turns or no turns
+        if hindrance > 1 and may_have_met:
             hindrance = max(hindrance, _OUT_OF_TURN)
         unhindered = stretch.burst_ms <= _UNHINDERED * stretch.fastest_burst_ms
         most_ms = stretch.burst_ms if unhindered else stretch.fastest_burst_ms
@@ -107,7 +108,7 @@ class Learner:
         )
         jitter_ms = math.hypot(math.sqrt(whole.compute_sd_ms * wander_ms), spread_ms)
         jitter = max(LEAST_JITTER, jitter_ms / loop_ms)
-        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, jitter, self._steady[-1].gated)
+        seen = Profile(loop_ms, burst_ms / loop_ms, gbps, jitter, whole.gated, whole.overlaps)
         many = whole.loops >= MANY_LOOPS
         due = many and self._provisional
         if known is None or due or not _agree(known, seen, wander_ms, whole.loops):
@@ -134,7 +135,7 @@ def _agree(known: Profile, seen: Profile, wander_ms: float, loops: int) -> bool:
         abs(seen.compute_ms - known.compute_ms) <= _LOOP_TOLERANCE * loop_ms + chance * wander_ms
         and abs(seen.burst_ms - known.burst_ms) <= _BURST_TOLERANCE * loop_ms
         and _close(known.gbps, seen.gbps)
-        and known.gated == seen.gated
+        and (known.gated, known.overlaps) == (seen.gated, seen.overlaps)
         and math.exp(-chance) / _MOST_CARE <= rougher <= math.exp(chance) * _JITTER_TOLERANCE
     )
 
@@ -172,4 +173,5 @@ def _joined(reports: Sequence[Report]) -> Report:
         sent_bytes=sum(report.loops * report.sent_bytes for report in reports) / loops,
         free_loops=sum(report.free_loops for report in reports),
         gated=reports[-1].gated,
+        overlaps=reports[-1].overlaps,
     )

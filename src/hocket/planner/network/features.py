@@ -19,6 +19,7 @@ class Features(NamedTuple):
     may_time: bool
     run_s: float  # the mean of the times that it may still run for
     confidence: float  # in that: 1 if they are all alike, and 0 if they could be anything
+    overlaps: bool = False  # its bursts include compute
 
 
 @lean

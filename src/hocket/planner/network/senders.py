@@ -231,6 +231,7 @@ class Network:
             burst_ms=burst_ms,
             jitter_ms=job.jitter * job.loop_ms,
             may_time=job.may_time and paths.known,
+            overlaps=job.overlaps,
         )
         clashes = (
             traffic.clashes(self.traffic, way.racks, _at_its_speed(way)) if paths.known else {}

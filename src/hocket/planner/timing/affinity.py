@@ -42,6 +42,7 @@ class Node:
     turns: Turns | None = None
     rivals: dict["Node", float] = field(default_factory=dict)  # each with its clash
     gated: bool = True
+    overlaps: bool = False
 
     @property
     def period_ms(self) -> float:
@@ -237,6 +238,7 @@ def _part(nodes: Sequence[Node]) -> Part:
         jitter_ms=np.array([node.jitter_ms for node in nodes]),
         servers=np.array([float(node.servers) for node in nodes]),
         gated=np.array([node.gated for node in nodes]),
+        overlaps=np.array([node.overlaps for node in nodes]),
         outside_ms=np.array([n.delay_ms(r for r in n.rivals if r not in nodes) for n in nodes]),
         clash=np.array([[node.rivals.get(rival, 0.0) for rival in nodes] for node in nodes]),
     )

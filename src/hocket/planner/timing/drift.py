@@ -10,6 +10,9 @@ A job with no gate cannot be held. But if a gated rival's period is a little lon
 it creeps forward until it touches the end of that rival's burst, and stays there. Each loop the
 touch delays both by the difference, which the rival's padding must absorb. So only the slower of
 the two can be timed around.
+
+A burst that overlaps the backward pass keeps its link busy for only part of its span. Two whose
+bytes fit on the link side by side have no clash, and are left alone. Others may be planned to meet.
 """
 
 import math
@@ -27,6 +30,7 @@ TAIL_COST = 1.5  # periods, on top of the one that a skip loses: it also shows i
 RARE = 0.015  # skips a loop, beyond which the tail is no worse
 SLIP_DEVIATIONS = 2.0
 LEAST_SLIP, MOST_SLIP = 0.02, 0.4  # of the period
+TAIL_STRETCH = 1.5  # fitted to simulated pairs: the last bucket cannot be sent before it is ready
 UNFAIR_COST = 100.0  # steers the search away from timetables that `affinity` would refuse
 
 _trusted_loop_ms = inlined(rule.trusted_loop_ms)
@@ -40,6 +44,7 @@ class Part(NamedTuple):
     jitter_ms: Floats
     servers: Floats
     gated: Flags
+    overlaps: Flags
     outside_ms: Floats  # mean delay in a loop from rivals that are not in the part
     clash: Floats  # [j, k]: how much longer both take for what they send at the same time
 
@@ -82,6 +87,7 @@ def outlook(
     """A job's mean loop under a timetable, its skips a loop, and the slip that suits it."""
     burst_ms, own_period_ms = part.burst_ms[job], period_ms[job]
     random_ms, steady_ms = part.outside_ms[job], 0.0
+    wire_ms = 0.0  # that its bytes and a rival's need in one of its periods
     gap_ms, next_clash = own_period_ms, 1.0
     pushed_ms, jitter_ms, anchored = 0.0, part.jitter_ms[job], part.gated[job]
     for rival in range(len(period_ms)):
@@ -99,10 +105,17 @@ def outlook(
         circle_ms = small_circle_ms(own_period_ms, period_ms[rival])
         offset_ms = (shift_ms[rival] - shift_ms[job]) % circle_ms
         both_ms = overlap_ms(circle_ms, offset_ms, burst_ms, part.burst_ms[rival])
-        steady_ms += _stretch(clash) * both_ms * circle_ms / period_ms[rival]
+        meetings = circle_ms / period_ms[rival]
+        if part.overlaps[job]:
+            tail_ms = min(both_ms, max(0.0, burst_ms - offset_ms))
+            steady_ms += _catching_up_ms(clash, burst_ms, both_ms, tail_ms) * meetings
+            spans_ms = burst_ms + part.burst_ms[rival] * own_period_ms / period_ms[rival]
+            wire_ms = max(wire_ms, (1 + clash) / 2 * spans_ms)
+        else:
+            steady_ms += _stretch(clash) * both_ms * meetings
         if offset_ms - burst_ms < gap_ms:
             gap_ms, next_clash = offset_ms - burst_ms, clash
-    busy_ms = part.loop_ms[job] + random_ms + steady_ms + pushed_ms
+    busy_ms = max(part.loop_ms[job] + steady_ms + pushed_ms, wire_ms) + random_ms
     if own_period_ms == 0 or not anchored:
         return busy_ms, 0.0, 0.0
     pad_ms = own_period_ms - busy_ms
@@ -120,6 +133,17 @@ def outlook(
 def _stretch(clash: float) -> float:
     """Delay per ms of planned overlap: a stretched burst overlaps more, and stretches more."""
     return clash / max(0.1, 1 - clash)
+
+
+@compiled
+def _catching_up_ms(clash: float, burst_ms: float, both_ms: float, tail_ms: float) -> float:
+    """The delay of a burst that overlaps compute, when rivals meet it, `tail_ms` of it at its end.
+
+    It is on the wire for only part of its span, so it makes up for a meeting at its start.
+    """
+    idle_ms = burst_ms * max(0.0, 1 - clash) / 2
+    behind_ms = max(0.0, both_ms - tail_ms - idle_ms / clash)
+    return TAIL_STRETCH * clash * tail_ms + _stretch(clash) * behind_ms
 
 
 @compiled

@@ -34,7 +34,9 @@ def best_timetable(part: Part) -> tuple[float, Floats, Floats]:
             period_ms = laps * whole_ticks(beat_ms * (1 + padding))
             if (part.servers * (1 - part.loop_ms / period_ms)).sum() >= least:
                 break
-            shift_ms = solve_shifts(period_ms, part.burst_ms, _prices(part))
+            shift_ms = solve_shifts(
+                period_ms, _arcs_ms(part, beat_ms * (1 + padding)), _prices(part)
+            )
             lost = spread(part, period_ms, shift_ms, 0)
             if lost < least:
                 least, best_period_ms, best_shift_ms = lost, period_ms, shift_ms
@@ -89,6 +91,12 @@ def _beats(part: Part) -> list[float]:
             if TIGHTEST * pair_ms <= loop_ms / laps <= 0.6 * beats[0]:
                 beats.append(loop_ms / laps)
     return beats
+
+
+@compiled
+def _arcs_ms(part: Part, beat_ms: float) -> Floats:
+    """Bursts that overlap compute bear a meeting at each end better than a long one at either."""
+    return np.where(part.overlaps, np.minimum(part.burst_ms, beat_ms / 2), part.burst_ms)
 
 
 @compiled

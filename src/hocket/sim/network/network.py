@@ -112,7 +112,7 @@ class Network:
         tallies[due] = 0
         for job, tally in zip(due.tolist(), measured, strict=True):
             if len(self._servers[job]) > 1:
-                yield job, _report(tally, self._sent_gbps[job])
+                yield job, _report(tally, self._sent_gbps[job], bool(self._jobs[job].overlap))
 
     def new_outflows(self, job: int) -> tuple[Outflows, ...]:
         """A job's flows, once after its start and once after each change of its spines."""
@@ -173,7 +173,7 @@ def _empty_state(jobs: int, links: int) -> State:
     )
 
 
-def _report(tally: Sequence[float], gbps: float) -> Report:
+def _report(tally: Sequence[float], gbps: float, overlaps: bool) -> Report:
     compute_ms, squares, burst_ms, fastest_ms, work_ms, hold_ms, drift_ms, *counts = tally
     loops, skips, free_loops = counts
     variance = (squares - compute_ms**2 / loops) / (loops - 1)
@@ -188,4 +188,5 @@ def _report(tally: Sequence[float], gbps: float) -> Report:
         drift_ms=drift_ms / loops,
         skips=int(skips),
         free_loops=int(free_loops),
+        overlaps=overlaps,
     )
