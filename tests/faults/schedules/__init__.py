@@ -63,6 +63,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "stop-and-failover": partial(stops.while_saving, strike=stops.lose_leader),
     "stop-and-lost-agent": partial(stops.while_saving, strike=stops.lose_agent),
     "stop-and-power-cut": partial(stops.while_saving, strike=stops.lose_power),
+    "stop-for-priority": stops.for_priority,
     "half-a-stop": stops.half_signalled,
     "ignored-stop": stops.ignored_signal,
     "stop-at-the-end": stops.at_the_end,

@@ -1,6 +1,8 @@
 """Schedules in which jobs are told to save a checkpoint, and something fails meanwhile."""
 
-from collections.abc import Callable, Iterable
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from msgspec.structs import replace
@@ -8,20 +10,21 @@ from msgspec.structs import replace
 from hocket.model import api, routes
 from tests.faults.history import read_starts
 from tests.faults.load import Job
-from tests.faults.records import Order, Started
+from tests.faults.records import Order, Started, Window
 from tests.faults.rig import expect
 from tests.faults.schedules.mayhem import mayhem
-from tests.faults.schedules.scene import RESIDENT_GANG, TIMEOUTS_S, Scene
+from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, URGENT, Scene
 from tests.faults.schedules.settings import drain
 
 STOPPABLE = replace(RESIDENT_GANG, stoppable=True, save_s=3.0)
 BRIEF_JOBS = 30
+MIN_RUN_S = 1800.0
 
 
 def while_saving(scene: Scene, strike: Callable[[Scene, int], object]) -> None:
     """The queue overflows too, so that a slot which is freed too soon is taken."""
     job, starts = scene.run(STOPPABLE)
-    with scene.faults.window("stops"):
+    with _stops_allowed(scene):
         server = _move(scene, starts)
         strike(scene, server)
         scene.flood()
@@ -48,7 +51,7 @@ def half_signalled(scene: Scene) -> None:
     """One server hears of the stop only long after the others have saved and left."""
     job, starts = scene.run(STOPPABLE)
     scene.faults.hold(lambda _: True, [min(start.server for start in starts)])
-    with scene.faults.window("stops"):
+    with _stops_allowed(scene):
         _move(scene, starts)
         scene.wait(TIMEOUTS_S)
         scene.flood()
@@ -61,7 +64,7 @@ def ignored_signal(scene: Scene) -> None:
     """Two gangs ignore their signal, and leave orphans. One is cancelled meanwhile."""
     deaf = replace(STOPPABLE, deaf=True, orphan=True)
     (job, starts), (other, others_starts) = scene.run(deaf), scene.run(deaf)
-    with scene.faults.window("stops"):
+    with _stops_allowed(scene):
         _move(scene, starts)
         _move(scene, others_starts)
         scene.cancel(other)
@@ -73,7 +76,7 @@ def ignored_signal(scene: Scene) -> None:
 def at_the_end(scene: Scene) -> None:
     """Jobs are moved just as they end by themselves, and beside others that may not be."""
     orders = [Order(1.0, stoppable=bool(n % 3)) for n in range(BRIEF_JOBS)]
-    with scene.faults.window("stops"):
+    with _stops_allowed(scene):
         jobs = []
         for order in orders:
             jobs.append(scene.submit(order))
@@ -86,10 +89,42 @@ def at_the_end(scene: Scene) -> None:
 
 def in_mayhem(scene: Scene) -> None:
     gangs = [scene.run(STOPPABLE)[1] for _ in range(3)]
-    with scene.faults.window("stops"):
+    with _stops_allowed(scene):
         for starts in gangs:
             _move(scene, starts)
         mayhem(scene)
+
+
+def for_priority(scene: Scene) -> None:
+    """The planner stops gangs for a more urgent one, and the leader dies while they save."""
+    rig, gangs = scene.rig, len(scene.rig.servers) // STOPPABLE.servers
+    allow = partial(rig.clients.operator.call, routes.STOPS)
+    with scene.load.without_gangs(), _stops_allowed(scene):
+        residents = [scene.run(STOPPABLE if n % 2 else RESIDENT_GANG)[0] for n in range(gangs)]
+        expect("leave to stop young jobs", partial(allow, api.StopSettings(min_run_s=0.0)))
+        try:
+            urgent = scene.submit(replace(BRIEF, servers=6, priority=2 * URGENT))
+            victim = expect("a stop", partial(_one_that_stops, scene, residents))
+            scene.depose()
+            scene.until(urgent, "succeeded")
+            _await_second_attempt(scene, victim)
+        finally:
+            expect("the usual setting", partial(allow, api.StopSettings(min_run_s=MIN_RUN_S)))
+
+
+@contextmanager
+def _stops_allowed(scene: Scene) -> Iterator[None]:
+    """Recorded even if the schedule misses, since its stops have happened all the same."""
+    began_s = time.monotonic()
+    try:
+        yield
+    finally:
+        scene.rig.journal.append(Window("stops", began_s, time.monotonic()))
+
+
+def _one_that_stops(scene: Scene, jobs: list[Job]) -> Job | None:
+    views = ((job, scene.load.look(job)) for job in jobs)
+    return next((job for job, seen in views if seen and seen.state == "stopping"), None)
 
 
 def _move(scene: Scene, starts: list[Started]) -> int:
