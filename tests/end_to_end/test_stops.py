@@ -73,3 +73,15 @@ def test_an_emulated_job_is_moved_and_each_view_shows_the_stop(
     assert "have run for 5m" in hocket.run("stops on --min-run 5m")
     hocket.run("undrain", *servers)
     hocket.run(f"cancel {job}")
+
+
+def test_the_planner_stops_a_stoppable_job_for_an_urgent_one_and_no_other(hocket: Terminal) -> None:
+    hocket.run("stops on --min-run 0s")
+    unmarked, stoppable = (hocket.script(PAIR + mark, "sleep 600") for mark in ("", " --stoppable"))
+    eventually(lambda: [job["state"] for job in hocket.json("jobs")] == ["running"] * 2)
+    urgent = hocket.script(f"{PAIR} --priority 1", "true")
+    hocket.run(f"wait {urgent}")
+    eventually(lambda: hocket.json(f"status {stoppable}")["attempt"] == 2)
+    assert f"job {urgent} has a higher priority" in hocket.run(f"status {stoppable}")
+    assert hocket.json(f"status {unmarked}")["attempt"] == 1
+    hocket.run("cancel", unmarked, stoppable)
