@@ -32,8 +32,8 @@ their own rate). The bad server fails every job within a minute. Three seeds eac
 | one bad server | 37, 28 and 55 | 1, 0 and 1 times |
 | the same, and a single user | 10, 10 and 10 | never |
 
-On a running cluster (`bench/run failures --parts bad-server`, on a busy machine), three of its four
-streams lose 3 jobs each, which is the target. **The fourth misses it, with 9.** There ten jobs of one
+On a running cluster (`bench/run failures --parts bad-server`, on a busy machine), the three
+streams of whole-server jobs lose 3 each, which is the target. **The fourth stream loses 9.** There ten jobs of one
 accelerator arrive at once, and eight are packed on the bad server before the first has failed. Starting
 only three young jobs on a server at a time would meet the figure, but only because these fail within a
 second. A real job fails after it has loaded its libraries, and no wait of that length is worth imposing on

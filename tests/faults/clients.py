@@ -107,6 +107,7 @@ class Clients:
             accelerators=order.servers * self._slots if gang else order.processes,
             process_per="server" if gang else "accelerator",
             env={"PYTHONPATH": PYTHON_PATH},
+            pattern="ring",
             declared=profile if gang else None,
             priority=order.priority,
             tenant=order.tenant,

@@ -21,7 +21,8 @@ MARKUP = "<img src=x onerror=alert(1)>"
 def emulated(name: str, loop_ms: float) -> JobSpec:
     options = f"--loops=-1 --iteration-ms={loop_ms} --comm-fraction=0.4 --gbps=0.01"
     script = f"echo '{MARKUP}' on $HOCKET_SERVER; exec hocket-emulate {options}"
-    return JobSpec(("sh", "-c", script), 24, name, "server", declared=Profile(loop_ms, 0.4, 0.01))
+    profile = Profile(loop_ms, 0.4, 0.01)
+    return JobSpec(("sh", "-c", script), 24, name, "server", pattern="ring", declared=profile)
 
 
 @pytest.fixture(scope="module")

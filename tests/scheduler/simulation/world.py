@@ -6,6 +6,8 @@ from contextlib import closing, suppress
 from functools import partial
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from hocket.model.api import Acknowledgement, StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
@@ -38,13 +40,14 @@ class World:
     def __init__(self, seed: int, stops: bool = False) -> None:
         """With `stops`, jobs are of several users, half are stoppable, and planners stop any."""
         self._stops = stops
+        self._cluster = replace(CLUSTER, min_run_s=0.0) if stops else CLUSTER
         self.timeline = timeline = Timeline(seed)
         self.random = timeline.random
         self.loop = Loop(timeline)
         self.checks = Checks()
         self.store = Store(timeline, self.checks.written)
         self.network = network = Network(timeline)
-        network.nodes = [Node(n, CLUSTER, network, self.store) for n in range(REPLICAS)]
+        network.nodes = [Node(n, self._cluster, network, self.store) for n in range(REPLICAS)]
         self.hosts = [Host(n, network, self.checks) for n in range(CLUSTER.servers)]
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -63,7 +66,7 @@ class World:
         if self._stops:
             self.network.stop_chance = 0.1
             for _ in range(10):
-                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._allow_stops)
+                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._switch_stops)
         timeline.run_until(FAULTS_S)
         self.network.unreliability = self.store.unreliability = self.network.stop_chance = 0.0
         timeline.run_until(FAULTS_S + 35.0)
@@ -98,8 +101,8 @@ class World:
 
         node.deliver(self.network.delay_s(), arrive)
 
-    async def _allow_stops(self, replica: Replica) -> None:
-        await replica.write(commands.SetStops(StopSettings(self.timeline.chance(0.9), 0.0)))
+    async def _switch_stops(self, replica: Replica) -> None:
+        await replica.write(commands.SetStops(StopSettings(self.timeline.chance(0.9))))
 
     def _set_aside_for_s(self) -> float:
         truth = self.checks.truth
@@ -179,7 +182,7 @@ class World:
 
         def restart() -> None:
             if not nodes[number].alive:
-                nodes[number] = Node(number, CLUSTER, self.network, self.store)
+                nodes[number] = Node(number, self._cluster, self.network, self.store)
 
         return restart
 
