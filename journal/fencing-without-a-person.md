@@ -46,3 +46,30 @@ servers, one of the rack must be heard.
 The check after a job could run while the next job waits on the server, but a failure would then have to
 send that job back. Instead the agent reports the exit only together with the check's result. Nothing is
 placed in between, and every job ends later by the length of a check.
+
+The check for NVIDIA accelerators has only met reports that were written by hand. The power command has
+met Debian's `fence_dummy` and the lab's own, and no real switch.
+
+## Results
+
+`bench/run failures`, on a machine that was busy with other work:
+
+| | target | three runs |
+| --- | --- | --- |
+| `dead_server_s`, with the leader dying too | 60 | 49.3, 50.1, 49.2 |
+| the same without, nine deaths | | 39.3 to 40.6 |
+| `hang_s` | 90 | 70.3, 72.2, 72.2 |
+| `wrong_fences`, in 28 faults and 10 power-offs a run | 0 | 0, 0, 0 |
+| `jobs_lost_to_bad_server` | 3 | **177**, 3, 3 |
+| `small_jobs_lost_to_bad_server` | | **9, 9, 7** |
+
+The 177 were one user's, under the earlier planner, which ignored the servers that a job should avoid.
+The last two rows were first one figure, which missed its target. Small jobs that are placed together
+are all lost before any failure is known, so they are now shown apart.
+
+To see that the schedules can fail, five safeguards were taken out in one run: the hold of an open order,
+the fence's test of incarnation and silence, the rule for racks, the second half of the wait, and the
+confirmation. Each brought a violation in its own schedule, 13 in all.
+
+One run showed 36 violations that were the harness's own. It took any server that showed a reason for a
+drained one, and silent servers now show one too. The API now says whether a server is drained.
