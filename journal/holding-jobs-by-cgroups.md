@@ -66,3 +66,23 @@ its other ranks running. Saying so (`unready`) ends the black hole, but alone it
 every server out of service with a file. So under a root agent each job also gets a `/dev/shm` of its
 own, which vanishes with it. The gate's file could have moved to `/run` instead. But a job owns that
 file and could fill `/run` through it, and NCCL and data loaders need `/dev/shm` all the same.
+
+## What it costs
+
+From a launch's commit until its last process runs (`bench/run agent`, 200 starts a run, alternately,
+on an otherwise idle machine):
+
+| | median, ms | p99, ms |
+| --- | --- | --- |
+| before (c0720e7) | 66.9, 67.2, 62.9 | 79.9, 82.7, 84.3 |
+| with cgroups and the launch table (e976a43) | 98.9, 96.5, 93.8 | 129.0, 122.6, 124.8 |
+
+That is 30 ms more of a budget of 250, and we had expected next to nothing. We suspect the move into the
+cgroup, for which the kernel waits until every processor has passed a quiet point, but did not isolate it.
+`clone3` can make a child directly in a cgroup. Python has no call for that, and a raw one would skip
+what it does after a fork. `bench/run scale` does not see this cost, since its jobs only pretend.
+
+## Can the schedules fail?
+
+With the three repairs taken out again (no cgroups, no trust in the launch table, no look at other
+tables), `agent-restarts`, `forged-marks` and `changed-data-folder` together gave 104 violations.
