@@ -37,12 +37,12 @@ No rule can tell a job's *first* long pause from a hang. So a restart must be as
 `bench/run hangs`: seconds from freezing one process until the job loops again. The jobs ignore their
 warning, and start in under a second, which PyTorch does not. The machine was heavily loaded.
 
-| job | three runs |
+| job | four runs |
 | --- | --- |
-| three servers, a loop of 0.3 s | 62.3, 64.0, 63.4 |
-| one server, 0.1 s | 62.6, 62.8, 63.0 |
-| two servers, 6 s | 66.7, 70.1, 69.7 |
-| two servers and no gate, 0.5 s | 69.0, 69.8, 69.5 |
+| three servers, a loop of 0.3 s | 62.3, 64.0, 63.4, 62.8 |
+| one server, 0.1 s | 62.6, 62.8, 63.0, 63.6 |
+| two servers, 6 s | 66.7, 70.1, 69.7, 71.8 |
+| two servers and no gate, 0.5 s | 69.0, 69.8, 69.5, 68.6 |
 
 By arithmetic, a loop of over about 12 s misses the 90 s.
 
