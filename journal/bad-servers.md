@@ -33,8 +33,9 @@ their own rate). The bad server fails every job within a minute. Three seeds eac
 | the same, and a single user | 10, 10 and 10 | never |
 
 On a running cluster (`bench/run failures --parts bad-server`, on a busy machine), the three
-streams of whole-server jobs lose 3 each, which is the target. **The fourth stream loses 9.** There ten jobs of one
-accelerator arrive at once, and eight are packed on the bad server before the first has failed. Starting
+streams of whole-server jobs lost 3 each in all of three runs, which is the target. **The fourth stream
+lost 9, 7 and 6.** There ten jobs of one accelerator arrive at once, and up to eight are packed
+on the bad server before the first has failed. Starting
 only three young jobs on a server at a time would meet the figure, but only because these fail within a
 second. A real job fails after it has loaded its libraries, and no wait of that length is worth imposing on
 every small job. We left it; a health check catches such a server before any job does.
