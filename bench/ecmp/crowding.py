@@ -1,6 +1,6 @@
 """Jobs that have no choice but to cross spines, as when a cluster's free servers are scattered."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from hocket.lab.lab import Lab
 from hocket.lab.trial import Emulation, Trial
@@ -10,14 +10,19 @@ Places = Mapping[Emulation, Sequence[int]]
 
 
 def start_scattered(lab: Lab, places: Places) -> Trial:
-    """Timing is off. Servers are drained until their job comes, so each finds only its own free."""
+    """Timing is off. All other servers are drained, so a job has nothing better to wait for."""
     trial = Trial(lab)
     with lab.client() as client:
+
+        def drain(servers: Iterable[int]) -> None:
+            for server in servers:
+                client.call(routes.DRAIN, api.Reason("kept for one job"), server=server)
+
         client.set_timing(False)
-        for server in range(lab.cluster.servers):
-            client.call(routes.DRAIN, api.Reason("kept for its job"), server=server)
+        drain(range(lab.cluster.servers))
         for job, servers in places.items():
             for server in servers:
                 client.call(routes.UNDRAIN, api.Input(), server=server)
             trial.start([job])
+            drain(servers)
     return trial
