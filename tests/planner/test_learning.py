@@ -103,10 +103,14 @@ def test_jobs_whose_spines_were_not_found_are_not_timed() -> None:
     assert not why(driver, "other").spines_known
 
 
-def test_a_job_without_a_gate_is_not_timed() -> None:
+@pytest.mark.parametrize(("compute_ms", "timed"), [(255.0, False), (295.0, True)])
+def test_a_job_without_a_gate_is_timed_around_only_if_it_is_the_slower(
+    compute_ms: float, timed: bool
+) -> None:
     driver = two_rings((2, 0))
-    driver.tell(JobMeasured("one", replace(REPORT, gated=False)), seen("other", (1, 5), spine=2))
-    assert driver.plans["one"].turns is None
+    report = replace(REPORT, compute_ms=compute_ms, gated=False)
+    driver.tell(JobMeasured("one", report), seen("other", (1, 5), spine=2))
+    assert [bool(plan.turns) for plan in driver.plans.values()] == [timed, timed]
 
 
 def test_a_new_planner_changes_no_plan_as_it_hears_of_the_flows_again() -> None:

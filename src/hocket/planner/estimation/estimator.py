@@ -30,7 +30,6 @@ class Measured:
     learner: Learner
     profile: Profile | None = None
     pattern: int | None = None
-    gated: bool = True  # it waits at a gate, and so can be timed
     payoff: Payoff = field(default_factory=Payoff)
     outflows: dict[int, Outflows] = field(default_factory=dict)  # of this attempt, by server
     save_s: float | None = None
@@ -65,6 +64,7 @@ class Estimator:
             gbps=max(1e-9, min(float(profile.gbps), 10 * self._cluster.server_gbps)),
             jitter=max(LEAST_JITTER, float(profile.jitter)),
             may_time=source != "guess" and self.may_be_timed(request),
+            gated=profile.gated,
             run_s=expected_left_s(samples_s, float(request.ran_s + age_s)),
             confidence=max(0.0, 1 - math.log(samples_s[-3] / samples_s[2]) / 2),
             overlaps=profile.overlaps,
@@ -91,9 +91,9 @@ class Estimator:
         return patterns, "remembered" if self.recipes.of(request).patterns else "guess"
 
     def may_be_timed(self, request: Request) -> bool:
-        """Unless it has been seen to have no gate, or to gain nothing by its turns."""
+        """Unless it has been seen to gain nothing by its turns."""
         measured = self._jobs.get(request.name)
-        able = measured is None or (measured.gated and not measured.payoff.is_resting)
+        able = measured is None or not measured.payoff.is_resting
         return able and self.may_time and request.timing
 
     def payoff(self, request: Request) -> Payoff:
@@ -135,7 +135,6 @@ class Estimator:
     ) -> Profile | None:
         """A new profile, if the known one is now shown to be wrong."""
         measured = self._measured(request)
-        measured.gated = report.gated
         if profile := measured.learner.learn(report, known, hindrance):
             if measured.profile is None and self.recipes.of(request).profile is None:
                 self._profiles.append(profile)

@@ -253,7 +253,7 @@ def _left_by_timing(
     job: Features, burst_ms: float, rival: Floats, clash: float, bursts_ms: float
 ) -> float:
     """A guess: what padding two loops to one period costs, over what their collisions would."""
-    if clash <= 0 or not (job.may_time and rival[MAY_TIME]):
+    if clash <= 0 or not (job.may_time and job.gated and rival[MAY_TIME]):
         return 1.0
     loop_ms, their_ms = job.loop_ms - job.burst_ms + burst_ms, rival[PERIOD_MS]
     period_ms = max(loop_ms, their_ms, burst_ms + bursts_ms) * (1 + job.jitter / 2)

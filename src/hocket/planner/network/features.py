@@ -17,6 +17,7 @@ class Features(NamedTuple):
     gbps: float
     jitter: float
     may_time: bool
+    gated: bool  # if not, timing can only go around it
     run_s: float  # the mean of the times that it may still run for
     confidence: float  # in that: 1 if they are all alike, and 0 if they could be anything
     overlaps: bool = False  # its bursts include compute

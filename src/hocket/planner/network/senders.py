@@ -169,7 +169,8 @@ class Network:
         servers = sum(node.servers for node in group)
         for node in group:
             period_ms = max(node.period_ms, node.loop_ms)
-            columns = (node.servers, servers, period_ms, node.burst_ms, node.may_time)
+            may_hold = node.may_time and node.gated
+            columns = (node.servers, servers, period_ms, node.burst_ms, may_hold)
             self.traffic.jobs[self.senders[node.name].row, : traffic.LEFT_S] = columns
 
     def expect(self, left_s: Floats) -> None:
@@ -232,6 +233,7 @@ class Network:
             jitter_ms=job.jitter * job.loop_ms,
             may_time=job.may_time and paths.known,
             overlaps=job.overlaps,
+            gated=job.gated,
         )
         clashes = (
             traffic.clashes(self.traffic, way.racks, _at_its_speed(way)) if paths.known else {}

@@ -208,6 +208,8 @@ def _taking_turns(job: JobDetail, expected: Running) -> str:
     assert job.plan.turns
     text = f"It takes turns: one burst every {words.ms(job.plan.turns.period_ms)}"
     text += f", where its own loop is {words.ms(job.profile.iteration_ms)}." if job.profile else "."
+    if job.profile and not job.profile.gated:
+        text += " It has no gate and is never held, but it falls in behind its timed neighbours."
     saved = expected.free_loss - expected.planned_loss
     balance = (
         f"so timing saves it {words.percent(saved)}"
@@ -230,7 +232,7 @@ def _running_free(why: Why, cluster: Circumstances) -> str:
     elif cluster.policy == "hocket-untimed":
         cause = f"the scheduler's policy, {cluster.policy}, times nobody"
     elif not why.job.profile:
-        cause = "its loop is not known yet; a job shows its loop by going through the gate"
+        cause = "its loop is not known yet, from its gate or from its traffic"
     else:
         cause = "taking turns with these neighbours would not pay"
     return f"It runs free, because {cause}."
