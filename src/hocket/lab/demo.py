@@ -11,8 +11,9 @@ from hocket.lab.trial import GBPS, Emulation, Loops, Trial, at_least
 from hocket.model.job import Profile
 
 # A job of five servers leaves one idle in a rack. So a job of two must take two of those, and
-# share the links of two racks with the jobs that are there.
-CLUSTER = lab_cluster(racks=8, servers_per_rack=3, link_gbps=GBPS)
+# share the links of two racks with the jobs that are there. The kernel's hash decides which of
+# their flows meet, so each run differs. The scheduler is told nothing but each job's size.
+CLUSTER = lab_cluster(racks=8, servers_per_rack=3, spines=2, link_gbps=GBPS)
 JOBS = (
     Emulation("vision-a", 5, Profile(300, 0.45, GBPS), seed=1),
     Emulation("speech-a", 5, Profile(490, 0.44, GBPS), seed=2),
@@ -39,12 +40,12 @@ def run_demo(phase_s: float, loopback: bool, tell: Callable[[str], None]) -> Dem
     with Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-demo-")), loopback=loopback) as lab:
         trial = Trial(lab)
         tell(f"Submitting {len(JOBS)} jobs that compute, then send real bytes.")
-        trial.start(JOBS)
-        neighbours = list(trial.neighbours())
-        for first, second in neighbours:
-            tell(f"  {first.name} and {second.name} share links.")
+        trial.start(job._replace(declared=False) for job in JOBS)
         tell(f"Timing is off. The jobs run free for {phase_s:g} s.")
         free = trial.run(timing=False, until=_after(phase_s))
+        neighbours = list(trial.neighbours())
+        for first, second in neighbours:
+            tell(f"  Probes show that {first.name} and {second.name} share a link.")
         tell(
             f"Timing is on. The same jobs move to their turns, then run for another {phase_s:g} s."
         )
