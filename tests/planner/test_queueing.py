@@ -1,6 +1,7 @@
 """Who goes next, and why the others wait."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
@@ -89,6 +90,17 @@ def test_a_job_waits_for_a_better_hole_and_says_so_but_not_for_ever() -> None:
     assert isinstance(why, Waiting) and why.reason == "fit"
     assert why.loss and why.loss > 0.2 and why.until_s
     assert [decision.job for decision in driver.tell(after_s=why.until_s + 1)] == ["new"]
+
+
+def test_why_a_job_waits_can_be_sent_to_the_scheduler() -> None:
+    assert msgpack.encode(waiting_for_a_better_hole().planner.explain("new"))
+
+
+def test_a_job_does_not_wait_for_servers_that_are_drained() -> None:
+    driver = waiting_for_a_better_hole()
+    driver.tell(*(ServerChanged(server, usable=False) for server in (0, 1, 3, 4)))
+    driver.tell(after_s=600)
+    assert "new" in driver.placements
 
 
 def test_a_job_does_not_wait_when_there_is_nothing_to_wait_for() -> None:

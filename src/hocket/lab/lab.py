@@ -29,6 +29,7 @@ from hocket.site.config import Replica
 from hocket.site.create import create_site, local_replicas
 
 READY_TIMEOUT_S = 180.0
+SERVER_OVER_LINK = 1.28  # as at the reference site; the planner guesses a new job's rate from it
 
 _HOCKET = [sys.executable, "-P", "-m", "hocket"]
 
@@ -49,7 +50,7 @@ def lab_cluster(
         link_gbps=(link_gbps,) * (racks * spines * 2),
         spines=spines,
         accelerators_per_server=accelerators_per_server,
-        server_gbps=4 * spines * link_gbps,
+        server_gbps=SERVER_OVER_LINK * link_gbps,
         routing=routing,
         hash_known=hash_known,
     )

@@ -221,7 +221,7 @@ class Selector:
         wait_s = (excess - TOLERANCE) * shape.job.run_s - idle_s - self.overdue_s(entry)
         if wait_s <= 0 or window.flooded:
             return 0.0
-        next_departure_s = self._departures.next_s
+        next_departure_s = self._departures.next_s(self._slots.held)
         if window.room_for_all and (excess < SLIGHT_LOSS or wait_s < next_departure_s):
             return 0.0
         return wait_s if math.isfinite(next_departure_s) else 0.0  # or no better hole can come
@@ -229,7 +229,7 @@ class Selector:
     def _defer(self, entry: Entry, holes: Holes, loss: float, wait_s: float) -> None:
         now_s = self._window.now_s
         entry.retry = (self._state(entry, holes), now_s + min(wait_s / 2 + 1, STALE_S))
-        entry.why = Waiting("fit", loss=loss, until_s=now_s + wait_s)
+        entry.why = Waiting("fit", loss=float(loss), until_s=float(now_s + wait_s))
 
     def _state(self, entry: Entry, holes: Holes) -> object:
         """Holes get better for a job only when servers are freed, or are no longer kept."""
