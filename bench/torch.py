@@ -57,6 +57,15 @@ def core_for_each_server(lab: Lab) -> Iterator[None]:
         yield
 
 
+def use_only(client: Client, servers: tuple[int, ...]) -> None:
+    """So that the next job must span the racks, and has nothing better to wait for."""
+    for server in range(CLUSTER.servers):
+        if server in servers:
+            client.call(routes.UNDRAIN, api.Input(), server=server)
+        else:
+            client.call(routes.DRAIN, api.Reason("kept from the next job"), server=server)
+
+
 def submit(client: Client, batch: int) -> str:
     command = (sys.executable, str(TRAIN), "--steps=1000000", f"--batch={batch}")
     job = client.submit(JobSpec(command, accelerators=2, env=JOB_VARIABLES)).job
@@ -122,14 +131,12 @@ def run_spell(client: Client, jobs: list[str], timed: bool, steps: int) -> list[
 def measure(
     client: Client, burst_share: float, batch_ratio: float, steps: int
 ) -> dict[str, object]:
-    one_in_each_rack = 1, 3
-    for server in one_in_each_rack:
-        client.call(routes.DRAIN, api.Reason("so that a job must span the racks"), server=server)
+    first_pair, second_pair = (0, 2), (1, 3)
+    use_only(client, first_pair)
     batch = fitting_batch(client, burst_share)
     batches = [round(batch * batch_ratio**power) for power in (-0.5, 0.5)]
     jobs = [submit(client, batches[0])]
-    for server in one_in_each_rack:
-        client.call(routes.UNDRAIN, api.Input(), server=server)
+    use_only(client, second_pair)
     jobs.append(submit(client, batches[1]))
     next_steps_ms(client, jobs, WARM_UP_STEPS)
 
