@@ -1,5 +1,8 @@
 """Which processes are a job's, whatever the job or the operator changes."""
 
+import asyncio
+import fcntl
+import os
 import shutil
 import signal
 import subprocess
@@ -11,7 +14,13 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.cgroups import Cgroup, own_cgroup
-from hocket.agent.keepers import find_keepers
+from hocket.agent.disk import Disk
+from hocket.agent.keeper import CHANNEL
+from hocket.agent.keepers import end_processes, find_keepers, spawn_keeper
+from hocket.agent.launch_table import Entry, LaunchTable
+from hocket.agent.marks import kill_marked
+from hocket.agent.orders import Host
+from hocket.gate.channel import Timing
 from hocket.site.config import Site
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups, make_site
@@ -112,3 +121,71 @@ def test_a_cgroup_is_killed_on_a_kernel_that_has_no_file_for_that() -> None:
         cgroup._freeze_and_kill()
     cgroup.remove()
     assert child.returncode == -signal.SIGKILL and not cgroup.folder.exists()
+
+
+def test_a_server_gets_no_second_agent_by_way_of_another_data_folder(
+    agent: AgentProcess, scheduler: Scheduler, site: Site, tmp_path: Path
+) -> None:
+    """It would register without the first one's jobs, which would then run twice."""
+    registered = scheduler.desired.incarnation
+    with closing(AgentProcess(site, tmp_path / "elsewhere")) as second:
+        second.spawn()
+        process = second.process
+        assert process
+        eventually(lambda: process.poll() or scheduler.desired.incarnation != registered)
+        assert (process.returncode, scheduler.desired.incarnation) == (1, registered)
+
+
+def test_a_keeper_that_is_about_to_begin_is_awaited_whatever_its_data_folder(
+    tmp_path: Path,
+) -> None:
+    table = LaunchTable(tmp_path / "new.launches", "server 0")
+    with (tmp_path / "old.launches").open("w") as of_the_keeper:
+        fcntl.flock(of_the_keeper, fcntl.LOCK_EX)
+        assert not table.is_settled()
+    assert table.is_settled()
+
+
+@needs_cgroups
+def test_a_process_that_joins_an_empty_cgroup_late_is_ended_too(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """As does the fresh fork of a keeper that has just been killed."""
+    cgroup, remove = Cgroup(own_cgroup() / f"hocket-test-{psutil.Process().pid}"), Cgroup.remove
+    cgroup.create()
+
+    def join_first(self: Cgroup) -> None:
+        monkeypatch.undo()
+        (cgroup.folder / "cgroup.procs").write_text(str(child.pid))
+        remove(self)
+
+    monkeypatch.setattr(Cgroup, "remove", join_first)
+    with subprocess.Popen(["sleep", "600"]) as child:
+        asyncio.run(end_processes(Entry("1", 1, [0], 0, str(cgroup.folder))))
+        survived = cgroup.pids()
+        child.kill()
+    cgroup.remove()
+    assert not survived
+
+
+def test_a_fork_that_is_joining_its_cgroup_is_not_taken_for_a_keeper(
+    unstarted: AgentProcess, tmp_path: Path
+) -> None:
+    """A full pipe stands in for the kernel, which can take many milliseconds over that."""
+    host = Host(Disk(unstarted.data), unstarted.marks, LaunchTable(tmp_path / "a.launches", ""))
+    mark, procs = unstarted.marks[1], tmp_path / "cgroup" / "cgroup.procs"
+    orders = host.orders_for(launch(), mark)
+    orders["cgroup"] = str(procs.parent)
+    procs.parent.mkdir()
+    os.mkfifo(procs)
+    with procs.open("r+b", buffering=0) as pipe:
+        pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        keeper = spawn_keeper(mark, orders, Timing(), tmp_path / "errors", host.table.descriptor)
+        with closing(keeper):
+            [fork] = eventually(keeper.descendants)
+            eventually(lambda: Path(f"/proc/{fork}/fd/{CHANNEL}").resolve() == procs)
+            found = list(find_keepers(mark.__eq__))
+            for each in found:
+                each.close()
+            eventually(lambda: kill_marked({mark}))
+    assert [each.pid for each in found] == [keeper.pid]

@@ -46,6 +46,13 @@ class Cgroup:
         with suppress(OSError):
             self.folder.rmdir()
 
+    def destroy(self) -> bool:
+        """Kills what is in it, and removes it. True if none was, and none joined meanwhile."""
+        if not self.kill():
+            return False
+        self.remove()
+        return self.is_empty()
+
     def _freeze_and_kill(self) -> None:
         """A frozen process cannot fork, or end and leave its id to a stranger."""
         with suppress(OSError):

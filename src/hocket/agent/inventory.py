@@ -94,10 +94,8 @@ def _kill_nameless(host: Host, adopted: Collection[int]) -> bool:
     if host.cgroups is None:
         return kill_marked(host.marks, spared=adopted)
     cgroups = [cgroup for mark, cgroup in host.existing_cgroups() if mark not in adopted]
-    were_empty = [cgroup.kill() for cgroup in cgroups]
-    for cgroup in cgroups:
-        cgroup.remove()
-    return all(were_empty)
+    are_empty = [cgroup.destroy() for cgroup in cgroups]
+    return all(are_empty)
 
 
 def _abandoned(table: LaunchTable, adopted: Collection[int]) -> str:

@@ -208,13 +208,15 @@ def _become_job(orders: Orders, variables: dict[str, str], output: int, complain
     command = orders["command"]
     attempting = "join the job's cgroup"
     try:
-        os.setsid()  # in the keeper's session, the job could join the keeper's group
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         os.dup2(output, 1)
         os.dup2(output, 2)
         os.close(CHANNEL)
         if cgroup := orders["cgroup"]:
             Cgroup(cgroup).join()
+        # In the keeper's session, the job could join the keeper's group. But any earlier, with a
+        # file open as CHANNEL, a new agent would take this process for a keeper.
+        os.setsid()
         attempting = "become the job's account"
         if account := orders["account"]:
             os.setgroups(account["groups"])

@@ -168,8 +168,6 @@ async def end_processes(entry: Entry) -> None:
     """Of a rank that has no keeper. Returns once they are all gone, however long that takes."""
     cgroup = Cgroup(entry.cgroup) if entry.cgroup else None
     pause_s = KILL_AGAIN_S
-    while not (cgroup.kill() if cgroup else await asyncio.to_thread(kill_marked, {entry.mark})):
+    while not (cgroup.destroy() if cgroup else await asyncio.to_thread(kill_marked, {entry.mark})):
         await asyncio.sleep(pause_s)
         pause_s = min(2 * pause_s, 2.0)
-    if cgroup:
-        cgroup.remove()

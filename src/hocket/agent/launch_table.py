@@ -12,6 +12,7 @@ that the server last registered with. Standard library only, for the keeper.
 import fcntl
 import json
 import os
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -65,6 +66,8 @@ class LaunchTable:
         """
         with suppress(BlockingIOError):
             fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            for table in self._abandoned():
+                fcntl.flock(table, fcntl.LOCK_SH | fcntl.LOCK_NB)
             return True
         return False
 
@@ -85,13 +88,15 @@ class LaunchTable:
             self.reserve(entry)
 
     def abandoned_entries(self) -> list[Entry]:
-        """Those of the other tables in this folder that no running agent holds."""
-        found = []
+        tables = filter(_read_header, self._abandoned())
+        return [entry for table in tables for entry in _read_entries(table)]
+
+    def _abandoned(self) -> Iterator[int]:
+        """The other tables in this folder that no running agent holds, each open in its turn."""
         for path in set(self.path.parent.glob(f"*{self.path.suffix}")) - {self.path}:
             with suppress(FileNotFoundError, BlockingIOError, PermissionError), path.open() as file:
                 os.lockf(file.fileno(), os.F_TEST, 0)
-                found += _read_entries(file.fileno()) if _read_header(file.fileno()) else []
-        return found
+                yield file.fileno()
 
 
 def write_entry(table: int, entry: Entry) -> None:

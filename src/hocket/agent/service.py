@@ -1,6 +1,7 @@
 """Puts a real server's agent together, and runs it until it is told to end."""
 
 import asyncio
+import fcntl
 import hashlib
 import logging
 import os
@@ -113,11 +114,20 @@ def _launch_table(settings: Settings, marks: range, tls: ssl.SSLContext) -> Laun
         folder.mkdir(0o700, parents=True, exist_ok=True)
         if folder.lstat().st_uid != os.geteuid() or folder.stat().st_mode & 0o022:
             raise HocketError(f"other accounts can write to {folder}; name another with --runtime")
+        _lock_server(folder / f"{site_digest[:16]}-{settings.server}.lock", settings.server)
         return LaunchTable(folder / f"{marks.start:x}.launches", f"{site_digest} {settings.server}")
     except BlockingIOError:
         raise HocketError(f"an agent is already running on {settings.data_folder}") from None
     except OSError as error:
         raise HocketError(f"cannot use {folder}: {error.strerror}; see --runtime") from None
+
+
+def _lock_server(path: Path, server: int) -> None:
+    """Until we end. A second agent with another data folder would not know the first one's jobs."""
+    try:
+        fcntl.lockf(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise HocketError(f"an agent of server {server} is already running here") from None
 
 
 def _cgroups_folder(marks: range) -> Path:

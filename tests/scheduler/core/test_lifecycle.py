@@ -218,6 +218,24 @@ def test_a_held_job_is_not_released_while_it_may_be_running(site: Driver) -> Non
     assert site.refusal(commands.Release(job, "admin")) is None
 
 
+@pytest.mark.parametrize("cancelled_first", [False, True])
+def test_a_launch_may_have_been_withdrawn_and_run_elsewhere_since_the_backup(
+    site: Driver, cancelled_first: bool
+) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    site.do(commands.Restored(int(START_S) + 60))
+    if cancelled_first:
+        site.do(commands.Cancel(job, "alice"))
+    for server, found in enumerate([None, None, job, job]):
+        come_back(site, server, found, attempt=2)
+    assert site.state_of(job) == "held"
+    site.do(commands.Cancel(job, "alice"))
+    assert (site.state_of(job), desired(site.state, 2).spared) == ("held", ())
+    for server in 2, 3:
+        site.report(server, boot="again")
+    assert site.state_of(job) == "cancelled"
+
+
 def test_a_job_has_new_attempt_numbers_after_each_restore_of_one_backup() -> None:
     attempts = set()
     for later_s in 60, 61:

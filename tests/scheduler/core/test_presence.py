@@ -44,7 +44,8 @@ def test_a_table_is_not_believed_against_better_knowledge(site: Driver, doubt: s
     else:
         say(site, "first", RankStatus(job, 1), launch_table="a")
     say(site, "second", launch_table="a")
-    assert site.state_of(job) == "failed"
+    assert site.state_of(job) == ("held" if doubt == "restore" else "failed")
+    assert not desired(site.state, 0).launches
 
 
 def test_an_incomplete_inventory_frees_nothing_and_says_why(site: Driver) -> None:

@@ -257,8 +257,8 @@ def _requeue(state: State, job: Job, sentence: str) -> None:
 
 
 def _may_have_run_again(job: Job) -> bool:
-    """In an attempt that a restore has forgotten."""
-    return job.restored and (job.has_restarts_left or job.spec.stoppable)
+    """In an attempt that a restore has forgotten: after a failure, a stop or a withdrawal."""
+    return job.restored and (job.has_restarts_left or job.spec.stoppable or not job.started_ranks)
 
 
 def hold(state: State, job: Job) -> None:
