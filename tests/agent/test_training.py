@@ -74,13 +74,13 @@ from hocket.gate.pytorch import take_turns
 torch.distributed.init_process_group("gloo")
 model = take_turns(torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(64, 64)))
 for _ in range(10_000):
-    time.sleep(0.12 * torch.distributed.get_rank())
+    time.sleep(0.12 * (torch.distributed.get_rank() == 1))  # neither the first nor the last
     model(torch.ones(64)).sum().backward()"""
     command, plan = (sys.executable, "-c", program), Plan(Turns(200, 0, 5))
-    scheduler.desire(launch(command=command, slots=(0, 1), peers=peers, plan=plan))
+    scheduler.desire(launch(command=command, slots=(0, 1, 2), peers=peers, plan=plan))
     eventually(lambda: any(each.report.hold_ms for each in scheduler.measurements))
     report = scheduler.measurements[-1].report
-    assert report.sent_bytes == 4 * 65 * 64
+    assert report.sent_bytes == pytest.approx(2 * 2 / 3 * 4 * 65 * 64)
     assert report.compute_ms >= 120
 
 

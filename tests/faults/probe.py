@@ -13,6 +13,7 @@ import resource
 import signal
 import sys
 import time
+from pathlib import Path
 from typing import Any, NoReturn
 
 from hocket.gate import Gate
@@ -23,7 +24,6 @@ BURST_SHARE = 0.4
 GBPS = 0.1
 LINGER_EVERY_S = 0.1
 LOCKS_LIMIT = 10
-MOST_ATTEMPTS = 200  # that are numbered in turn; those of a released job have 13 digits
 
 
 class Probe:
@@ -64,8 +64,9 @@ class Probe:
         slots = _numbers("HOCKET_SLOTS")
         if _number("LOCAL_WORLD_SIZE") > 1:
             slots = [slots[_number("LOCAL_RANK")]]
-        if self._order.get("restarts") or self._order.get("stoppable"):
-            self._lock(f"{self._key}.{self._attempt}.{self._rank}", fcntl.LOCK_EX)
+        ranks = Path(self._records, "locks", f"job-{self._key}")
+        ranks.mkdir(exist_ok=True)
+        self._lock(f"{ranks.name}/{self._attempt}.{self._rank}", fcntl.LOCK_EX)
         self._write(
             "Started",
             key=self._key,
@@ -80,9 +81,9 @@ class Probe:
             occupied=[n for n in slots if not self._lock(f"{self._server}.{n}", fcntl.LOCK_EX)],
             survivors=[
                 attempt
-                for attempt in range(1, min(self._attempt, MOST_ATTEMPTS))
-                for rank in range(_number("WORLD_SIZE"))
-                if not self._lock(f"{self._key}.{attempt}.{rank}", fcntl.LOCK_SH)
+                for rank in ranks.iterdir()
+                if (attempt := int(rank.stem)) < self._attempt
+                and not self._lock(f"{ranks.name}/{rank.name}", fcntl.LOCK_SH)
             ],
         )
 

@@ -126,6 +126,8 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", attempt=2), FULL_DISK]),
     ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2)]),
     ("P2", "its user allowed 1", [], [RELEASED]),
+    ("P2", "its user allowed 1", [], [replace(RELEASE, sent_s=9.0, answered_s=9.1), RELEASED]),
+    ("P2", "its user allowed 1", NEVER_RAN, [RELEASED, FULL_DISK]),
     ("P2", "its user allowed 1", [], [RELEASE, RELEASED, RELEASED_AGAIN]),
     ("P2", "one placement", [SECOND], [replace(SECOND, servers=(1, 2))]),
     ("P2", "earlier attempt", [], [replace(FIRST, process="c", at_s=4.0, attempt=2)]),

@@ -34,6 +34,7 @@ DDP_OPTIONS: dict[str, dict[str, Any]] = {
     "bucket_view": {"gradient_as_bucket_view": True},
     "static_graph": {"static_graph": True},
     "static_graph_two_dtypes": {"static_graph": True},
+    "find_unused_accumulate": {"find_unused_parameters": True},
     "unused_first_layer": UNUSED,
     "unused_last_layer": UNUSED,
 }
@@ -180,6 +181,9 @@ def run(case: str) -> dict[str, object]:
     seen["calls"] = ""
     got = train(case, model)
     is_same = len(got) == len(expected) > 0 and all(map(torch.equal, got, expected))
+    is_same &= all(gradient.any() for gradient in got)
+    if case == "default":
+        assert model._get_ddp_logging_data()["num_buckets_reduced"] > 1
     alive = weakref.ref(model)
     del model
     torch.compiler.reset()

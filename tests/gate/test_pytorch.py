@@ -23,6 +23,7 @@ TIMED = [
     *("unused_first_layer", "unused_last_layer", "sparse", "own_hook_before", "own_hook_after"),
     *("compiled", "reentrant_checkpoints", "uneven_inputs", "called_twice", "autocast"),
     *("fsdp", "fsdp_hybrid", "fsdp_inside", "fsdp_accumulate", "fsdp_compiled", "no_grad_between"),
+    "find_unused_accumulate",
 ]
 FREE = {
     "not_parallel": "neither DistributedDataParallel nor FSDP2",

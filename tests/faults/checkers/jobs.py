@@ -68,8 +68,7 @@ def never_twice(history: History) -> Iterator[str]:
         attempts = grouped(processes, lambda process: process.started.attempt)
         for attempt, gang in attempts.items():
             name = f"job {gang[0].started.job}, attempt {attempt},"
-            counted = attempt - _withdrawn(history, key, attempt) - _stopped(history, key, attempt)
-            if counted > allowed and not _was_released_for(history, key, attempt):
+            if not _is_allowed(history, key, attempt, allowed):
                 yield f"{name} ran, though its user allowed {allowed}"
             for rank, starts in Counter(process.started.rank for process in gang).items():
                 if starts > 1:
@@ -80,6 +79,12 @@ def never_twice(history: History) -> Iterator[str]:
             began_s = gang[0].started.at_s + history.setup.slack_s
             if began_s < max(earlier_s, default=0) or any(p.started.survivors for p in gang):
                 yield f"{name} began while an earlier attempt still ran"
+
+
+def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
+    if attempt > RELEASED_ATTEMPTS:
+        return _was_released_for(history, key, attempt)
+    return attempt - _withdrawn(history, key, attempt) - _stopped(history, key, attempt) <= allowed
 
 
 def _stopped(history: History, key: str, before: int) -> int:
@@ -110,9 +115,11 @@ def _withdrawn(history: History, key: str, before: int) -> int:
 
 def _was_released_for(history: History, key: str, attempt: int) -> bool:
     """An operator's release is good for one attempt, however often a restore forgets it."""
-    released = any(c.verb == "release" and c.outcome != "refused" for c in history.calls_of[key])
-    attempts = {process.started.attempt for process in history.processes_of[key]}
-    return released and {one for one in attempts if one > RELEASED_ATTEMPTS} == {attempt}
+    starts = [p.started for p in history.processes_of[key] if p.started.attempt > RELEASED_ATTEMPTS]
+    began_s = min(start.at_s for start in starts) + history.setup.slack_s
+    releases = (c for c in history.calls_of[key] if c.verb == "release" and c.outcome != "refused")
+    is_only = all(start.attempt == attempt for start in starts)
+    return is_only and any(release.sent_s < began_s for release in releases)
 
 
 def _share_a_placement(gang: list[Process]) -> bool:

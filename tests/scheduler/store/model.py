@@ -112,6 +112,15 @@ class World:
         status = self.members[me].status
         return isinstance(status, Running) and status.led and self.write(me)
 
+    def has_a_stale_learner(self) -> bool:
+        """One that is listed, though its replica runs under another id."""
+        lives = ((me, one.disk) for me, one in enumerate(self.members) if one.runs and one.disk)
+        return any(
+            listed.learner and listed.replica == me and listed.id != life.id
+            for me, life in lives
+            for listed in life.generation.listed.values()
+        )
+
     def _meddle(self, me: int) -> None:
         if self._late:
             self._late.pop(self.random.randrange(len(self._late)))()

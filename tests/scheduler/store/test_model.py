@@ -32,8 +32,12 @@ def assert_heals(world: World, seed: int) -> None:
 
 @pytest.mark.parametrize("count", [3, 5])
 def test_no_run_loses_a_write_and_every_run_heals(count: int) -> None:
-    for seed in SEEDS:
-        assert_heals(shaken(seed, count), seed)
+    """Within 1,000 steps, unless a request that came late has left a learner to be waited out."""
+    for seed in range(3 * len(SEEDS)):
+        world = shaken(seed, count)
+        world.run(1000)
+        assert all(map(world.serves, range(count))) or world.has_a_stale_learner(), seed
+        assert_heals(world, seed)
 
 
 @pytest.mark.parametrize("count", [3, 5])

@@ -1,0 +1,48 @@
+# Independent reviews
+
+Each section is one review, by somebody who wrote none of the code. Earlier rounds found 11 bugs, then
+16, then 9.
+
+## The agent, the store, the API and fencing
+
+Reviewed against P1 to P13 and [security](../docs/security.md): all that changed since 140f085 in the
+agent, the store's members, the log, compaction, restores, the API's limits and automatic fencing.
+The store, the API and fencing were read, and not attacked with new faults.
+
+**4 bugs that break a promise.** Each is fixed, and has a test that failed before.
+
+1. P2, P3: a second agent of one server started beside the first if it had another `--data` folder,
+   and registered without the first one's jobs. The lock had moved from the server to the folder.
+   There is now one for each.
+2. P1, P9: a launch can now be withdrawn and run elsewhere, but a restore did not allow for that. A
+   job that was starting in the backup was shown as `failed` or `cancelled` while it ran, and one that
+   had failed could not be cancelled. It is now held.
+3. P3: a killed keeper's fresh fork could join its cgroup between the look that found it empty and
+   its removal, and run on freed slots. The window is tiny, and the test forces it.
+4. P2, P3: an agent with a new data folder did not wait for a keeper of the last agent that had yet
+   to write its entry. The test holds that keeper's lock.
+
+**2 other bugs.**
+
+1. Fixed: a new agent could take a keeper's fork for the keeper, while the fork was joining its cgroup.
+2. Open, and costs only time: a request to add a learner may arrive after its replica has finished a
+   later join. The next replica to join then waits 30 s, and undoing that join removes a healthy
+   voter, which can cost the quorum until the members found a generation. It was seen in the model
+   alone, in 2 of 120 runs of three members. Removing just the learner is not safe, since a removal
+   of the voter may be on its way.
+
+The reproductions of issue 12 for these parts no longer show their defects. Hostile numbers in a gate's
+file broke neither the protocol nor the planner, in 3,000 random runs.
+
+**Tests that had been replaced.**
+
+| test | verdict |
+| --- | --- |
+| P7 keeps two runs of a rank apart | As strict: it applies only where P2 has been broken or waived. |
+| P2 allows an attempt after a release | Tightened: a later release, or a full disk, had excused the attempt too. |
+| the probe looks at 200 earlier attempts | Tightened: it looks at all, and every job now takes the locks. |
+| the store's model | Was weaker: 20 seeds at the old rate of crashes, for 60, and 20,000 steps to heal, for 1,000. That hid the open bug. Both are back, and that one case is named. |
+| gradients with and without turns | Was weaker: three checks are back (gradients are not zero, there are several buckets, unused parameters with accumulation). |
+| the slowest rank | Was weaker: of two ranks the slow one was also the last. It is the middle of three again. |
+| the guard, with 20 jobs | As strict: the guard is defined for classes of 20, and a new test holds that edge. |
+| documents may name `--no-...` | As strict: only those that a command really has. |
