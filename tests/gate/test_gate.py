@@ -1,7 +1,7 @@
 import math
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import pytest
@@ -164,6 +164,30 @@ def test_no_plan_costs_a_job_that_meets_nobody_over_5_points(
             publish(channel, pack_timing(Timing(2 + number, period_ms, 37 * number, 5, 90, 40)))
         host.loop()
     assert 1 - 1500 * 90 / (host.now_ms - began_ms) < 0.05
+
+
+@pytest.mark.parametrize(
+    ("period_ms", "stalls"),
+    [(200, [30]), (200, [30, 31]), (200, [1, 2, 3]), (120, range(3, 1500, 10))],
+)
+def test_one_hosts_checkpoints_do_not_pass_for_the_cost_of_running_free(
+    channel: Path, period_ms: float, stalls: Sequence[int]
+) -> None:
+    publish(channel, pack_timing(Timing(2)))
+    hosts = Host(), Host()
+    began_ms = hosts[0].now_ms
+    for number in range(1500):
+        if number == 8:
+            publish(channel, pack_timing(Timing(3, period_ms, 20, 15, 100, 40)))
+        hosts[0].now_ms += (number in stalls) * 20_000 / len(stalls)
+        for host in hosts:
+            host.now_ms += 60
+            host.gate.begin_burst()
+        ended_ms = max(host.now_ms for host in hosts) + 40
+        for host in hosts:
+            host.now_ms = ended_ms
+            host.gate.end_burst()
+    assert 1 - (1500 * 100 + 20_000) / (ended_ms - began_ms) < 0.05
 
 
 def test_it_bears_more_only_while_running_free_is_seen_to_cost_more(channel: Path) -> None:

@@ -30,6 +30,7 @@ MOST_COST_OVER_FREE = 0.02  # less, since the cost of running free is known only
 OVERDRAFT_PERIODS, MOST_CREDIT_PERIODS = 3.0, 6.0
 SHORTEST_SPELL_TURNS, LONGEST_SPELL_TURNS, SPELL_GROWTH = 16, 1024, 8
 FREE_LOOPS_REMEMBERED = 48
+STALL = 2.0  # a loop that is this many times as long as those around it
 FORGET_EVERY_TURNS = 2048  # what running free cost; the neighbours may have gone quiet since
 
 
@@ -47,6 +48,7 @@ class Pacing:
     free_ms: float = 0.0  # the mean of the latest free loops
     free_compute_ms: float = 0.0
     free_loops: int = 0
+    last_free_ms: float = 0.0
     credit_periods: float = 0.0
     spell_turns: int = 0  # the length of the latest free spell; 0 once timing has paid again
     free_until_ms: float = 0.0
@@ -112,11 +114,24 @@ def count_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) 
         begin_free_spell(job, ended_ms)
 
 
-def count_free_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) -> None:
-    stall_ms = max(0.0, compute_ms - 2 * (job.loop_ms or job.free_ms or took_ms))
+def learn_free_loop(job: Pacing, took_ms: float, compute_ms: float) -> None:
+    """A stall, such as a checkpoint, is no cost of running free, and must not excuse a plan.
+
+    One host sees it as compute and the others as a burst, so it is told by the whole loop's length.
+    """
+    before_ms, job.last_free_ms = job.last_free_ms, took_ms
+    if took_ms > STALL * max(before_ms, job.loop_ms):
+        return
+    if job.free_ms > STALL * max(before_ms, took_ms):  # it began with stalls, as in a warm-up
+        job.free_loops = 0
+    took_ms = min(took_ms, STALL * (max(job.free_ms, job.loop_ms) or took_ms))
     job.free_loops = min(job.free_loops + 1, FREE_LOOPS_REMEMBERED)
-    job.free_ms += (took_ms - stall_ms - job.free_ms) / job.free_loops
-    job.free_compute_ms += (compute_ms - stall_ms - job.free_compute_ms) / job.free_loops
+    job.free_ms += (took_ms - job.free_ms) / job.free_loops
+    job.free_compute_ms += (min(compute_ms, took_ms) - job.free_compute_ms) / job.free_loops
+
+
+def count_free_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) -> None:
+    learn_free_loop(job, took_ms, compute_ms)
     if not 0 < job.free_until_ms - ended_ms < 2 * LONGEST_SPELL_TURNS * job.period_ms:
         job.free_until_ms = 0.0
 
