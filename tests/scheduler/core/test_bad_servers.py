@@ -84,6 +84,15 @@ def test_a_user_whose_jobs_crash_everywhere_sets_nothing_aside(site: Driver) -> 
     assert not set_aside(site)
 
 
+def test_one_user_cannot_keep_a_server_aside_on_the_strength_of_anothers_one_crash(
+    site: Driver,
+) -> None:
+    for user in "alice", "mallory", "mallory":
+        run_one(site, user)
+    site.wait(600)
+    assert run_one(site, "mallory") == 0 and not set_aside(site)
+
+
 def test_a_success_clears_a_server(site: Driver) -> None:
     for user in "alice", "bob", "carol":
         assert run_one(site, user) == run_one(site, "dave", bad=range(0)) == 0

@@ -8,6 +8,8 @@ little when it is wrong, ends by itself, and lasts longer only if the failures g
 - After three failures of at least two users, the server is *set aside*, and takes nobody's jobs.
   A user's failures count only for the server on which they failed last, and not at all while their
   jobs fail elsewhere too. Few servers are set aside at once, in case what broke is common to all.
+- One more failure sets it aside again, for longer, unless the one before was the same user's.
+  Otherwise one user could keep it out of service.
 
 Only failures in a row count: any attempt that succeeds there, or lasts, clears the server.
 """
@@ -43,7 +45,8 @@ def blame(state: State, job: Job, number: int) -> None:
     account = state.ledger.accounts[job.user]
     account.failing_on = (*(other for other in account.failing_on if other != number), number)[-2:]
     state.put_server(number, replace(server, failures=(*recent.values(), own)[-USERS_KEPT:]))
-    _consider_setting_aside(state, number)
+    if not (server.times_set_aside and server.failures[-1].user == job.user):
+        _consider_setting_aside(state, number)
 
 
 def _consider_setting_aside(state: State, number: int) -> None:
@@ -89,7 +92,7 @@ def avoided_until_s(state: State, user: str, number: int) -> float:
 
 
 def try_again(state: State) -> None:
-    """Gives jobs to the servers whose time is up. One more failure sets them aside for longer."""
+    """Gives jobs to the servers whose time is up. Their failures are not forgotten."""
     for number in sorted(state.set_aside):
         if (server := state.servers[number]).set_aside_until_s <= state.ledger.uptime_s:
             state.put_server(number, replace(server, set_aside="", set_aside_until_s=0.0))
