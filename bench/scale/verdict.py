@@ -70,12 +70,22 @@ def _expiries_s(
         return {}
     user_of = {c.answer.job: c.user for c in made if isinstance(c.answer, api.Acknowledgement)}
     by_user = grouped(jobs, user_of.get).values()
-    full_s, share = ended_s[jobs[REMEMBERED_JOBS]], REMEMBERED_JOBS // len(by_user)
+    full_s, share = ended_s[jobs[REMEMBERED_JOBS]], _share(sorted(map(len, by_user)))
     return {
         job: max(full_s, ended_s[later])
         for own in by_user
         for job, later in zip(own, own[share:], strict=False)
     }
+
+
+def _share(counts: list[int]) -> int:
+    """The jobs that the busiest users keep, since what the others leave unused is theirs."""
+    room = REMEMBERED_JOBS
+    for served, count in enumerate(counts):
+        if count > (share := room // (len(counts) - served)):
+            return share
+        room -= count
+    return REMEMBERED_JOBS
 
 
 async def _last_look(rig: Rig, user: str) -> AsyncIterator[checked.Call]:

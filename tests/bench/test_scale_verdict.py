@@ -66,6 +66,13 @@ def test_a_finished_job_may_be_forgotten_only_once_the_history_is_full(
     assert lost_after(9, user="mallory")
 
 
+def test_a_busy_user_keeps_the_history_that_the_others_leave_unused(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(verdict, "REMEMBERED_JOBS", 100)
+    assert verdict._share([1, 9, 50, 500]) == 45
+
+
 @pytest.mark.parametrize(
     ("promise", "then"),
     [

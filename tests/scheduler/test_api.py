@@ -183,6 +183,18 @@ def test_an_operator_changes_the_site_without_a_restart(served: Served) -> None:
     assert admin.status(job).state == "failed"
 
 
+def test_a_fence_is_refused_outright_if_the_agent_answers(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(timeouts, "PROBE_S", 1e6)
+    agent, path = served.agent(0, replica=1), routes.FENCE.path.format(server=0)
+    with ThreadPoolExecutor() as pool:
+        for replica in range(2):
+            answer = pool.submit(request, served.http(ADMIN, replica), "POST", path)
+            agent.send(LogChunk(agent.expect(ReadLog).request, 0, b"", 0, missing=True))
+            assert answer.result()[0] == 409
+
+
 def test_a_server_is_not_fenced_for_being_slow_to_answer(served: Served) -> None:
     agent, path = served.agent(0, replica=1), routes.FENCE.path.format(server=0)
     assert [request(served.http(ADMIN, n), "POST", path)[0] for n in range(2)] == [429, 429]
