@@ -90,12 +90,9 @@ def fencing(folder: Path, seed: int) -> dict[str, object]:
 def bad_server(folder: Path, _: int) -> dict[str, object]:
     with ThreadPoolExecutor(len(STREAMS)) as threads:
         counts = list(threads.map(lambda name: jobs_lost(folder / name, *STREAMS[name]), STREAMS))
-    by_stream = dict(zip(STREAMS, counts, strict=True))
-    small = by_stream.pop("bursts_of_small_jobs")
     return {
-        "jobs_lost_to_bad_server": max(by_stream.values()),
-        "jobs_lost_by_stream": by_stream,
-        "small_jobs_lost_to_bad_server": small,
+        "jobs_lost_to_bad_server": max(counts),
+        "jobs_lost_by_stream": dict(zip(STREAMS, counts, strict=True)),
     }
 
 

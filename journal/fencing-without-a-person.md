@@ -60,12 +60,13 @@ met Debian's `fence_dummy` and the lab's own, and no real switch.
 | the same without, nine deaths | | 39.3 to 40.6 |
 | `hang_s` | 90 | 70.3, 72.2, 72.2 |
 | `wrong_fences`, in 28 faults and 10 power-offs a run | 0 | 0, 0, 0 |
-| `jobs_lost_to_bad_server` | 3 | **177**, 3, 3 |
-| `small_jobs_lost_to_bad_server` | | **9, 9, 7** |
+| `jobs_lost_to_bad_server` | 3 | **177, 9, 7** |
+| the same, of jobs that take a whole server | | **177**, 3, 3 |
+| the same, of small jobs | | **9, 9, 7** |
 
 The 177 were one user's, under the earlier planner, which ignored the servers that a job should avoid.
-The last two rows were first one figure, which missed its target. Small jobs that are placed together
-are all lost before any failure is known, so they are now shown apart.
+Small jobs that are placed together are all lost before any failure is known. For a while they had a key
+of their own, with no target. That hid a miss, so they count again.
 
 To see that the schedules can fail, five safeguards were taken out in one run: the hold of an open order,
 the fence's test of incarnation and silence, the rule for racks, the second half of the wait, and the
