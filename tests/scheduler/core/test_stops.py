@@ -131,6 +131,14 @@ def test_room_is_kept_for_the_next_planner_until_the_job_starts(site: Driver) ->
     assert not list(briefing(site.state))[1:]
 
 
+def test_room_that_a_refused_stop_will_never_empty_is_given_up(site: Driver) -> None:
+    young, urgent = site.run(STOPPABLE, 0, 1), site.submit(JobSpec(("x",), 32))
+    site.decide(RoomKept(urgent, (0, 1, 2, 3)))
+    site.decide(Stop(young, "priority", urgent))
+    assert RoomKept(urgent, ()) in site.state.changes.facts
+    assert not any(isinstance(fact, RoomKept) for fact in briefing(site.state))
+
+
 def test_an_operator_moves_only_stoppable_jobs_and_only_off_a_drained_server(site: Driver) -> None:
     moving, staying = (site.submit(JobSpec(("x",), stoppable=flag)) for flag in (True, False))
     site.place(moving, 0, slots=(0,))

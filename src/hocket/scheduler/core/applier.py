@@ -116,9 +116,17 @@ def _start(state: State, job: Job, start: Start) -> None:
 def _stop(state: State, job: Job, stop: Stop) -> None:
     if reason := _objection_to_stop(state, job):
         _hand_back(state, job, f"it may not be stopped: {reason}")
+        _give_up_room(state, stop.for_job)
     else:
         other = f"job {stop.for_job}" if stop.for_job else "another job"
         lifecycle.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
+
+
+def _give_up_room(state: State, name: str | None) -> None:
+    """Or else its idle servers would be kept for a job that cannot have the rest."""
+    if name and (job := state.jobs.get(name)) and job.room:
+        state.put_job(replace(job, room=()))
+        state.changes.facts.append(RoomKept(name, ()))
 
 
 def _objection_to_stop(state: State, job: Job) -> str | None:
