@@ -46,3 +46,52 @@ file broke neither the protocol nor the planner, in 3,000 random runs.
 | the slowest rank | Was weaker: of two ranks the slow one was also the last. It is the middle of three again. |
 | the guard, with 20 jobs | As strict: the guard is defined for classes of 20, and a new test holds that edge. |
 | documents may name `--no-...` | As strict: only those that a command really has. |
+
+## Stops, restarts, bad servers and the gate
+
+Reviewed against P1 to P13, and the promise that no plan costs a job over 5 points: all that changed
+since 140f085 in the scheduler's core, its conversation with the planner, telemetry and the gate.
+`take_turns`, the call that says when to save, hung jobs and recipes were read, and not attacked.
+
+**1 bug that breaks a promise.** It is fixed, and has a test that failed before.
+
+1. A plan could cost a job 42 points. While one host writes a checkpoint, the others wait inside their
+   burst, and their gates took that for the cost of running free. They then accepted a period of twice
+   the loop, and their holds taught the first host the same. Only stalls in compute had been left out,
+   and the budget's tests had one host. A stall is now told by the length of the whole loop, which
+   all hosts see alike.
+
+**7 other bugs.** The last five are the planner's, and were open when this was written.
+
+1. Fixed: after another user's single crash on a server, one user could set it aside again and again,
+   for up to a day at a time.
+2. Fixed: when the applier refused a stop, the room stayed kept, and its servers idle, for 30 minutes.
+3. After a refused stop the planner takes the job for ended, and crashes when it does end.
+4. Every failure and cancellation is learned as a save, so stops look cheaper than they are.
+5. A start that is handed back is learned as a run of one second.
+6. The room for a job that is itself being moved is logged only once the job has left, so a change
+   of leader while it saves loses the room. This was found by reading.
+7. `why` tells a small job that the free accelerators are in pieces that it cannot use, when they are
+   kept as room for another job.
+
+The core and the real planner were also driven together with random stops, cancellations, drains,
+crashes and changes of leader. That found the second and third bugs. With those mended, the planner
+and the log agreed after every step of 268 runs with 3,591 stops, and every job ended.
+
+In the lab the planner stopped jobs for a higher priority, and to make room. The room outlived a
+change of leader in both. The `sleep` of issue 12 no longer slows its neighbour: 38 steps in 15 s
+alone, and 37 beside it.
+
+`jobs_lost_to_bad_server` counts small jobs again, and so **misses its target**. To meet it, a server
+would have to start three jobs at a time and make the others wait. That delays every burst, and helps
+only against jobs that fail within the wait, as the benchmark's do and real ones seldom would.
+
+**Tests that had been replaced.**
+
+| test | verdict |
+| --- | --- |
+| the planted bug `no-probe` | As strict for the checker. But nothing failed any more if only the probe was removed, so that now has a test of its own. |
+| a fence through either replica; fences after a silence | Stricter: no replica may fence a connected server. |
+| the scale run's rule for forgotten jobs | Was weaker: of 500 uneven users, the busiest had to keep only 154 jobs. It now must also keep what the others leave unused. |
+| `drained` read from its own field | As strict. |
+| three tests that use tenants which exist | As strict: each still fails for the reason that it did. |
