@@ -13,13 +13,14 @@ from hocket.model.job import Outflows, Profile, Report, Request, SeenPattern, Se
 from hocket.model.planning import RecipeLearned, Source
 from hocket.planner.compiled import Floats
 from hocket.planner.estimation.profiles import LEAST_JITTER, Learner, usual_profile
-from hocket.planner.estimation.recipes import REMEMBERED, Recipes, code_of
+from hocket.planner.estimation.recipes import Recipes, code_of
 from hocket.planner.estimation.run_times import RunTimes, expected_left_s
 from hocket.planner.network.features import RING, Features
 from hocket.planner.timing.payoff import Payoff
 
 FIRST_SAVE_S, FIRST_LOAD_S = 60.0, 180.0
 CAUTIOUS = 0.75  # a job that was never seen is taken to send faster than this share of jobs
+SATURATED = 0.85
 RECENT = 200  # observations that make the site's usual value
 
 
@@ -100,7 +101,9 @@ class Estimator:
         return self._measured(request).payoff
 
     def samples_s(self, request: Request) -> Floats:
-        return self.run_times.samples_s(request, request.owner, self.recipes.of(request).runs)
+        return self.run_times.samples_s(
+            request, self.recipes.habit_of(request).runs, self.recipes.of(request).runs
+        )
 
     def stop_s(self, request: Request) -> float:
         """How long a job takes to save a checkpoint and load it again."""
@@ -131,12 +134,24 @@ class Estimator:
             self._measured(request).profile = profile
 
     def learn_profile(
-        self, request: Request, report: Report, known: Profile | None, hindrance: float
+        self,
+        request: Request,
+        report: Report,
+        known: Profile | None,
+        hindrance: float,
+        most_gbps: float,
     ) -> Profile | None:
-        """A new profile, if the known one is now shown to be wrong."""
+        """A new profile, if the known one is now shown to be wrong.
+
+        `most_gbps` is the most that the job's links let each server send. One that reaches it
+        would probably send faster elsewhere, so it is given the rate that was expected of it.
+        """
         measured = self._measured(request)
         if profile := measured.learner.learn(report, known, hindrance):
-            if measured.profile is None and self.recipes.of(request).profile is None:
+            expected = self.profile(request)[0]
+            if profile.gbps > SATURATED * most_gbps:
+                profile = _at_rate(profile, max(profile.gbps, expected.gbps))
+            elif measured.profile is None and self.recipes.of(request).profile is None:
                 self._profiles.append(profile)
             measured.profile = profile
             self.recipes.add_profile(request, profile)
@@ -157,7 +172,7 @@ class Estimator:
     def learn_run(self, request: Request, run_s: float) -> None:
         run = SeenRun(max(1.0, run_s), request.time_limit_s)
         self.run_times.add(request.owner, run)
-        self.recipes.update(request, runs=(*self.recipes.of(request).runs, run)[-REMEMBERED:])
+        self.recipes.add_run(request, run)
 
     def learn_save(self, request: Request, save_s: float) -> None:
         """The job has left its servers, and will run again."""
@@ -179,3 +194,12 @@ class Estimator:
         if request.name not in self._jobs:
             self._jobs[request.name] = Measured(Learner(self._usual.gbps))
         return self._jobs[request.name]
+
+
+def _at_rate(profile: Profile, gbps: float) -> Profile:
+    """The same bytes, sent at another rate."""
+    burst_ms = profile.burst_ms * profile.gbps / gbps
+    loop_ms = profile.compute_ms + burst_ms
+    return Profile(
+        loop_ms, burst_ms / loop_ms, gbps, profile.jitter * profile.iteration_ms / loop_ms
+    )

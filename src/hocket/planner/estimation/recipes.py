@@ -12,7 +12,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from hocket.model.job import Pattern, Profile, RecipeStats, Request, SeenPattern
+from hocket.model.job import Pattern, Profile, RecipeStats, Request, SeenPattern, SeenRun
 from hocket.model.planning import RecipeLearned
 from hocket.planner.network.features import ALL_TO_ALL, RING
 
@@ -60,6 +60,9 @@ class Recipes:
     def of(self, request: Request) -> RecipeStats:
         return self._get(request.owner, request.recipe)
 
+    def habit_of(self, request: Request) -> RecipeStats:
+        return self._get(request.owner, _habit(request))
+
     def recall(self, user: str, recipe: str, stats: RecipeStats) -> None:
         """Take over what an earlier planner learned."""
         for size, seen in {_size(seen.servers): seen for seen in stats.patterns}.items():
@@ -72,6 +75,11 @@ class Recipes:
     def add_profile(self, request: Request, profile: Profile) -> None:
         for recipe in (request.recipe, _habit(request)):
             self._update(request.owner, recipe, profile=profile)
+
+    def add_run(self, request: Request, run: SeenRun) -> None:
+        for recipe in (request.recipe, _habit(request)):
+            earlier = self._get(request.owner, recipe).runs
+            self._update(request.owner, recipe, runs=(*earlier, run)[-REMEMBERED:])
 
     def add_pattern(self, request: Request, seen: SeenPattern) -> None:
         pattern = code_of(seen.pattern, seen.stages)

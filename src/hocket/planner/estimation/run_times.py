@@ -59,11 +59,14 @@ class RunTimes:
             self._power = float(np.clip((together + 0.01) / (spread + 0.01), 0, 1))
             self._site_shares = np.quantile(run_s / limit_s**self._power, _QUANTILES)
 
-    def samples_s(self, request: Request, user: str, recipe_runs: Sequence[SeenRun]) -> Floats:
-        """Times, in ascending order, that the whole job may well run for."""
+    def samples_s(self, request: Request, *histories: Sequence[SeenRun]) -> Floats:
+        """Times, in ascending order, that the whole job may well run for.
+
+        Each history is of jobs more like it than the one before.
+        """
         limit_s = request.time_limit_s
         samples_s = self._site_shares * limit_s**self._power if limit_s else self._site_s
-        for runs in (self._users.get(user, ()), recipe_runs):
+        for runs in (self._users.get(request.owner, ()), *histories):
             if limit_s:
                 own_s = [
                     run.run_s * (limit_s / run.time_limit_s) ** self._power
@@ -118,6 +121,11 @@ class Departures:
         began_s = self._began_s[self._is_first]
         ages_s: Floats = np.maximum(0.0, now_s - began_s)
         return ages_s
+
+    def limits_left_s(self, now_s: float) -> Floats:
+        """By server, until time limits will have emptied it."""
+        left_s: Floats = np.maximum(0.0, self._limit_ends_s.max(axis=1) - now_s)
+        return left_s
 
     def _update(self, servers: Ints, now_s: float) -> None:
         _find_left(self._samples_s, self._began_s, self._limit_ends_s, servers, now_s, self.left_s)

@@ -206,6 +206,13 @@ class Network:
         )
         return node.burst_ms / sender.job.burst_ms * (1 + collisions)
 
+    def most_gbps(self, name: str) -> float:
+        """The fastest that a job's servers could send if it had its links to itself."""
+        sender = self.senders.get(name)
+        if sender is None or not sender.paths.known or not sender.paths.route.sent.any():
+            return np.inf
+        return sender.job.gbps / float(sender.paths.route.sent.max())
+
     def neighbours(self, sender: Sender) -> dict[int, tuple[str, ...]]:
         """By link, the other jobs on each one that the job shares and that can be overloaded."""
         shared, way, rows = {}, sender.paths.route, self.traffic.row

@@ -43,7 +43,7 @@ from hocket.planner.network.senders import Network
 from hocket.planner.placement.placer import Candidate, Placer
 from hocket.planner.planner import Job, Planner
 from hocket.planner.policies.baselines import BestFit
-from hocket.planner.queueing.fairness import Fairness
+from hocket.planner.queueing.fairness import Fairness, groups_of
 from hocket.planner.queueing.selection import Selector
 from hocket.planner.queueing.shadow import Shadow
 from hocket.planner.queueing.window import Window
@@ -74,7 +74,9 @@ class Phased(Planner):
             slots, window, placer, departures, network.fabric.rack_of
         )
         self._rooms = rooms = Rooms(slots)
-        self._mover = Mover(slots, network, estimator, departures, placer, window, selector, rooms)
+        self._mover = Mover(
+            slots, network, estimator, departures, placer, window, selector, rooms, self._fairness
+        )
         self._replanner = Replanner(network)
         self._relearned: list[str] = []
         self._adopted: set[str] = set()  # whose flows only an earlier planner has seen
@@ -215,7 +217,8 @@ class Phased(Planner):
         if request.name not in self._stopped:  # a failed attempt's time was no wait
             since_s = max(since_s, self._now_s)
         self._stopped.discard(request.name)
-        self._fairness.queued(request, servers, pattern, since_s)
+        self._fairness.queued(request.name, groups_of(servers, pattern), since_s)
+        self._shadow.queued(request, groups_of(servers, pattern), since_s)
 
     def _start(self, request: Request, features: Features, candidate: Candidate) -> Job:
         placement = self.slots.placement(candidate.servers.tolist(), request.accelerators)
@@ -297,7 +300,9 @@ class Phased(Planner):
         hindrance, timeable = self._network.hindrance(name), self._estimator.may_be_timed(request)
         if sender := self._network.senders.get(name):
             self._estimator.payoff(request).observe(fact.report, sender.node)
-        if profile := self._estimator.learn_profile(request, fact.report, job.profile, hindrance):
+        if profile := self._estimator.learn_profile(
+            request, fact.report, job.profile, hindrance, self._network.most_gbps(name)
+        ):
             job.profile = profile
             self._relearned.append(name)
         if profile or timeable != self._estimator.may_be_timed(request):

@@ -1,13 +1,16 @@
-"""When a job has been overtaken enough. It is then *due*, and servers are gathered for it.
+"""When a job has been overtaken enough. It is then *due*, and servers are kept for it.
 
 No group of jobs, by size or by pattern, should wait much longer than under a conventional
-scheduler, which the shadow stands for. Two rules see to that:
+scheduler, which the shadow stands for. A job's *urgency* says how far it is from breaking either
+of two rules, and it is due from 1 up:
 
 - **The mean.** By Little's law a group's mean wait is in proportion to the length of its queue. So
-  when more of a group are waiting than in the shadow, the oldest of them are due. A group that has
-  lately been ahead may fall behind by as much, and one that has been behind must make it up.
+  when more of a group are waiting than in the shadow, enough of them are due, the least work first.
+  A group that has lately been ahead may fall behind by as much, and one that was behind makes it up.
 - **The tail.** A job is due when it has waited a little longer than it did in the shadow, and than
   any recent job of its groups did.
+
+Urgency is a ratio, so if the shadow is too fast for every group, they all fall behind it alike.
 """
 
 import math
@@ -15,7 +18,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from hocket.model.job import Request
 from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.1  # times the shadow's
@@ -29,8 +31,13 @@ SIZES = (1, 8, 32)  # servers: the largest of each group but the last
 class Ticket:
     groups: tuple[Group, ...]
     since_s: float  # it has waited for as long as if it had come then
-    due_s: float = math.inf  # when it became due
-    late_s: float = math.inf
+    urgency: float = 0.0
+    due_s: float = math.inf  # since when it has been due
+    late_s: float = math.inf  # and since when by the rule for the tail
+
+
+def groups_of(servers: int, pattern: int) -> tuple[Group, ...]:
+    return ("size", sum(servers > most for most in SIZES)), ("pattern", min(pattern, 2))
 
 
 class Fairness:
@@ -41,43 +48,41 @@ class Fairness:
         self._ahead: dict[Group, float] = defaultdict(float)  # jobs, on average, lately
         self._now_s = -math.inf
 
-    def queued(self, request: Request, servers: int, pattern: int, since_s: float) -> None:
-        groups = ("size", sum(servers > most for most in SIZES)), ("pattern", min(pattern, 2))
-        self.left(request.name)
-        self.tickets[request.name] = Ticket(groups, since_s)
+    def queued(self, name: str, groups: tuple[Group, ...], since_s: float) -> None:
+        self.left(name)
+        self.tickets[name] = Ticket(groups, since_s)
         self._waiting.update(groups)
-        self._shadow.queued(request, groups, since_s)
 
     def left(self, name: str) -> None:
         if ticket := self.tickets.pop(name, None):
             self._waiting.subtract(ticket.groups)
 
     def advance(self, now_s: float) -> None:
-        """Call this before the queues change, here or in the shadow."""
-        weight = -math.expm1(-max(0.0, now_s - self._now_s) / MEMORY_S)
         if math.isfinite(self._now_s):
+            weight = -math.expm1(-max(0.0, now_s - self._now_s) / MEMORY_S)
             for group, waiting in self._waiting.items():
                 ahead = MEAN * self._shadow.waiting[group] - waiting
                 self._ahead[group] += weight * (ahead - self._ahead[group])
         self._now_s = now_s
 
-    def mark_due(self, names: Iterable[str], now_s: float) -> None:
-        """Among these waiting jobs."""
-        shadow = self._shadow
-        excess = {
-            group: waiting - MEAN * shadow.waiting[group] - self._ahead[group]
-            for group, waiting in self._waiting.items()
-        }
-        longest_s = {group: shadow.longest_wait_s(group) for group in excess}
-        for name in sorted(names, key=lambda name: self.tickets[name].since_s):
-            ticket = self.tickets[name]
-            waited_s = now_s - ticket.since_s
-            usual_s = min(longest_s[group] for group in ticket.groups)
-            late = waited_s >= TAIL * max(shadow.wait_s(name), usual_s) + TAIL_GRACE_S
-            if late:
-                ticket.late_s = min(ticket.late_s, now_s)
-            if late or (waited_s >= GRACE_S and any(excess[g] > 0 for g in ticket.groups)):
-                ticket.due_s = min(ticket.due_s, now_s)
-            if ticket.due_s <= now_s:
-                for group in ticket.groups:
-                    excess[group] -= 1
+    def slack(self, group: Group) -> float:
+        """How many more of a group may wait."""
+        return MEAN * self._shadow.waiting[group] + self._ahead[group] - self._waiting[group]
+
+    def review(self, tickets: Iterable[tuple[str, Ticket]]) -> None:
+        """Work out the urgency of these waiting jobs, which come with the least work first."""
+        shadow, now_s = self._shadow, self._now_s
+        waiting = {group: float(count) for group, count in self._waiting.items()}
+        allowed = {group: count + self.slack(group) for group, count in waiting.items()}
+        longest_s = {group: shadow.longest_wait_s(group) for group in waiting}
+        for name, ticket in tickets:
+            waited_s, groups = now_s - ticket.since_s, ticket.groups
+            usual_s = min(longest_s[group] for group in groups)
+            tail = waited_s / (TAIL * max(shadow.wait_s(name), usual_s) + TAIL_GRACE_S)
+            mean = max((waiting[group] + 1) / (max(0.0, allowed[group]) + 1) for group in groups)
+            ticket.urgency = max(tail, mean if waited_s >= GRACE_S else 0.0)
+            ticket.late_s = min(ticket.late_s, now_s) if tail > 1 else math.inf
+            ticket.due_s = min(ticket.due_s, now_s) if ticket.urgency > 1 else math.inf
+            if ticket.urgency > 1:
+                for group in groups:
+                    waiting[group] -= 1

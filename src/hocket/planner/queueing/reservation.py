@@ -9,12 +9,15 @@ import math
 
 import numpy as np
 
-from hocket.planner.compiled import Floats, Ints
+from hocket.planner.compiled import Ints
+from hocket.planner.estimation.run_times import Departures
 from hocket.planner.placement.placer import Placer
 from hocket.planner.queueing.window import Entry, Window
 from hocket.planner.slots import Slots
 
 SPARE = 1
+EASY = 1
+LENT = 1
 BORROW = 1.0
 
 
@@ -26,7 +29,7 @@ class Reservation:
         window: Window,
         placer: Placer,
         slots: Slots,
-        left_s: Floats,
+        departures: Departures,
     ) -> None:
         """The job accepts pieces that cost `tolerance` more, for each server, than ideal ones."""
         self.entry, self._window, self._width = entry, window, slots.width
@@ -34,11 +37,17 @@ class Reservation:
         self.kept = _worth_keeping(entry, tolerance, idle, window, placer)  # by rack
         self.closed: set[int] = set()  # servers that it waits for, which nobody else may join
         self.ready_s = 0.0  # how long that is expected to take
+        self.sure_s = 0.0
         room = slots.most_connected(idle)
         if (missing := entry.servers - room) <= 0:
             return
-        left_s = left_s.copy()
-        left_s[list(entry.lent)] = 0
+        left_s = departures.left_s.copy()
+        limits_s = np.where(slots.held, departures.limits_left_s(window.now_s), math.inf)
+        limits_s[list(entry.lent)] *= 0 if False else 1
+        self.sure_s = float(np.partition(limits_s, missing - 1)[missing - 1]) if EASY else 0.0
+        if math.isinf(self.sure_s):
+            self.sure_s = 0.0
+        left_s[list(entry.lent) if LENT else []] = 0
         left_s[~slots.held | (slots.is_cut_off() & (entry.servers > 1))] = math.inf
         left_s[[*window.avoided(entry), *slots.kept]] = math.inf
         ready_s = float(np.partition(left_s, missing - 1)[missing - 1])
@@ -48,6 +57,8 @@ class Reservation:
                 self._give_up(int(self.kept.sum()) + len(self.closed) - entry.servers)
 
     def lends_to(self, borrower: Entry) -> bool:
+        if (borrower.request.time_limit_s or math.inf) <= self.sure_s:
+            return True
         if self.ready_s == 0:
             return False
         if (borrower.request.time_limit_s or math.inf) <= self.ready_s:

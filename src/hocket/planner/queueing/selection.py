@@ -31,6 +31,7 @@ TOLERANCE = 0.01  # a loss, as a share of the job's time, that is never worth wa
 SLIGHT_LOSS = 0.03  # the same, when there is room for every waiting job
 OVERDUE, LATE, KEEP, CREDIT = 0.03, 0.5, 0.3, 0.5
 
+HOLD, SIZE = 1.25, 0.05
 EFFORT = 6000  # pieces priced for one start
 IN_FULL = 3  # jobs of one size whose placements are worked out in full
 
@@ -53,12 +54,15 @@ class Selector:
         self.reservation: Reservation | None = None  # as of the last `next`
         self._idle_since_s = np.zeros(len(slots.idle))  # by rack, the mean of its idle servers
         self._effort = 0
+        self._holder: Entry | None = None
 
     def freed(self, servers: list[int], at_s: float) -> None:
         self._freed_s[servers] = at_s
         self._frees += 1
 
     def next(self) -> Choice | None:
+        if self.reservation:
+            self._holder = self.reservation.entry
         self.reservation, self._effort = None, 0
         entries, slots = self._window.entries, self._slots
         if not entries:
@@ -70,12 +74,14 @@ class Selector:
             return choice
         levels = [list(level) for _, level in groupby(entries, lambda e: e.request.priority)]
         for level in levels:
-            due = [entry for entry in level if entry.is_due]
-            for entry in sorted(due, key=lambda e: (e.ticket.late_s, e.ticket.due_s)):
+            due = [entry for entry in level if self._is_due(entry)]
+            for entry in sorted(due, key=self._most_urgent_first):
                 if choice := self._best([entry]):
                     return choice
                 self.reservation = self.reservation or self._reserve(entry, everything=False)
-            others = sorted((entry for entry in level if not entry.is_due), key=_largest_first)
+            others = sorted(
+                (entry for entry in level if not self._is_due(entry)), key=_largest_first
+            )
             for _, equals in groupby(others, _largest_first):
                 if choice := self._best(list(equals)):
                     return choice
@@ -97,6 +103,14 @@ class Selector:
         now_s, ticket = self._window.now_s, entry.ticket
         return OVERDUE * max(0.0, now_s - ticket.due_s) + LATE * max(0.0, now_s - ticket.late_s)
 
+    def _is_due(self, entry: Entry) -> bool:
+        return entry.ticket.urgency * (HOLD if entry is self._holder else 1) > 1
+
+    def _most_urgent_first(self, entry: Entry) -> float:
+        """A large hole does not last, and servers that were kept should not have waited in vain."""
+        held = HOLD if entry is self._holder else 1
+        return -entry.ticket.urgency * held * math.pow(entry.servers, SIZE)
+
     def _since(self, entry: Entry, freed_s: Floats) -> Floats:
         since_s: Floats = np.maximum(0.0, self._window.now_s - np.maximum(freed_s, entry.seen_s))
         return CREDIT * since_s
@@ -107,8 +121,7 @@ class Selector:
         entry.reserving_since_s = min(entry.reserving_since_s, window.now_s)
         waited_s = self.overdue_s(entry) + KEEP * (window.now_s - entry.reserving_since_s)
         tolerance = math.inf if everything else TOLERANCE + waited_s / window.features(entry).run_s
-        left_s = self._departures.left_s
-        return Reservation(entry, tolerance, window, self._placer, self._slots, left_s)
+        return Reservation(entry, tolerance, window, self._placer, self._slots, self._departures)
 
     def _best(self, equals: list[Entry]) -> Choice | None:
         """Of jobs of one size, the one that suits the holes best, if any may start."""

@@ -27,6 +27,7 @@ from hocket.planner.network.senders import Network
 from hocket.planner.planner import Planner
 
 MOST_BEHIND = 20_000  # jobs that have really ended and that the shadow still has to run
+REPAY_S = 6 * 3600.0
 RECENT = 50  # waits remembered for each group
 
 Group = tuple[str, int]  # jobs of about one size, or those expected to have one pattern
@@ -44,6 +45,10 @@ class _Life:
     ended: bool = False  # really
     start_s: float | None = None  # in the shadow
     stretch: float = 1.0
+    begun_s: float = 0.0  # on the shadow's own clock
+    charged_s: float | None = (
+        None  # the run time that the shadow has borne, once it has ended there
+    )
 
 
 class Shadow:
@@ -58,6 +63,9 @@ class Shadow:
         self._waits_s: dict[Group, deque[float]] = defaultdict(lambda: deque(maxlen=RECENT))
         self.waiting: Counter[Group] = Counter()
         self._undecided = False
+        self._now_s = -math.inf
+        self._clock_s = 0.0  # by which jobs progress
+        self._debt_s = 0.0  # accelerator-seconds
 
     def tell(self, fact: Fact) -> None:
         """Of a change to the site."""
@@ -78,7 +86,8 @@ class Shadow:
         self._end(request.name)
         life = _Life(request, (), started_s, running_since_s=started_s, start_s=started_s)
         self._lives[request.name] = life
-        heapq.heappush(self._ends, (started_s, request.name))
+        life.begun_s = math.nan
+        heapq.heappush(self._ends, (self._clock_s, request.name))
         self.tell(fact)
 
     def started(self, name: str, at_s: float) -> None:
@@ -93,12 +102,14 @@ class Shadow:
         if (life := self._lives.get(name)) is None or life.ended:
             return
         life.ended = True
-        if life.ran_s == 0 or not (name in self._planner.running or self._planner.queue.get(name)):
+        if life.charged_s is not None:
+            self._charge(life, life.ran_s)
+        if life.ran_s == 0 or life.charged_s is not None:
             self._end(name)
             return
         if life.start_s is None and life.request.accelerators > self._planner.slots.width:
             life.job = self._estimator.features(life.request)
-        heapq.heappush(self._ends, (at_s, name))
+        heapq.heappush(self._ends, (self._clock_s, name))
         self._behind.append(life)
         if len(self._behind) > MOST_BEHIND:
             oldest = self._behind.popleft()
@@ -114,10 +125,11 @@ class Shadow:
         return max(self._waits_s[group], default=0.0)
 
     def advance(self, now_s: float) -> None:
-        while self._ends and self._ends[0][0] <= now_s:
+        self._tick(now_s)
+        while self._ends and self._ends[0][0] <= self._clock_s:
             _, name = heapq.heappop(self._ends)
-            if name in self._planner.running:
-                self._review(self._lives[name], now_s)
+            if (life := self._lives.get(name)) and life.start_s is not None:
+                self._review(life, now_s)
         if self._undecided:
             decisions = self._planner.decide(now_s)
             self._undecided = self._planner.busy
@@ -130,7 +142,25 @@ class Shadow:
         for group in life.groups:
             self._waits_s[group].append(now_s - life.queued_s)
         life.start_s, life.stretch = now_s, 1 + self._loss(life, placement)
+        life.begun_s = self._clock_s
         self._review(life, now_s)
+
+    def _tick(self, now_s: float) -> None:
+        """The clock runs slow while there is a debt, and fast while there is a credit."""
+        passed_s = max(0.0, now_s - self._now_s) if math.isfinite(self._now_s) else 0.0
+        self._now_s, slots, capacity = now_s, self._planner.slots, self._cluster.accelerators
+        owed_s = self._debt_s * -math.expm1(-passed_s / REPAY_S) / capacity
+        lag_s = min(max(owed_s, -passed_s), passed_s / 2)
+        self._clock_s += passed_s - lag_s
+        self._debt_s -= lag_s * capacity
+        if not self._planner.queue:  # the work would have been done on idle servers
+            absorbed_s = min(abs(self._debt_s), slots.free_accelerators * passed_s)
+            self._debt_s -= math.copysign(absorbed_s, self._debt_s)
+
+    def _charge(self, life: _Life, run_s: float) -> None:
+        assert life.charged_s is not None
+        self._debt_s += (run_s - life.charged_s) * life.stretch * life.request.accelerators
+        life.charged_s = run_s
 
     def _review(self, life: _Life, now_s: float) -> None:
         """End a job in the shadow, or note when to look at it again."""
@@ -142,17 +172,25 @@ class Shadow:
             if life.samples_s is None:
                 life.samples_s = self._estimator.samples_s(life.request)
             run_s += expected_left_s(life.samples_s, float(run_s))
-        if (end_s := life.start_s + run_s * life.stretch) > now_s:
-            heapq.heappush(self._ends, (end_s, life.request.name))
-        else:
-            self._end(life.request.name)
+        if math.isnan(life.begun_s):  # it was adopted
+            life.begun_s = self._clock_s - (now_s - life.start_s)
+        if life.charged_s is None:
+            if (end_s := life.begun_s + run_s * life.stretch) > self._clock_s:
+                heapq.heappush(self._ends, (end_s, life.request.name))
+                return
+            life.charged_s = (self._clock_s - life.begun_s) / life.stretch
+        self._charge(life, run_s)
+        self._end(life.request.name)
+        if not life.ended:
+            heapq.heappush(self._ends, (self._clock_s + max(600, run_s / 4), life.request.name))
 
     def _end(self, name: str) -> None:
         if (life := self._lives.get(name)) is None:
             return
         if self._planner.queue.get(name):
             self.waiting.subtract(life.groups)
-        self.tell(JobGone(name, 0.0))
+        if self._planner.queue.get(name) or name in self._planner.running:
+            self.tell(JobGone(name, 0.0))
         if name in self._network.senders:
             self._network.remove(name)
         if life.ended:

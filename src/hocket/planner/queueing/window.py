@@ -15,6 +15,7 @@ from hocket.planner.placement.placer import Placer, Shape
 from hocket.planner.queueing.fairness import Fairness, Ticket
 from hocket.planner.slots import Slots
 
+SJF = 1
 SCANNED = 1000  # jobs at the front of the queue
 OF_ONE_SIZE = 32
 FLOOD = 50  # waiting jobs that all have room, and are started in order with little search
@@ -39,7 +40,7 @@ class Entry:
 
     @property
     def is_due(self) -> bool:
-        return self.ticket.due_s < math.inf
+        return self.ticket.urgency > 1
 
 
 class Window:
@@ -66,7 +67,12 @@ class Window:
                 self.entries.append(self._entry(request))
         self.room_for_all = room >= 0
         self.flooded = self.room_for_all and scanned >= (1 if self.flooded else FLOOD)
-        self._fairness.mark_due((entry.request.name for entry in self.entries), now_s)
+        if not self.flooded:
+            least_work_first = sorted(self.entries, key=self._work) if SJF else self.entries
+            self._fairness.review((entry.request.name, entry.ticket) for entry in least_work_first)
+
+    def _work(self, entry: Entry) -> float:
+        return entry.request.accelerators * self.features(entry).run_s
 
     def get(self, name: str) -> Entry | None:
         return self._by_name.get(name)

@@ -24,6 +24,7 @@ from hocket.planner.estimation.run_times import Departures
 from hocket.planner.network.senders import Network, Sender
 from hocket.planner.placement.placer import Placer, Shape
 from hocket.planner.planner import Job
+from hocket.planner.queueing.fairness import Fairness, groups_of
 from hocket.planner.queueing.selection import TOLERANCE, Selector
 from hocket.planner.queueing.window import Entry, Window
 from hocket.planner.slots import Slots
@@ -32,6 +33,7 @@ from hocket.planner.stops.rooms import Rooms
 
 CAUTION = 2.0  # a stop must gain this many times what it costs, since the gain is only expected
 MEND_CAUTION = 1.0
+SLACK = 0.0
 RESERVED = 1.0
 RETRY_S = 120.0  # before a waiting job looks for jobs to stop again
 REVIEW_S = 600.0  # before a running job's placement is looked at again
@@ -50,7 +52,9 @@ class Mover:
         window: Window,
         selector: Selector,
         rooms: Rooms,
+        fairness: Fairness,
     ) -> None:
+        self._fairness = fairness
         self._slots, self._network, self._estimator = slots, network, estimator
         self._departures, self._placer = departures, placer
         self._window, self._selector, self._rooms = window, selector, rooms
@@ -184,12 +188,17 @@ class Mover:
         ]
 
     def _smaller(self, request: Request) -> list[Occupant]:
-        return self._occupants(
-            request,
-            lambda other: (
-                other.accelerators < request.accelerators and other.priority <= request.priority
-            ),
-        )
+        """Of the sizes that can afford to wait again."""
+        servers_for, slack = self._network.cluster.servers_for, self._fairness.slack
+
+        def yields(other: Request) -> bool:
+            return (
+                other.accelerators < request.accelerators
+                and other.priority <= request.priority
+                and slack(groups_of(servers_for(other.accelerators), 0)[0]) >= SLACK
+            )
+
+        return self._occupants(request, yields)
 
     def _occupants(self, claimant: Request, yields: Callable[[Request], bool]) -> list[Occupant]:
         width, occupants = self._slots.width, []
