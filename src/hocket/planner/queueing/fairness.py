@@ -21,6 +21,7 @@ from dataclasses import dataclass
 from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.1  # times the shadow's
+SMALLER = 1.0
 TAIL = 1.1
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 6 * 3600.0  # how long "lately" is
@@ -60,14 +61,20 @@ class Fairness:
     def advance(self, now_s: float) -> None:
         if math.isfinite(self._now_s):
             weight = -math.expm1(-max(0.0, now_s - self._now_s) / MEMORY_S)
-            for group, waiting in self._waiting.items():
-                ahead = MEAN * self._shadow.waiting[group] - waiting
+            for group, waiting in list(self._waiting.items()):
+                ahead = self._share(group) * self._shadow.waiting[group] - waiting
                 self._ahead[group] += weight * (ahead - self._ahead[group])
         self._now_s = now_s
 
     def slack(self, group: Group) -> float:
         """How many more of a group may wait."""
-        return MEAN * self._shadow.waiting[group] + self._ahead[group] - self._waiting[group]
+        return self._share(group) * self._shadow.waiting[group] + self._ahead[group] - self._waiting[group]
+
+    def _share(self, group: Group) -> float:
+        """Smaller jobs cost little to start, so they are given less of the shadow's doubt."""
+        kind, size = group
+        larger = kind == "size" and any(self._waiting[kind, s] for s in range(size + 1, len(SIZES) + 1))
+        return MEAN * SMALLER if larger else MEAN
 
     def review(self, tickets: Iterable[tuple[str, Ticket]]) -> None:
         """Work out the urgency of these waiting jobs, which come with the least work first."""

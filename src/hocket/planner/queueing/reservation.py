@@ -15,10 +15,7 @@ from hocket.planner.placement.placer import Placer
 from hocket.planner.queueing.window import Entry, Window
 from hocket.planner.slots import Slots
 
-SPARE = 1
-EASY = 1
-LENT = 1
-BORROW = 1.0
+BORROW = 0.5
 
 
 class Reservation:
@@ -43,18 +40,15 @@ class Reservation:
             return
         left_s = departures.left_s.copy()
         limits_s = np.where(slots.held, departures.limits_left_s(window.now_s), math.inf)
-        limits_s[list(entry.lent)] *= 0 if False else 1
-        self.sure_s = float(np.partition(limits_s, missing - 1)[missing - 1]) if EASY else 0.0
+        self.sure_s = float(np.partition(limits_s, missing - 1)[missing - 1])
         if math.isinf(self.sure_s):
             self.sure_s = 0.0
-        left_s[list(entry.lent) if LENT else []] = 0
+        left_s[list(entry.lent) if entry.ticket.late_s < math.inf else []] = 0
         left_s[~slots.held | (slots.is_cut_off() & (entry.servers > 1))] = math.inf
         left_s[[*window.avoided(entry), *slots.kept]] = math.inf
         ready_s = float(np.partition(left_s, missing - 1)[missing - 1])
         if math.isfinite(ready_s):
             self.ready_s, self.closed = ready_s, set(np.flatnonzero(left_s <= ready_s).tolist())
-            if SPARE and math.isfinite(tolerance) and window.now_s < entry.ticket.late_s:
-                self._give_up(int(self.kept.sum()) + len(self.closed) - entry.servers)
 
     def lends_to(self, borrower: Entry) -> bool:
         if (borrower.request.time_limit_s or math.inf) <= self.sure_s:
@@ -70,12 +64,6 @@ class Reservation:
         return bool(
             done > BORROW * self.entry.servers * np.maximum(0.0, run_s - self.ready_s).sum()
         )
-
-    def _give_up(self, count: int) -> None:
-        """More servers will be freed than are missing, so the smallest pieces are not needed."""
-        for rack in np.argsort(self.kept, kind="stable")[-np.count_nonzero(self.kept) :].tolist():
-            given = min(max(0, count), int(self.kept[rack]))
-            self.kept[rack], count = self.kept[rack] - given, count - given
 
 
 def _worth_keeping(

@@ -28,6 +28,7 @@ from hocket.planner.planner import Planner
 
 MOST_BEHIND = 20_000  # jobs that have really ended and that the shadow still has to run
 REPAY_S = 6 * 3600.0
+STRETCH = 1.0
 RECENT = 50  # waits remembered for each group
 
 Group = tuple[str, int]  # jobs of about one size, or those expected to have one pattern
@@ -141,7 +142,7 @@ class Shadow:
         self.waiting.subtract(life.groups)
         for group in life.groups:
             self._waits_s[group].append(now_s - life.queued_s)
-        life.start_s, life.stretch = now_s, 1 + self._loss(life, placement)
+        life.start_s, life.stretch = now_s, 1 + STRETCH * self._loss(life, placement)
         life.begun_s = self._clock_s
         self._review(life, now_s)
 

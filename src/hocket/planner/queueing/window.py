@@ -15,9 +15,8 @@ from hocket.planner.placement.placer import Placer, Shape
 from hocket.planner.queueing.fairness import Fairness, Ticket
 from hocket.planner.slots import Slots
 
-SJF = 1
 SCANNED = 1000  # jobs at the front of the queue
-OF_ONE_SIZE = 32
+OF_ONE_SIZE = 100
 FLOOD = 50  # waiting jobs that all have room, and are started in order with little search
 STALE_S = 900.0  # what is believed of a waiting job is worked out again this often
 
@@ -68,11 +67,8 @@ class Window:
         self.room_for_all = room >= 0
         self.flooded = self.room_for_all and scanned >= (1 if self.flooded else FLOOD)
         if not self.flooded:
-            least_work_first = sorted(self.entries, key=self._work) if SJF else self.entries
-            self._fairness.review((entry.request.name, entry.ticket) for entry in least_work_first)
-
-    def _work(self, entry: Entry) -> float:
-        return entry.request.accelerators * self.features(entry).run_s
+            oldest_first = sorted(self.entries, key=lambda entry: entry.ticket.since_s)
+            self._fairness.review((entry.request.name, entry.ticket) for entry in oldest_first)
 
     def get(self, name: str) -> Entry | None:
         return self._by_name.get(name)
