@@ -35,10 +35,6 @@ class Holes(NamedTuple):
     idle: Ints
     size: Ints
     left_s: Floats  # how much longer the rack's jobs are expected to run
-    link_use: Floats  # from 0 to 1
-    share: float
-    stranded: float
-    base: float
     hole_price: float  # of one more partly idle rack
     misalignment: float  # the price of ending e times sooner or later than a whole rack
 
@@ -52,12 +48,6 @@ def piece_costs(
     for hole in range(len(holes.rack)):
         for taken in range(1, min(job.servers, holes.idle[hole]) + 1):
             later[hole, taken] = footprint[taken] + _fragments(job, holes, hole, taken)
-            use, left_s = holes.link_use[hole], holes.left_s[hole]
-            if taken < job.servers:
-                later[hole, taken] -= holes.share * max(0.0, footprint[taken] - holes.base) * use * left_s / math.hypot(left_s, job.run_s)
-                flows, gbps = crossing_flows(job, job.patterns[0], taken)
-                after = min(1.0, use + 2 * flows * gbps / fabric.lane_gbps[holes.rack[hole]].sum())
-                later[hole, taken] += holes.stranded * (holes.idle[hole] - taken) * (after**2 - use**2)
     costs = later.copy()
     for hole, rack in enumerate(holes.rack):
         _add_losses(fabric, traffic, job, rack, 1.0, 1.0, costs[hole, : holes.idle[hole] + 1])
@@ -149,7 +139,6 @@ def _fragments(job: Features, holes: Holes, hole: int, taken: int) -> float:
     size, idle = holes.size[hole], holes.idle[hole]
     cost = _TIE * (1 + (idle - taken) / size)
     cost += holes.hole_price * (int(taken < idle) - int(idle < size))
-    cost -= holes.stranded * taken * holes.link_use[hole] ** 2
     if idle < size:
         later = math.log(job.run_s / holes.left_s[hole])
         apart = taken * (min(abs(later), FAR_APART) - USUALLY_APART)

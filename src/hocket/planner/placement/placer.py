@@ -34,7 +34,8 @@ from hocket.planner.slots import Slots
 LATER = 0.2  # how much a collision that may come later counts, against one that is certain
 PIECE, HOLE, MISALIGNMENT = 1.0, 0.4, 1.25
 
-SHARE, STRANDED, CAP = 0.0, 0.0, 1000.0
+CAP = 3.0
+IDEAL = 0.0
 CANDIDATES = 6
 TIMED_CANDIDATES = 3
 SAMPLED_RACKS = 12  # whose senders stand for a job's future neighbours
@@ -92,13 +93,12 @@ class Placer:
             self._surveyed, rack_of, held = state, self._fabric.rack_of, self._slots.held
             left_s, count = np.maximum(1.0, self._departures.left_s), len(self._left_s)
             self._network.expect(left_s)
-            self._link_use = np.minimum(1.0, self._traffic.peak.mean(axis=1))
             logs = np.bincount(rack_of, np.log(left_s) * held, count)
             self._left_s = np.exp(logs / np.maximum(1, np.bincount(rack_of, held, count)))
         racks = np.flatnonzero(idle)
         sizes, left_s = self._fabric.rack_size[racks], self._left_s[racks]
         prices = HOLE * self._fragment, MISALIGNMENT * self._fragment
-        return Holes(racks, idle[racks], sizes, left_s, self._link_use[racks], SHARE, STRANDED * self._fragment, PIECE * self._fragment, *prices)
+        return Holes(racks, idle[racks], sizes, left_s, *prices)
 
     def shape(self, job: Features) -> Shape:
         """Lay the job's ranks out in the way that is best over the patterns that it may have."""
@@ -126,7 +126,7 @@ class Placer:
     def least_cost(self, shape: Shape, holes: Holes) -> float:
         """A quick bound from below, for a job that fits in no one hole."""
         pieces = np.searchsorted(np.cumsum(-np.sort(-holes.idle)), shape.job.servers) + 1
-        cheapest = (holes.base if SHARE else shape.footprint[1 : shape.job.servers].min()) - holes.hole_price - 2 * holes.stranded
+        cheapest = shape.footprint[1 : shape.job.servers].min() - holes.hole_price
         return float(pieces * cheapest - holes.misalignment)
 
     def piece_costs(self, shape: Shape, holes: Holes) -> tuple[Floats, Floats]:
@@ -189,10 +189,11 @@ class Placer:
         footprint = np.minimum(footprint, CAP * self._fragment)
         footprint[1 : job.servers] += PIECE * self._fragment
         if job.servers <= sizes.max():
-            return Shape(job, footprint, 0.0, 0.0)
+            more = IDEAL * self._fragment * job.servers / sizes.max()
+            return Shape(job, footprint, float(more), float(more / job.servers))
         order = np.lexsort((-self._fabric.lane_gbps.min(axis=1), -sizes))[: np.count_nonzero(sizes)]
         racks = order[: np.searchsorted(np.cumsum(sizes[order]), 4 * job.servers) + 1]
-        holes = Holes(racks, sizes[racks], sizes[racks], np.ones(len(racks)), np.zeros(len(racks)), 0.0, 0.0, 0.0, 0.0, 0.0)
+        holes = Holes(racks, sizes[racks], sizes[racks], np.ones(len(racks)), 0.0, 0.0)
         costs, later = piece_costs(self._fabric, self._no_traffic, job, holes, footprint)
         best, most = (math.inf, 0.0), job.servers
         for _ in range(3):
@@ -204,7 +205,8 @@ class Placer:
             if lost < _NEGLIGIBLE * job.servers:
                 break
             most = max(1, int(pieces.max() * 0.7))
-        return Shape(job, footprint, float(best[0]), float(best[1]))
+        more = IDEAL * self._fragment * job.servers / sizes.max()
+        return Shape(job, footprint, float(best[0] + more), float(best[1] + more / job.servers))
 
     def _footprint(self, job: Features) -> Floats:
         """Later neighbours are taken to be like present ones, and to stay for the job's life."""

@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.1  # times the shadow's
-SMALLER = 1.0
+SMALLER = 0.7
 TAIL = 1.1
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 6 * 3600.0  # how long "lately" is

@@ -32,6 +32,7 @@ SLIGHT_LOSS = 0.03  # the same, when there is room for every waiting job
 OVERDUE, LATE, KEEP, CREDIT = 0.03, 0.5, 0.3, 0.5
 
 HOLD, SIZE = 1.25, 0.05
+LOCAL, LBAR = 0.0, 0.0
 EFFORT = 6000  # pieces priced for one start
 IN_FULL = 3  # jobs of one size whose placements are worked out in full
 
@@ -185,6 +186,10 @@ class Selector:
         if not drafts:
             return None
         entry, draft = min(drafts, key=lambda each: each[1].cost)
+        if LOCAL and entry.servers > 1 and not (window.room_for_all or self._is_due(entry)):
+            idle_s = self.idle_s(entry, draft.racks)[0] * self._slots.idle_counts[draft.racks[0]]
+            if LOCAL * (draft.cost - LBAR * self._placer._fragment) * window.features(entry).run_s > idle_s + 1:
+                return None
         return Choice(entry, self._work_out(entry, window.features(entry), [draft]))
 
     def _across_racks(self, offers: list[tuple[Entry, Holes]]) -> Choice | None:
