@@ -32,7 +32,6 @@ SLIGHT_LOSS = 0.03  # the same, when there is room for every waiting job
 OVERDUE, LATE, KEEP, CREDIT = 0.03, 0.5, 0.3, 0.5
 
 HOLD, SIZE = 1.25, 0.05
-LOCAL, LBAR = 0.0, 0.0
 EFFORT = 6000  # pieces priced for one start
 IN_FULL = 3  # jobs of one size whose placements are worked out in full
 
@@ -93,7 +92,7 @@ class Selector:
 
     def idle_s(self, entry: Entry, racks: Ints) -> Floats:
         """For how long the idle servers of these racks have stood idle while the job waited."""
-        return self._since(entry, self._idle_since_s[racks])
+        return CREDIT * self._since(entry, self._idle_since_s[racks])
 
     def unused_s(self, entry: Entry, servers: list[int]) -> Floats:
         """The same of the free slots of these servers."""
@@ -114,7 +113,7 @@ class Selector:
 
     def _since(self, entry: Entry, freed_s: Floats) -> Floats:
         since_s: Floats = np.maximum(0.0, self._window.now_s - np.maximum(freed_s, entry.seen_s))
-        return CREDIT * since_s
+        return since_s
 
     def _reserve(self, entry: Entry, everything: bool) -> Reservation:
         """`everything` keeps any pieces at all, as against jobs of a lower priority."""
@@ -186,10 +185,6 @@ class Selector:
         if not drafts:
             return None
         entry, draft = min(drafts, key=lambda each: each[1].cost)
-        if LOCAL and entry.servers > 1 and not (window.room_for_all or self._is_due(entry)):
-            idle_s = self.idle_s(entry, draft.racks)[0] * self._slots.idle_counts[draft.racks[0]]
-            if LOCAL * (draft.cost - LBAR * self._placer._fragment) * window.features(entry).run_s > idle_s + 1:
-                return None
         return Choice(entry, self._work_out(entry, window.features(entry), [draft]))
 
     def _across_racks(self, offers: list[tuple[Entry, Holes]]) -> Choice | None:
