@@ -127,7 +127,10 @@ class Recipes:
         for size, votes in self._votes.items():
             for pattern, count in votes.items():
                 weights[pattern] += count * 8.0 ** -abs(size - _size(servers))
-        return _normalised({p: weight for p, weight in weights.items() if _possible(p, servers)})
+        grids = {p: weight for p, weight in weights.items() if p > RING}
+        possible = _normalised({p: w for p, w in grids.items() if p < servers and servers % p == 0})
+        plain = {pattern: weights[pattern] for pattern in (RING, ALL_TO_ALL)}
+        return _normalised(plain | {p: c * sum(grids.values()) for p, c in possible.items()})
 
     def _get(self, user: str, recipe: str | None) -> RecipeStats:
         recipes = self._by_user.get(user)
@@ -170,10 +173,6 @@ def _chances(history: Sequence[SeenPattern], servers: int, site: Chances) -> Cha
         for each, weight in ({pattern: 1.0} if as_seen else grids).items():
             weights[each] += weight * (4 if seen.servers == servers else 1)
     return _normalised(weights)
-
-
-def _possible(pattern: int, servers: int) -> bool:
-    return pattern <= RING or (pattern < servers and servers % pattern == 0)
 
 
 def _normalised(weights: Chances) -> Chances:

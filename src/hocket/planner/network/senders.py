@@ -19,7 +19,7 @@ from hocket.planner.timing.affinity import Node
 from hocket.planner.timing.circle import in_step
 
 GRAZE = 0.1  # the share of their bursts by which jobs in step may be planned to overlap
-WORTH_PINNING = 0.1  # the least chance that a job is all-to-all for which all its pairs are pinned
+WORTH_PINNING = 0.0  # the least chance that a job is all-to-all for which all its pairs are pinned
 LEAST_CLASH = 0.01  # a smaller overload makes no edge
 
 Pins = dict[tuple[int, int], int]  # the spine, by source and destination server
@@ -60,6 +60,10 @@ class Network:
         self._spare_rows = list(range(rows))
         self._first_server = np.zeros(rows, np.int64)
         self.changes = 0
+
+    @property
+    def spanning_servers(self) -> int:
+        return sum(sender.job.servers for sender in self.senders.values())
 
     def route(
         self, job: Features, flows: Flows, servers: Ints, spines: Ints, choose: bool = False

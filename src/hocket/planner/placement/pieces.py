@@ -55,11 +55,11 @@ def piece_costs(
 
 
 @compiled
-def losses_beside(fabric: Fabric, traffic: Traffic, job: Features, racks: Ints) -> Floats:
-    """By servers taken, the mean cost of a piece's collisions with the senders of these racks."""
+def losses_beside(fabric: Fabric, traffic: Traffic, job: Features) -> Floats:
+    """By servers taken, the cost of a piece's collisions, on average over the racks."""
     costs = np.zeros(min(job.servers, fabric.rack_size.max()) + 1)
-    for rack in racks:
-        _add_losses(fabric, traffic, job, rack, 0.0, 1 / len(racks), costs)
+    for rack in range(len(traffic.senders)):
+        _add_losses(fabric, traffic, job, rack, 0.0, 1 / len(traffic.senders), costs)
     return costs
 
 

@@ -17,6 +17,7 @@ from hocket.planner.compiled import Floats, Ints
 from hocket.planner.estimation.run_times import Departures
 from hocket.planner.network.fabric import UNKNOWN_HASH
 from hocket.planner.network.features import ALL_TO_ALL, RING, Features
+from hocket.planner.network.neighbours import Neighbours
 from hocket.planner.network.routes import flows_of
 from hocket.planner.network.senders import Network, Paths
 from hocket.planner.network.traffic import empty_traffic
@@ -31,14 +32,14 @@ from hocket.planner.placement.pieces import (
 from hocket.planner.placement.ranks import arrange
 from hocket.planner.slots import Slots
 
-LATER = 0.2  # how much a collision that may come later counts, against one that is certain
+LATER = 0.15  # how much a collision that may come later counts, against one that is certain
 PIECE, HOLE, MISALIGNMENT = 1.0, 0.4, 1.25
 
-CAP = 3.0
-IDEAL = 0.0
+CAP = 5.0
+SCARCE = 0.0
+IDEAL = 1.0
 CANDIDATES = 6
 TIMED_CANDIDATES = 3
-SAMPLED_RACKS = 12  # whose senders stand for a job's future neighbours
 _NEGLIGIBLE = 1e-3  # of the job's time
 
 
@@ -71,18 +72,20 @@ class Candidate(NamedTuple):
 
 
 class Placer:
-    def __init__(self, slots: Slots, network: Network, departures: Departures, seed: int) -> None:
+    def __init__(self, slots: Slots, network: Network, departures: Departures, usual: Features, seed: int) -> None:
         self._slots, self._network, self._departures = slots, network, departures
         self._fabric, self._traffic = network.fabric, network.traffic
         racks, lanes = self._fabric.lane_gbps.shape
         self._no_traffic = empty_traffic(racks, lanes, 0, 0)
         self._random = np.random.default_rng(seed)
+        self._neighbours = Neighbours(self._fabric, usual, seed)
         self._fragment = 0.0  # what a piece of the usual job costs later jobs
         self._left_s = np.ones(racks)
         self._surveyed = (-1, -1)
 
     def review(self, usual: Features) -> None:
         """`usual` is a job that was never seen, and just too large for a rack."""
+        self._neighbours.look(self._traffic, self._network.spanning_servers / len(self._fabric.rack_of))
         footprint = self._footprint(usual)
         self._fragment = float(footprint[len(footprint) // 4 + 1])
         self._surveyed = (-1, -1)
@@ -210,10 +213,8 @@ class Placer:
 
     def _footprint(self, job: Features) -> Floats:
         """Later neighbours are taken to be like present ones, and to stay for the job's life."""
-        busy = np.flatnonzero((self._traffic.senders > 0) & ~self._slots.cut_off)
-        sample = busy[:: max(1, -(-len(busy) // SAMPLED_RACKS))].copy()
-        stranger = job._replace(run_s=0.0, may_time=False)
-        return LATER * losses_beside(self._fabric, self._traffic, stranger, sample)
+        later, stranger = self._neighbours, job._replace(run_s=0.0, may_time=False)
+        return LATER * (2 * later.spanning) ** SCARCE * losses_beside(later.fabric, later.traffic, stranger)
 
     def _candidate(self, job: Features, draft: Draft, idle: Sequence[list[int]]) -> Candidate:
         if len(draft.racks) == 1:

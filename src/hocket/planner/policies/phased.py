@@ -66,7 +66,7 @@ class Phased(Planner):
         estimator.may_time = may_time
         self._departures = departures = Departures(cluster.servers, slots.width)
         self._network = network = Network(cluster, seed)
-        self._placer = placer = Placer(slots, network, departures, seed)
+        self._placer = placer = Placer(slots, network, departures, self._usual_job(), seed)
         self._shadow = Shadow(cluster, estimator, BestFit(cluster))
         self._fairness = Fairness(self._shadow)
         self._window = window = Window(slots, estimator, placer, self._fairness)
@@ -168,10 +168,13 @@ class Phased(Planner):
         if abs(now_s - self._reviewed_s) >= REVIEW_S:
             self._reviewed_s = now_s
             self._estimator.review(self._departures.ages_s(now_s))
-            servers = int(self._network.fabric.rack_size.max()) // 2 * 2 + 2
-            usual = Request("", servers * self.slots.width, pattern=None)
-            self._placer.review(self._estimator.features(usual))
+            self._placer.review(self._usual_job())
         self._shadow.advance(now_s)
+
+    def _usual_job(self) -> Features:
+        """One that was never seen, and is just too large for a rack."""
+        servers = int(self._network.fabric.rack_size.max()) // 2 * 2 + 2
+        return self._estimator.features(Request("", servers * self.slots.width, pattern=None))
 
     def _start_in_rooms(self) -> Iterator[Job]:
         """The jobs for which others were stopped, once those have left."""

@@ -21,7 +21,8 @@ from dataclasses import dataclass
 from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.1  # times the shadow's
-SMALLER = 0.7
+SMALLER = 0.85
+POWER = 1.0
 TAIL = 1.1
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 6 * 3600.0  # how long "lately" is
@@ -87,7 +88,7 @@ class Fairness:
             usual_s = min(longest_s[group] for group in groups)
             tail = waited_s / (TAIL * max(shadow.wait_s(name), usual_s) + TAIL_GRACE_S)
             mean = max((waiting[group] + 1) / (max(0.0, allowed[group]) + 1) for group in groups)
-            ticket.urgency = max(tail, mean if waited_s >= GRACE_S else 0.0)
+            ticket.urgency = max(tail**POWER, mean if waited_s >= GRACE_S else 0.0)
             ticket.late_s = min(ticket.late_s, now_s) if tail > 1 else math.inf
             ticket.due_s = min(ticket.due_s, now_s) if ticket.urgency > 1 else math.inf
             if ticket.urgency > 1:

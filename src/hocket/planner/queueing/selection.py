@@ -27,9 +27,9 @@ from hocket.planner.queueing.reservation import Reservation
 from hocket.planner.queueing.window import STALE_S, Entry, Window
 from hocket.planner.slots import Slots
 
-TOLERANCE = 0.005  # a loss, as a share of the job's time, that is never worth waiting out
+TOLERANCE = 0.001  # a loss, as a share of the job's time, that is never worth waiting out
 SLIGHT_LOSS = 0.03  # the same, when there is room for every waiting job
-OVERDUE, LATE, KEEP, CREDIT = 0.03, 0.5, 0.3, 0.5
+OVERDUE, LATE, KEEP, CREDIT = 0.03, 0.5, 0.3, 0.33
 
 HOLD, SIZE = 1.25, 0.05
 EFFORT = 6000  # pieces priced for one start
