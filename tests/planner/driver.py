@@ -1,6 +1,9 @@
 """Runs a planner by hand, and checks what every decision must satisfy."""
 
 from collections.abc import Iterable
+from itertools import islice
+
+from msgspec import msgpack
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
@@ -56,6 +59,8 @@ class Driver:
             if self.planner.busy:
                 decisions += self.planner.decide(self.now_s)
         assert not self.planner.busy
+        waiting = islice(self.planner.queue, 10)
+        msgpack.encode([decisions, *(self.planner.explain(request.name) for request in waiting)])
         self.stops += (each for each in decisions if isinstance(each, Stop))
         self.rooms += (each for each in decisions if isinstance(each, RoomKept))
         self.learned += (each for each in decisions if isinstance(each, RecipeLearned))

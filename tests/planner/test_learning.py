@@ -2,16 +2,27 @@
 
 from collections.abc import Sequence
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.flows import flows, link_shares
 from hocket.model.job import Outflows, Pattern, Report, Request
-from hocket.model.planning import FlowsMeasured, JobAdopted, JobMeasured, JobQueued, Running
+from hocket.model.planning import (
+    FlowsMeasured,
+    JobAdopted,
+    JobGone,
+    JobMeasured,
+    JobQueued,
+    JobStopping,
+    Running,
+)
 from hocket.planner.estimation import recipes
-from tests.planner.driver import Driver, loop
+from hocket.planner.estimation.estimator import Estimator
+from tests.planner.driver import Driver, loop, one_spine
 
+HOUR_S = 3600.0
 REPORT = Report(100, 275.0, 5.0, 225.0, 225.0, sent_bytes=400 * 225 * 125_000)
 
 
@@ -133,3 +144,51 @@ def test_probed_spines_suit_a_new_job_whichever_pattern_it_has(
     driver.tell(JobQueued(unknown("new", 32)))
     servers, pins = driver.placements["new"].servers, driver.plans["new"].pins
     assert max(link_shares(cluster, servers, pattern, stages, pins).values()) <= 1
+
+
+def test_a_job_that_reached_its_limit_teaches_a_run_time_and_no_save_time() -> None:
+    driver = Driver(one_spine(1, 1))
+    driver.tell(JobQueued(Request("a", 8, time_limit_s=HOUR_S, user="ann", recipe="r")))
+    ending = JobStopping("a", HOUR_S, saving=False), JobGone("a", HOUR_S, finished=False)
+    driver.tell(*ending, after_s=HOUR_S)
+    (stats,) = [each.stats for each in driver.learned if each.recipe == "r"]
+    assert stats.runs and stats.save_s is None
+
+
+def test_a_start_that_was_handed_back_teaches_nothing() -> None:
+    driver = Driver(one_spine(1, 2))
+    request = Request("a", 8, user="ann", recipe="r")
+    driver.tell(JobQueued(request))
+    driver.tell(JobGone("a", 0, finished=False), JobQueued(replace(request, avoid=(0,))))
+    driver.tell(after_s=60)
+    assert driver.learned == []
+
+
+def run_once(driver: Driver, name: str, user: str, recipe: str, pattern: Pattern) -> None:
+    driver.tell(JobQueued(Request(name, 48, pattern=None, user=user, recipe=recipe)))
+    driver.tell(seen(name, driver.placements[name].servers, pattern))
+    driver.end(name, after_s=5)
+
+
+def test_what_is_remembered_of_a_recipe_does_not_depend_on_other_users() -> None:
+    driver = Driver(one_spine(1, 6))
+    for n in range(8):
+        run_once(driver, f"a{n}", "ann", "train", "ring")
+    for n in range(100):  # each recipe votes all-to-all, and then shows that recipes mean nothing
+        run_once(driver, f"m{n}", "mallory", f"r{n}", "all_to_all")
+        run_once(driver, f"n{n}", "mallory", f"r{n}", "ring")
+    for n in range(100):
+        run_once(driver, f"o{n}", "mallory", f"s{n}", "all_to_all")
+        run_once(driver, f"p{n}", "mallory", f"s{n}", "ring")
+    driver.tell(JobQueued(Request("next", 48, pattern=None, user="ann", recipe="train")))
+    assert why(driver, "next").pattern == "ring"
+
+
+def test_one_user_cannot_set_the_run_time_of_a_newcomer() -> None:
+    estimator = Estimator(one_spine(1, 1))
+    for n in range(510):
+        estimator.learn_run(
+            Request("", 8, user="mallory" if n >= 10 else str(n)), 1 + HOUR_S * (n < 10)
+        )
+    estimator.review(np.zeros(0))
+    assert estimator.features(Request("new", 8, user="bob")).run_s > 600

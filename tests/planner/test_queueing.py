@@ -251,3 +251,31 @@ def test_a_job_that_could_only_run_across_a_dead_link_waits_for_it_and_holds_up_
     assert driver.end("local", after_s=900 * HOUR_S) == []
     assert driver.planner.explain("wide") == Waiting("slots")
     assert [decision.job for decision in driver.tell(LinkChanged(link, LINK_GBPS))] == ["wide"]
+
+
+def test_a_job_that_avoids_the_idle_server_does_not_keep_a_flood_going() -> None:
+    driver = Driver(one_spine(18, 3))
+    jobs = [Request("wide", 32, declared=loop(500)), *(Request(str(n), 8) for n in range(49))]
+    probe = Driver(driver.cluster)
+    probe.tell(*map(JobQueued, jobs))
+    (idle,) = set(range(54)).difference(*(p.servers for p in probe.placements.values()))
+    driver.tell(*map(JobQueued, [*jobs, Request("shy", 8, avoid=(idle,))]))
+
+
+def test_a_small_job_behind_a_thousand_others_takes_a_slot_that_none_of_them_can() -> None:
+    driver = Driver(one_spine(1, 4))
+    driver.adopt("a", (0, 1, 2), None, limit_s=HOUR_S)
+    driver.tell(JobQueued(Request("b", 1, time_limit_s=100 * HOUR_S)))
+    driver.tell(*(JobQueued(Request(str(n), 24)) for n in range(1000)))
+    driver.tell(JobQueued(Request("small", 1, user="other")))
+    driver.tell(after_s=600)
+    assert "small" in driver.placements
+
+
+def test_a_higher_priority_waits_only_a_little_for_a_better_hole() -> None:
+    driver = Driver(Cluster.regular(3, 2, oversubscription=8, hash_known=False))
+    for server in (0, 2, 4, 5):
+        driver.adopt(f"old{server}", (server,), None)
+    urgent = Request("urgent", 16, declared=loop(200), time_limit_s=HOUR_S, priority=10)
+    assert driver.tell(JobQueued(urgent), JobQueued(Request("low", 8))) == []
+    assert [decision.job for decision in driver.tell(after_s=0.03 * HOUR_S)] == ["urgent"]

@@ -4,10 +4,13 @@ from collections.abc import Iterable
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.job import Request
+from hocket.model.plan import Placement
 from hocket.model.planning import JobQueued
 from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.estimation.run_times import SAMPLES, Departures
 from tests.planner.driver import Driver, loop, one_spine
 
 HOUR_S = 3600.0
@@ -71,3 +74,9 @@ def test_a_job_joins_the_rack_that_will_end_when_it_does(limit_s: float, server:
     driver.adopt("long", (2,), None, limit_s=90 * HOUR_S)
     driver.tell(JobQueued(Request("new", 8, declared=loop(500), time_limit_s=limit_s)), after_s=600)
     assert driver.placements["new"].servers == (server,)
+
+
+def test_a_resumed_job_is_not_given_its_whole_time_limit_again() -> None:
+    departures, request = Departures(1, 8), replace(job(10 * HOUR_S), ran_s=9 * HOUR_S)
+    departures.started(request, Placement((0,), (0,)), np.ones(SAMPLES), at_s=0.0)
+    assert departures.limits_left_s(0.0)[0] == HOUR_S

@@ -111,3 +111,111 @@ def test_a_job_that_turned_out_to_be_a_grid_is_moved_into_columns() -> None:
     assert all(servers[rank] // 8 == servers[rank + 8] // 8 for rank in range(8))
     driver.tell(seen("grid", servers, "grid", 2), after_s=HOUR_S)
     assert len(driver.stops) == 1
+
+
+def test_a_job_whose_stop_was_refused_can_end() -> None:
+    driver = full()
+    driver.tell(JobQueued(URGENT), after_s=HOUR_S)
+    job = driver.planner.running["pair"]
+    again = JobAdopted(job.request, job.placement, job.started_s, Plan(), None)
+    driver.tell(JobGone("pair", driver.now_s, finished=False), again)
+    driver.end("pair", after_s=60)  # KeyError in Shadow.stopped
+
+
+def test_a_room_whose_stop_was_refused_is_given_up() -> None:
+    driver = full()
+    driver.tell(JobQueued(URGENT), after_s=HOUR_S)
+    job = driver.planner.running["pair"]
+    again = JobAdopted(replace(job.request, stoppable=False), job.placement, 0.0, Plan(), None)
+    driver.tell(JobGone("pair", driver.now_s, finished=False), again)
+    driver.end("single", after_s=1)
+    driver.end("fixed", after_s=1)
+    driver.tell(after_s=600)
+    assert "urgent" in driver.placements  # servers 2 and 3 are idle
+
+
+def test_a_leader_died_between_the_room_and_its_stops() -> None:
+    driver = full()
+    driver.tell(JobQueued(URGENT), RoomKept("urgent", (0, 1)), after_s=HOUR_S)
+    driver.tell(after_s=600)
+    assert driver.stops == [Stop("pair", "priority", for_job="urgent")]
+
+
+def test_a_job_with_a_room_takes_servers_that_come_free_first() -> None:
+    driver = full()
+    driver.tell(JobQueued(URGENT), after_s=HOUR_S)  # "pair" is slow to save
+    gone = [JobGone(name, HOUR_S + 1) for name in ("single", "fixed")]
+    driver.tell(*gone, JobQueued(Request("low", 16, HOUR_S)), after_s=1)
+    assert "urgent" in driver.placements and "low" not in driver.placements
+
+
+def test_a_priority_stops_a_job_as_soon_as_that_has_run_long_enough() -> None:
+    driver = full()
+    driver.tell(JobQueued(URGENT), after_s=driver.cluster.min_run_s - 1)
+    for _ in range(30):
+        driver.tell(after_s=1)
+    assert driver.stops
+
+
+def test_a_stream_of_starts_does_not_put_off_a_priority() -> None:
+    driver = Driver(one_spine(1, 3))
+    run(driver, Request("pair", 16, stoppable=True, time_limit_s=2 * HOUR_S), (0, 1))
+    driver.tell(JobQueued(Request("long", 1, time_limit_s=100 * HOUR_S)))
+    driver.tell(JobQueued(URGENT), JobQueued(Request("0", 1, time_limit_s=60)), after_s=HOUR_S)
+    for n in range(1, 300):
+        small = Request(str(n), 1, driver.now_s, time_limit_s=60)
+        driver.tell(JobGone(str(n - 1), driver.now_s + 1), JobQueued(small), after_s=1)
+    assert driver.stops
+
+
+def test_a_priority_may_stop_many_small_jobs() -> None:
+    driver = Driver(one_spine(5, 8))
+    for server in range(40):
+        run(driver, Request(str(server), 8, stoppable=True), (server,))
+    driver.tell(JobQueued(Request("urgent", 8 * 33, priority=10)), after_s=HOUR_S)
+    for _ in range(24):
+        driver.tell(after_s=HOUR_S)
+    assert driver.stops
+
+
+def test_one_accelerator_costs_one_stop() -> None:
+    driver = Driver(one_spine(1, 1))
+    driver.tell(*(JobQueued(Request(str(n), 1, stoppable=True)) for n in range(8)))
+    driver.tell(JobQueued(Request("urgent", 1, priority=10)), after_s=HOUR_S)
+    assert len(driver.stops) == 1
+
+
+def test_a_small_priority_stops_a_job_that_shares_its_server_with_a_fixed_one() -> None:
+    driver = Driver(one_spine(1, 1))
+    driver.tell(JobQueued(Request("low", 4, stoppable=True)), JobQueued(Request("fixed", 4)))
+    driver.tell(JobQueued(Request("urgent", 4, priority=10)), after_s=HOUR_S)
+    assert len(driver.stops) == 1
+
+
+def test_servers_that_are_being_left_anyway_are_counted_on() -> None:
+    driver = Driver(one_spine(1, 16))
+    for n in range(4):
+        run(driver, Request(str(n), 32, stoppable=True), range(4 * n, 4 * n + 4))
+    driver.tell(*(JobQueued(Request(f"u{n}", 8, priority=1)) for n in range(4)), after_s=HOUR_S)
+    assert len(driver.stops) == 1
+
+
+def test_a_stopped_job_goes_before_all_that_came_after_it() -> None:
+    driver = Driver(one_spine(1, 2))
+    run(driver, Request("fixed", 8), (0,))
+    run(driver, Request("moved", 8, submit_s=2, stoppable=True), (1,))
+    later = [JobQueued(Request(str(n), 8, submit_s=3 + n)) for n in range(200)]
+    driver.tell(JobQueued(Request("too large for now", 24, submit_s=1)), *later, after_s=HOUR_S)
+    driver.tell(JobStopping("moved", HOUR_S))
+    save(driver, "moved")
+    waiting = [request.name for request in driver.planner.queue]
+    assert "moved" in waiting[:2] or "moved" in driver.placements
+
+
+def test_the_room_of_a_job_that_is_being_moved_is_in_the_log_while_it_saves() -> None:
+    driver = Driver(Cluster.regular(2, 8, routing="sprayed"))
+    run(driver, Request("grid", 128, pattern=None, declared=loop(500), stoppable=True), range(16))
+    driver.tell(seen("grid", range(16), "grid", 2), after_s=HOUR_S)
+    assert driver.stops == [Stop("grid", "placement")]
+    driver.tell(JobStopping("grid", HOUR_S), after_s=1)
+    assert [room.job for room in driver.rooms] == ["grid"]

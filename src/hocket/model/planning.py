@@ -33,10 +33,11 @@ class JobGone(Struct, frozen=True, tag=True):
 
 
 class JobStopping(Struct, frozen=True, tag=True):
-    """A running job was told to save and leave. It will be gone, and then queued again."""
+    """A running job was told to end, and will soon be gone."""
 
     job: str
     at_s: float
+    saving: bool = True  # it saves a checkpoint, and will be queued again
 
 
 class RankLingers(Struct, frozen=True, tag=True):
@@ -161,6 +162,7 @@ class Waiting(Struct, frozen=True, tag=True):
         "slots",  # too few slots are free
         "behind",  # the free slots are kept for `behind`, which goes first
         "fit",  # the free slots would lose `loss` of its time, so it waits for better ones
+        "stops",  # other jobs are saving checkpoints, to leave it their servers
         "quota",  # its tenant holds all that it may, counting its jobs that go first
     ]
     behind: str | None = None

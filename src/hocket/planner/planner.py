@@ -107,7 +107,7 @@ class Planner(ABC):
         if not self.within_quota(request):
             return Waiting("quota")
         if not self.slots.fits(request.accelerators):
-            return Waiting("slots")
+            return self._why_no_room(request)
         return self._why_waiting(request)
 
     def within_quota(self, request: Request, claimed: int = 0) -> bool:
@@ -137,6 +137,9 @@ class Planner(ABC):
                 if self.within_quota(request, claimed[tenant]):
                     yield request
                 claimed[tenant] += request.accelerators
+
+    def _why_no_room(self, request: Request) -> Waiting:
+        return Waiting("slots")
 
     def _why_waiting(self, request: Request) -> Waiting:
         """It has room, and is within its quota."""

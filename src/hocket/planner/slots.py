@@ -13,8 +13,7 @@ from hocket.model.plan import Placement
 
 class Slots:
     def __init__(self, cluster: Cluster) -> None:
-        self._rack_of = cluster.rack_of
-        self._racks = np.array(cluster.rack_of)
+        self.rack_of = np.array(cluster.rack_of)
         self.width = cluster.accelerators_per_server
         self._free = [set(range(self.width)) for _ in range(cluster.servers)]
         self._unusable: set[int] = set()
@@ -61,7 +60,7 @@ class Slots:
 
     def set_usable(self, server: int, usable: bool) -> None:
         self._unlist(server)
-        self.usable_by_rack[self._rack_of[server]] += usable - (server not in self._unusable)
+        self.usable_by_rack[self.rack_of[server]] += usable - (server not in self._unusable)
         if usable:
             self._unusable.discard(server)
         else:
@@ -92,7 +91,7 @@ class Slots:
 
     def is_cut_off(self) -> NDArray[np.bool_]:
         """By server."""
-        return np.asarray(self.cut_off[self._racks])
+        return np.asarray(self.cut_off[self.rack_of])
 
     def idle_but(self, avoided: set[int]) -> list[list[int]]:
         """By rack."""
@@ -143,12 +142,12 @@ class Slots:
         free = len(self._free[server])
         if free == 0 or server in self._unusable or server in self.kept:
             return None
-        return self.idle[self._rack_of[server]] if free == self.width else self._shared[free]
+        return self.idle[self.rack_of[server]] if free == self.width else self._shared[free]
 
     def _count(self, server: int, sign: int) -> None:
         free = len(self._free[server])
         self.free_accelerators += sign * free
         if free == self.width:
-            self.idle_counts[self._rack_of[server]] += sign
+            self.idle_counts[self.rack_of[server]] += sign
             self.idle_servers += sign
             self.is_idle[server] = sign > 0

@@ -1,11 +1,11 @@
 """What to believe about a job: what it was measured to do, was declared to, or its recipe did."""
 
 import math
-from collections import deque
 from dataclasses import dataclass, field
 from statistics import median
 
 import numpy as np
+from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.flows import recognise
@@ -13,6 +13,7 @@ from hocket.model.job import Outflows, Profile, Report, Request, SeenPattern, Se
 from hocket.model.planning import RecipeLearned, Source
 from hocket.planner.compiled import Floats
 from hocket.planner.estimation.profiles import LEAST_JITTER, Learner, usual_profile
+from hocket.planner.estimation.recent import Recent
 from hocket.planner.estimation.recipes import Recipes, code_of
 from hocket.planner.estimation.run_times import RunTimes, expected_left_s
 from hocket.planner.network.features import RING, Features
@@ -20,8 +21,7 @@ from hocket.planner.timing.payoff import Payoff
 
 FIRST_SAVE_S, FIRST_LOAD_S = 60.0, 180.0
 CAUTIOUS = 0.75  # a job that was never seen is taken to send faster than this share of jobs
-SATURATED = 0.85
-RECENT = 200  # observations that make the site's usual value
+SATURATED = 0.85  # of what its links allow
 
 
 @dataclass(slots=True)
@@ -44,9 +44,8 @@ class Estimator:
         self.may_time = True
         self._jobs: dict[str, Measured] = {}
         self._usual = usual_profile(cluster)
-        self._profiles: deque[Profile] = deque(maxlen=RECENT)
-        self._saves_s = deque([FIRST_SAVE_S], maxlen=RECENT)
-        self._loads_s = deque([FIRST_LOAD_S], maxlen=RECENT)
+        self._profiles = Recent[Profile]()
+        self._saves_s, self._loads_s = Recent[float](), Recent[float]()
         self._usual_save_s, self._usual_load_s = FIRST_SAVE_S, FIRST_LOAD_S
 
     def features(self, request: Request, age_s: float = 0.0) -> Features:
@@ -88,7 +87,8 @@ class Estimator:
             return {measured.pattern: 1.0}, "measured"
         if request.pattern:
             return {code_of(request.pattern, request.stages): 1.0}, "declared"
-        patterns = self.recipes.patterns(request, self._cluster.servers_for(request.accelerators))
+        servers = self._cluster.servers_for(request.accelerators)
+        patterns = self.recipes.patterns(request, servers) if servers > 2 else {RING: 1.0}
         return patterns, "remembered" if self.recipes.of(request).patterns else "guess"
 
     def may_be_timed(self, request: Request) -> bool:
@@ -114,20 +114,21 @@ class Estimator:
     def review(self, ages_s: Floats) -> None:
         """Work out again what is usual at this site."""
         self.run_times.review(ages_s)
-        self._usual_save_s, self._usual_load_s = median(self._saves_s), median(self._loads_s)
-        if self._profiles:
+        self._usual_save_s = median(self._saves_s.of_site() or [FIRST_SAVE_S])
+        self._usual_load_s = median(self._loads_s.of_site() or [FIRST_LOAD_S])
+        if profiles := self._profiles.of_site():
             self._usual = Profile(
-                iteration_ms=median(profile.iteration_ms for profile in self._profiles),
-                comm_fraction=median(profile.comm_fraction for profile in self._profiles),
-                gbps=float(np.quantile([profile.gbps for profile in self._profiles], CAUTIOUS)),
+                iteration_ms=median(profile.iteration_ms for profile in profiles),
+                comm_fraction=median(profile.comm_fraction for profile in profiles),
+                gbps=float(np.quantile([profile.gbps for profile in profiles], CAUTIOUS)),
             )
 
     def recall(self, learned: RecipeLearned) -> None:
         self.recipes.recall(learned.user, learned.recipe, learned.stats)
         for run in learned.stats.runs:
-            self.run_times.add(learned.user, run)
+            self.run_times.recent.add(learned.user, run)
         if learned.stats.profile:
-            self._profiles.append(learned.stats.profile)
+            self._profiles.add(learned.user, learned.stats.profile)
 
     def adopt(self, request: Request, profile: Profile | None) -> None:
         if profile and profile != request.declared:
@@ -152,7 +153,7 @@ class Estimator:
             if profile.gbps > SATURATED * most_gbps:
                 profile = _at_rate(profile, max(profile.gbps, expected.gbps))
             elif measured.profile is None and self.recipes.of(request).profile is None:
-                self._profiles.append(profile)
+                self._profiles.add(request.owner, profile)
             measured.profile = profile
             self.recipes.add_profile(request, profile)
         return profile
@@ -171,20 +172,20 @@ class Estimator:
 
     def learn_run(self, request: Request, run_s: float) -> None:
         run = SeenRun(max(1.0, run_s), request.time_limit_s)
-        self.run_times.add(request.owner, run)
+        self.run_times.recent.add(request.owner, run)
         self.recipes.add_run(request, run)
 
     def learn_save(self, request: Request, save_s: float) -> None:
         """The job has left its servers, and will run again."""
-        measured = self._measured(request)
+        measured, save_s = self._measured(request), max(1.0, save_s)
         measured.save_s, measured.outflows = save_s, {}
         measured.learner, measured.payoff = Learner(self._usual.gbps), Payoff()
-        self._saves_s.append(save_s)
+        self._saves_s.add(request.owner, save_s)
         self.recipes.update(request, save_s=save_s)
 
     def learn_load(self, request: Request, load_s: float) -> None:
-        self._measured(request).load_s = load_s
-        self._loads_s.append(load_s)
+        self._measured(request).load_s = load_s = max(1.0, load_s)
+        self._loads_s.add(request.owner, load_s)
         self.recipes.update(request, load_s=load_s)
 
     def forget(self, name: str) -> None:
@@ -200,6 +201,7 @@ def _at_rate(profile: Profile, gbps: float) -> Profile:
     """The same bytes, sent at another rate."""
     burst_ms = profile.burst_ms * profile.gbps / gbps
     loop_ms = profile.compute_ms + burst_ms
-    return Profile(
-        loop_ms, burst_ms / loop_ms, gbps, profile.jitter * profile.iteration_ms / loop_ms
+    jitter = profile.jitter * profile.iteration_ms / loop_ms
+    return replace(
+        profile, iteration_ms=loop_ms, comm_fraction=burst_ms / loop_ms, gbps=gbps, jitter=jitter
     )

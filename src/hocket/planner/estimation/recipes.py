@@ -2,18 +2,20 @@
 
 A job's pattern is predicted from three sources: its recipe, its user's latest jobs of the same
 size, and the whole site. How far to trust each of the first two over the next is itself learned,
-from how well it has predicted that user's jobs and the site's. Only a user's own jobs write to
-what is remembered for that user, and each recipe has one vote in the site's guess.
+from how well it has predicted that user's jobs. Only a user's own jobs write to what is remembered
+for that user, and each user has only a few votes in the site's guess.
 """
 
-from collections import Counter, OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from itertools import islice
 
 from msgspec.structs import replace
 
 from hocket.model.job import Pattern, Profile, RecipeStats, Request, SeenPattern, SeenRun
 from hocket.model.planning import RecipeLearned
+from hocket.planner.estimation.recent import Recent
 from hocket.planner.network.features import ALL_TO_ALL, RING
 
 MOST_RECIPES = 20_000
@@ -49,13 +51,23 @@ class Trust:
             self.chance = min(0.98, max(0.02, self.chance))
 
 
+@dataclass(slots=True)
+class _User:
+    recipes: OrderedDict[str, RecipeStats] = field(default_factory=OrderedDict)
+    recipe_trust: Trust = field(default_factory=lambda: Trust(0.9))
+    habit_trust: Trust = field(default_factory=lambda: Trust(0.5))
+
+
+_NOBODY = _User()
+
+
 class Recipes:
     def __init__(self) -> None:
-        self._by_user: defaultdict[str, OrderedDict[str, RecipeStats]] = defaultdict(OrderedDict)
+        self._users: defaultdict[str, _User] = defaultdict(_User)
         self._count = 0
         self._unsaved: dict[tuple[str, str], None] = {}
-        self._votes: defaultdict[int, Counter[int]] = defaultdict(Counter)  # by size, for patterns
-        self._recipe_trust, self._habit_trust = Trust(0.85), Trust(0.5)
+        self._votes = Recent[SeenPattern]()  # the first of each recipe and size
+        self._site_guesses: dict[int, Chances] = {}  # by servers, worked out again every few votes
 
     def of(self, request: Request) -> RecipeStats:
         return self._get(request.owner, request.recipe)
@@ -65,8 +77,8 @@ class Recipes:
 
     def recall(self, user: str, recipe: str, stats: RecipeStats) -> None:
         """Take over what an earlier planner learned."""
-        for size, seen in {_size(seen.servers): seen for seen in stats.patterns}.items():
-            self._votes[size][code_of(seen.pattern, seen.stages)] += 1
+        for seen in {_size(seen.servers): seen for seen in stats.patterns}.values():
+            self._vote(user, seen)
         self._store(user, recipe, stats)
 
     def update(self, request: Request, **changes: object) -> None:
@@ -84,11 +96,12 @@ class Recipes:
     def add_pattern(self, request: Request, seen: SeenPattern) -> None:
         pattern = code_of(seen.pattern, seen.stages)
         recipe, habit, site = self._sources(request, seen.servers)
-        self._recipe_trust.learn(recipe, self._habit_trust.blend(habit, site), pattern)
+        user = self._users[request.owner]
+        user.recipe_trust.learn(recipe, user.habit_trust.blend(habit, site), pattern)
         if not recipe:
-            self._habit_trust.learn(habit, site, pattern)
+            user.habit_trust.learn(habit, site, pattern)
         if all(_size(each.servers) != _size(seen.servers) for each in self.of(request).patterns):
-            self._votes[_size(seen.servers)][pattern] += 1
+            self._vote(request.owner, seen)
         for name in (request.recipe, _habit(request)):
             earlier = self._get(request.owner, name).patterns
             self._update(request.owner, name, patterns=(*earlier, seen)[-REMEMBERED:])
@@ -97,23 +110,26 @@ class Recipes:
         keys = list(islice(self._unsaved, most))
         for key in keys:
             del self._unsaved[key]
-        return [RecipeLearned(user, recipe, self._by_user[user][recipe]) for user, recipe in keys]
+        return [RecipeLearned(user, recipe, self._get(user, recipe)) for user, recipe in keys]
 
     def habitual_profile(self, request: Request) -> Profile | None:
-        """That of the user's last job of this size, at a site where such jobs tend to be alike."""
-        trusted = self._habit_trust.chance > 0.5
+        """That of the user's last job of this size, if that user's jobs tend to be alike."""
+        trusted = self._users.get(request.owner, _NOBODY).habit_trust.chance > 0.5
         return self._get(request.owner, _habit(request)).profile if trusted else None
 
     def patterns(self, request: Request, servers: int) -> Chances:
         """The patterns that a job may well have, likeliest first."""
         recipe, habit, site = self._sources(request, servers)
-        chances = self._recipe_trust.blend(recipe, self._habit_trust.blend(habit, site))
+        user = self._users.get(request.owner, _NOBODY)
+        chances = user.recipe_trust.blend(recipe, user.habit_trust.blend(habit, site))
         first, *others = sorted(chances, key=lambda pattern: -chances[pattern])[:MOST_PATTERNS]
         likely = [first, *(pattern for pattern in others if chances[pattern] >= LEAST_CHANCE)]
         return _normalised({pattern: chances[pattern] for pattern in likely})
 
     def _sources(self, request: Request, servers: int) -> tuple[Chances, Chances, Chances]:
-        site = self._site_guess(servers)
+        if servers not in self._site_guesses:
+            self._site_guesses[servers] = self._site_guess(servers)
+        site = self._site_guesses[servers]
         recipe, habit = self.of(request), self._get(request.owner, _habit(request))
         return (
             _chances(recipe.patterns, servers, site),
@@ -124,17 +140,21 @@ class Recipes:
     def _site_guess(self, servers: int) -> Chances:
         """Jobs of about the same size count most."""
         weights: defaultdict[int, float] = defaultdict(float, _FIRST_GUESS)
-        for size, votes in self._votes.items():
-            for pattern, count in votes.items():
-                weights[pattern] += count * 8.0 ** -abs(size - _size(servers))
+        for seen in self._votes.of_site():
+            nearness = 8.0 ** -abs(_size(seen.servers) - _size(servers))
+            weights[code_of(seen.pattern, seen.stages)] += nearness
         grids = {p: weight for p, weight in weights.items() if p > RING}
         possible = _normalised({p: w for p, w in grids.items() if p < servers and servers % p == 0})
         plain = {pattern: weights[pattern] for pattern in (RING, ALL_TO_ALL)}
         return _normalised(plain | {p: c * sum(grids.values()) for p, c in possible.items()})
 
+    def _vote(self, user: str, seen: SeenPattern) -> None:
+        self._votes.add(user, seen)
+        if self._votes.seen < 100 or self._votes.seen % 10 == 0:
+            self._site_guesses.clear()
+
     def _get(self, user: str, recipe: str | None) -> RecipeStats:
-        recipes = self._by_user.get(user)
-        return recipes.get(recipe, _NOTHING) if recipes and recipe else _NOTHING
+        return self._users.get(user, _NOBODY).recipes.get(recipe or "", _NOTHING)
 
     def _update(self, user: str, recipe: str | None, **changes: object) -> None:
         if recipe:
@@ -143,16 +163,17 @@ class Recipes:
 
     def _store(self, user: str, recipe: str, stats: RecipeStats) -> None:
         """When there is no more room, the user who has most gives up the one unused longest."""
-        recipes = self._by_user[user]
+        recipes = self._users[user].recipes
         self._count += recipe not in recipes
         recipes[recipe] = stats
         recipes.move_to_end(recipe)
         if self._count > MOST_RECIPES:
-            user, recipes = max(self._by_user.items(), key=lambda each: len(each[1]))
+            user = max(self._users, key=lambda name: len(self._users[name].recipes))
+            recipes = self._users[user].recipes
             self._unsaved.pop((user, recipes.popitem(last=False)[0]), None)
             self._count -= 1
             if not recipes:
-                del self._by_user[user]
+                del self._users[user]
 
 
 def code_of(pattern: Pattern, stages: int) -> int:

@@ -7,7 +7,6 @@ as limits have been seen to say anything.
 """
 
 import math
-from collections import OrderedDict, deque
 from collections.abc import Sequence
 
 import numpy as np
@@ -15,11 +14,9 @@ import numpy as np
 from hocket.model.job import Request, SeenRun
 from hocket.model.plan import Placement
 from hocket.planner.compiled import Flags, Floats, Ints, compiled
+from hocket.planner.estimation.recent import MOST, Recent
 
 SAMPLES = 16
-SITE_RUNS = 500
-USER_RUNS = 32
-MOST_USERS = 4096
 _QUANTILES = (np.arange(SAMPLES) + 0.5) / SAMPLES
 _FIRST_GUESS_S = 3600.0 * np.geomspace(1 / 4, 4, SAMPLES)
 _FIRST_SHARES = np.geomspace(1 / 6, 1, SAMPLES)  # of the time limit
@@ -31,27 +28,22 @@ class RunTimes:
     """Estimates for jobs that have not started."""
 
     def __init__(self) -> None:
-        self._site: deque[SeenRun] = deque(maxlen=SITE_RUNS)
-        self._users: OrderedDict[str, deque[SeenRun]] = OrderedDict()
+        self.recent = Recent[SeenRun]()
         self._site_s, self._site_shares = _FIRST_GUESS_S, _FIRST_SHARES
         self._power = 1.0  # run times grow as this power of the limit: 0 if it says nothing
 
-    def add(self, user: str, run: SeenRun) -> None:
-        self._site.append(run)
-        self._users.setdefault(user, deque(maxlen=USER_RUNS)).append(run)
-        self._users.move_to_end(user)
-        if len(self._users) > MOST_USERS:
-            self._users.popitem(last=False)
-
     def review(self, ages_s: Floats) -> None:
         """The first jobs to end are the short ones, so those that still run count too."""
-        ended_s = [run.run_s for run in self._site]
+        site = self.recent.of_site()
+        ended_s = [run.run_s for run in site]
         if len(ended_s) >= _ENOUGH:
-            ages_s = ages_s[: SITE_RUNS - len(ended_s)]
+            ages_s = ages_s[
+                : min(MOST - len(ended_s), len(ages_s) * len(ended_s) // self.recent.seen)
+            ]
             mean_s = (sum(ended_s) + ages_s.sum()) / len(ended_s)
             more_s = -mean_s * np.log(_QUANTILES[np.arange(len(ages_s)) % SAMPLES])
             self._site_s = np.quantile(np.append(ages_s + more_s, ended_s), _QUANTILES)
-        limited = [(run.run_s, run.time_limit_s) for run in self._site if run.time_limit_s]
+        limited = [(run.run_s, run.time_limit_s) for run in site if run.time_limit_s]
         if len(limited) >= _ENOUGH:
             run_s, limit_s = np.array(limited).T
             weights = np.minimum(1, run_s / run_s.mean())  # so that crashes hardly count
@@ -66,7 +58,7 @@ class RunTimes:
         """
         limit_s = request.time_limit_s
         samples_s = self._site_shares * limit_s**self._power if limit_s else self._site_s
-        for runs in (self._users.get(request.owner, ()), *histories):
+        for runs in (self.recent.of(request.owner), *histories):
             if limit_s:
                 own_s = [
                     run.run_s * (limit_s / run.time_limit_s) ** self._power
@@ -103,7 +95,7 @@ class Departures:
         servers, slot = np.array(placement.servers), placement.slots[0]
         self._samples_s[servers, slot], self._is_first[servers[0], slot] = samples_s, True
         self._began_s[servers, slot] = at_s - request.ran_s
-        self._limit_ends_s[servers, slot] = at_s + (request.time_limit_s or np.inf)
+        self._limit_ends_s[servers, slot] = at_s - request.ran_s + (request.time_limit_s or np.inf)
         self._update(servers, max(at_s, self._now_s))
 
     def ended(self, placement: Placement, at_s: float) -> None:

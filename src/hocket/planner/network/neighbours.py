@@ -20,7 +20,9 @@ RENEWED = 2  # racks, at each look
 class Neighbours:
     def __init__(self, fabric: Fabric, usual: Features, seed: int) -> None:
         lanes = 2 * fabric.width
-        self.fabric = fabric._replace(lane_gbps=np.full((RACKS, lanes), np.median(fabric.lane_gbps)))
+        self.fabric = fabric._replace(
+            lane_gbps=np.full((RACKS, lanes), np.median(fabric.lane_gbps))
+        )
         self.traffic = traffic.empty_traffic(RACKS, lanes, SENDERS, RACKS * SENDERS)
         self._random = np.random.default_rng(seed)
         self._oldest = 0
@@ -45,4 +47,6 @@ class Neighbours:
         self.traffic.senders[rack] = 0
         for sender, job in enumerate(jobs):
             self.traffic.jobs[rack * SENDERS + sender] = job
-            traffic.enter(self.traffic, rack * SENDERS + sender, np.array([rack]), sent[sender][None].copy())
+            traffic.enter(
+                self.traffic, rack * SENDERS + sender, np.array([rack]), sent[sender][None].copy()
+            )

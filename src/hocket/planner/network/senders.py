@@ -18,8 +18,8 @@ from hocket.planner.timing import affinity
 from hocket.planner.timing.affinity import Node
 from hocket.planner.timing.circle import in_step
 
+MOSTLY = 0.9  # of a job's servers and bytes must have been traced for its route to be known
 GRAZE = 0.1  # the share of their bursts by which jobs in step may be planned to overlap
-WORTH_PINNING = 0.0  # the least chance that a job is all-to-all for which all its pairs are pinned
 LEAST_CLASH = 0.01  # a smaller overload makes no edge
 
 Pins = dict[tuple[int, int], int]  # the spine, by source and destination server
@@ -46,6 +46,11 @@ class Sender:
     job: Features
     paths: Paths
     row: int
+
+    @property
+    def is_hindered(self) -> bool:
+        """By other jobs, or by its own load."""
+        return bool(self.node.rivals) or self.node.loop_ms > (1 + LEAST_CLASH) * self.job.loop_ms
 
 
 class Network:
@@ -97,8 +102,10 @@ class Network:
         way = self.route(job, flows, old.servers, spines)
         guessed = flows.share[(way.spines != spines) & (way.spines != UNSET)].sum()
         crossing = flows.share[way.spines != UNSET].sum()
-        known = self.fabric.width == 1 or self.fabric.hash_known or guessed <= GRAZE * crossing
-        complete = len(np.unique(flows.source)) >= (1 - GRAZE) * job.servers
+        known = (
+            self.fabric.width == 1 or self.fabric.hash_known or guessed <= (1 - MOSTLY) * crossing
+        )
+        complete = len(np.unique(flows.source)) >= MOSTLY * job.servers
         return Paths(old.servers, flows, way, old.pins, bool(known and complete))
 
     def choose_pins(self, job: Features, servers: Ints) -> Pins:
@@ -107,10 +114,7 @@ class Network:
         if self.fabric.steering != CHOSEN:
             return pins
         for pattern in sorted(job.patterns.tolist(), key=lambda pattern: pattern == ALL_TO_ALL):
-            unlikely = (
-                pattern == ALL_TO_ALL and job.chances[job.patterns == pattern] < WORTH_PINNING
-            )
-            if is_steered(self.fabric, job, pattern) and not unlikely:
+            if is_steered(self.fabric, job, pattern):
                 flows = flows_of(pattern, job.servers)
                 way = self.route(job, flows, servers, _pinned_spines(flows, servers, pins), True)
                 pins |= pins_of(flows, servers, way)

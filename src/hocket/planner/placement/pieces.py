@@ -25,6 +25,7 @@ from hocket.planner.network.traffic import Traffic
 FAR_APART = 2.0  # in the logarithm of the time left; further is no worse
 USUALLY_APART = 0.4  # so a job that lines up better than this earns by it
 _ALIKE = 1.1  # pieces whose loads are within this ratio are priced once
+_ROUGHLY_ALIKE = 1.3  # the same, for footprints
 _TIE = 1e-6  # breaks ties towards fewer pieces and tighter holes
 
 
@@ -50,7 +51,7 @@ def piece_costs(
             later[hole, taken] = footprint[taken] + _fragments(job, holes, hole, taken)
     costs = later.copy()
     for hole, rack in enumerate(holes.rack):
-        _add_losses(fabric, traffic, job, rack, 1.0, 1.0, costs[hole, : holes.idle[hole] + 1])
+        _add_losses(fabric, traffic, job, rack, True, costs[hole, : holes.idle[hole] + 1])
     return costs, later
 
 
@@ -59,13 +60,13 @@ def losses_beside(fabric: Fabric, traffic: Traffic, job: Features) -> Floats:
     """By servers taken, the cost of a piece's collisions, on average over the racks."""
     costs = np.zeros(min(job.servers, fabric.rack_size.max()) + 1)
     for rack in range(len(traffic.senders)):
-        _add_losses(fabric, traffic, job, rack, 0.0, 1 / len(traffic.senders), costs)
-    return costs
+        _add_losses(fabric, traffic, job, rack, False, costs)
+    return costs / len(traffic.senders)
 
 
 @lean
 def best_whole_rack(job: Features, holes: Holes) -> tuple[int, float]:
-    """The cheapest hole that holds all of the job, or -1, and its cost."""
+    """The cheapest hole that holds all of the job, and its cost."""
     best, least = -1, np.inf
     for hole in range(len(holes.idle)):
         if holes.idle[hole] >= job.servers:
@@ -112,25 +113,20 @@ def loss_of(fabric: Fabric, traffic: Traffic, job: Features, racks: Ints, pieces
 
 @lean
 def _add_losses(
-    fabric: Fabric,
-    traffic: Traffic,
-    job: Features,
-    rack: int,
-    own: float,
-    shared: float,
-    costs: Floats,
+    fabric: Fabric, traffic: Traffic, job: Features, rack: int, own: bool, costs: Floats
 ) -> None:
-    """By servers taken from a rack, these shares of the job's own loss and of its collisions."""
+    """By servers taken from a rack: the job's collisions, and if `own` what it loses alone."""
+    alike = _ALIKE if own else _ROUGHLY_ALIKE
     for index in range(len(job.patterns)):
         priced_flows, cost, pattern = -1, Cost(0.0, 0.0, 0.0, 1.0), job.patterns[index]
         for taken in range(1, len(costs)):
             flows = crossing_flows(job, pattern, taken)[0]
-            if not priced_flows / _ALIKE <= flows <= priced_flows * _ALIKE:
+            if not priced_flows / alike <= flows <= priced_flows * alike:
                 cost = cost_of(job, meet_in_rack(fabric, traffic, job, pattern, rack, taken))
                 priced_flows = flows
             # A job is as slow as its worst rack, however many are bad.
             loss = own * cost.own * math.sqrt(taken / job.servers)
-            loss += shared * (cost.suffered + cost.inflicted) * cost.untimed
+            loss += (cost.suffered + cost.inflicted) * cost.untimed
             costs[taken] += job.chances[index] * loss
 
 

@@ -8,7 +8,7 @@ beside the jobs that are running, so on a fabric that hardly matters it is nothi
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -32,15 +32,18 @@ from hocket.planner.placement.pieces import (
 from hocket.planner.placement.ranks import arrange
 from hocket.planner.slots import Slots
 
-LATER = 0.15  # how much a collision that may come later counts, against one that is certain
-PIECE, HOLE, MISALIGNMENT = 1.0, 0.4, 1.25
+LATER = 0.3  # how much a later collision counts against a certain one, if every job spanned racks
 
-CAP = 5.0
-SCARCE = 0.0
-IDEAL = 1.0
+# In fragments: what a piece of the usual job costs later jobs.
+HOLE = 0.4  # a rack left partly idle
+MISALIGNMENT = 1.25  # ending e times sooner or later than a whole rack
+MOST_FOOTPRINT = 5.0  # later jobs would go elsewhere rather than pay more
+
 CANDIDATES = 6
 TIMED_CANDIDATES = 3
-_NEGLIGIBLE = 1e-3  # of the job's time
+MANY = 64  # servers, whose flows take too long to route more than once
+NEGLIGIBLE = 1e-3  # of the job's time
+WASTEFUL = 0.1
 
 
 class Shape(NamedTuple):
@@ -48,8 +51,9 @@ class Shape(NamedTuple):
 
     job: Features  # with its rows chosen
     footprint: Floats  # by servers taken from a rack
-    ideal: float  # its cost on an empty cluster
-    ideal_per_server: float  # the same, priced piece by piece
+    fair_cost: float  # its cost on an empty cluster, and one more fragment for each rack's worth
+    fair_per_server: float  # the same, priced piece by piece
+    is_wasteful: bool = False  # it would lose much even there
 
 
 class Draft(NamedTuple):
@@ -70,9 +74,16 @@ class Candidate(NamedTuple):
     servers: Ints  # by rank
     paths: Paths | None  # none within one rack
 
+    @staticmethod
+    def on_one_server(server: int) -> "Candidate":
+        nothing = np.zeros(0, np.int64)
+        return Candidate(Draft(nothing, nothing, 0.0, 0.0), np.array([server]), None)
+
 
 class Placer:
-    def __init__(self, slots: Slots, network: Network, departures: Departures, usual: Features, seed: int) -> None:
+    def __init__(
+        self, slots: Slots, network: Network, departures: Departures, usual: Features, seed: int
+    ) -> None:
         self._slots, self._network, self._departures = slots, network, departures
         self._fabric, self._traffic = network.fabric, network.traffic
         racks, lanes = self._fabric.lane_gbps.shape
@@ -80,15 +91,18 @@ class Placer:
         self._random = np.random.default_rng(seed)
         self._neighbours = Neighbours(self._fabric, usual, seed)
         self._fragment = 0.0  # what a piece of the usual job costs later jobs
+        self._shapes: dict[Hashable, Shape] = {}  # since the last review
         self._left_s = np.ones(racks)
         self._surveyed = (-1, -1)
 
     def review(self, usual: Features) -> None:
         """`usual` is a job that was never seen, and just too large for a rack."""
-        self._neighbours.look(self._traffic, self._network.spanning_servers / len(self._fabric.rack_of))
+        self._neighbours.look(
+            self._traffic, self._network.spanning_servers / len(self._fabric.rack_of)
+        )
         footprint = self._footprint(usual)
         self._fragment = float(footprint[len(footprint) // 4 + 1])
-        self._surveyed = (-1, -1)
+        self._surveyed, self._shapes = (-1, -1), {}
 
     def holes(self, idle: Ints) -> Holes:
         """Given the number of servers on offer in each rack."""
@@ -104,26 +118,18 @@ class Placer:
         return Holes(racks, idle[racks], sizes, left_s, *prices)
 
     def shape(self, job: Features) -> Shape:
-        """Lay the job's ranks out in the way that is best over the patterns that it may have."""
-        grids = [rows for rows in job.patterns.tolist() if rows > RING]
-        shapes = [self._shape(job._replace(rows=rows)) for rows in {1, *grids, math.lcm(*grids)}]
-        if shapes[0].job.servers > self._fabric.rack_size.max() or len(shapes) == 1:
-            return min(shapes, key=lambda shape: shape.ideal)
-        # It would fit in a rack, where any layout will do. So judge them by its two halves.
-        halves = np.array([job.servers // 2, job.servers - job.servers // 2])
-        racks = np.full(2, self._fabric.lane_gbps.min(axis=1).argmax())
-        return min(
-            shapes,
-            key=lambda shape: (
-                shape.footprint[halves].sum()
-                + loss_of(self._fabric, self._no_traffic, shape.job, racks, halves)
-            ),
-        )
+        """Jobs that are much alike share the work."""
+        if (key := _kind_of(job)) not in self._shapes:
+            self._shapes[key] = self._best_layout(job)
+        shape = self._shapes[key]
+        return shape._replace(job=job._replace(rows=shape.job.rows))
 
-    def within_a_rack(self, job: Features, holes: Holes) -> Draft | None:
+    def knows_shape(self, job: Features) -> bool:
+        return _kind_of(job) in self._shapes
+
+    def within_a_rack(self, job: Features, holes: Holes) -> Draft:
+        """One of the holes must hold it."""
         hole, cost = best_whole_rack(job, holes)
-        if hole < 0:
-            return None
         return Draft(holes.rack[hole : hole + 1], np.array([job.servers]), 0.0, cost)
 
     def least_cost(self, shape: Shape, holes: Holes) -> float:
@@ -157,7 +163,7 @@ class Placer:
                 racks, taken = holes.rack[chosen], pieces[chosen]
                 lost = loss_of(self._fabric, self._traffic, job, racks, taken)
                 drafts[pieces.tobytes()] = Draft(racks, taken, lost, later[chosen, taken].sum())
-                if lost < _NEGLIGIBLE * job.servers:
+                if lost < NEGLIGIBLE * job.servers:
                     break
             if attempt % 2 == 0 and ALL_TO_ALL in job.patterns:
                 most = max(1, int(pieces.max() * 0.75))  # thinner pieces load their racks less
@@ -167,14 +173,18 @@ class Placer:
 
     def best(self, job: Features, drafts: list[Draft], idle: Sequence[list[int]]) -> Candidate:
         """Work drafts out in full. `idle` has the servers on offer, by rack."""
-        if self._fabric.steering == UNKNOWN_HASH or job.patterns.size > 1:
-            drafts = drafts[: 1 if self._fabric.steering == UNKNOWN_HASH else 2]
+        if self._fabric.steering == UNKNOWN_HASH:
+            drafts = drafts[:1]  # their costs are all that can be known before the job runs
+        elif len(job.patterns) > 1 or job.servers > MANY:
+            drafts = drafts[: 1 if job.servers > MANY else 2]
         candidates = [self._candidate(job, draft, idle) for draft in drafts]
         likeliest = sorted(candidates, key=lambda each: each.draft.cost)[:TIMED_CANDIDATES]
         return min((self._timed(job, each) for each in likeliest), key=lambda c: c.draft.cost)
 
     def on(self, job: Features, servers: Sequence[int]) -> Candidate | None:
         """The job on these servers, if they can reach each other."""
+        if len(servers) == 1:
+            return Candidate.on_one_server(servers[0])
         idle: list[list[int]] = [[] for _ in self._left_s]
         for server in servers:
             idle[self._fabric.rack_of[server]].append(server)
@@ -182,39 +192,56 @@ class Placer:
         drafts = self.drafts(shape, self.holes(counts), 1)
         return self.best(shape.job, drafts, idle) if drafts else None
 
-    def cost_where_it_is(self, shape: Shape, servers: Sequence[int]) -> float:
+    def footprint_of(self, shape: Shape, servers: Sequence[int]) -> float:
         """The footprint of a job that already runs on these servers."""
         pieces = np.bincount(self._fabric.rack_of[list(servers)])
         return float(shape.footprint[pieces].sum())
 
+    def _best_layout(self, job: Features) -> Shape:
+        """Lay the job's ranks out in the way that is best over the patterns that it may have."""
+        grids = [rows for rows in job.patterns.tolist() if rows > RING]
+        shapes = [self._shape(job._replace(rows=rows)) for rows in {1, *grids, math.lcm(*grids)}]
+        if job.servers > self._fabric.rack_size.max():
+            return min(shapes, key=lambda shape: shape.fair_cost)
+        # It would fit in a rack, where any layout will do. So they are judged by its two halves.
+        halves = np.array([job.servers // 2, job.servers - job.servers // 2])
+        racks = np.full(2, self._fabric.lane_gbps.min(axis=1).argmax())
+
+        def cost_in_halves(shape: Shape) -> float:
+            lost = loss_of(self._fabric, self._no_traffic, shape.job, racks, halves)
+            return float(lost + shape.footprint[halves].sum())
+
+        return min(shapes, key=cost_in_halves)
+
     def _shape(self, job: Features) -> Shape:
-        sizes, footprint = self._fabric.rack_size, self._footprint(job)
-        footprint = np.minimum(footprint, CAP * self._fragment)
-        footprint[1 : job.servers] += PIECE * self._fragment
+        sizes, fragment = self._fabric.rack_size, self._fragment
+        footprint = np.minimum(self._footprint(job), MOST_FOOTPRINT * fragment)
+        footprint[1 : job.servers] += fragment  # the piece will be somebody's hole
+        leeway = fragment / float(sizes.max())  # for each server
         if job.servers <= sizes.max():
-            more = IDEAL * self._fragment * job.servers / sizes.max()
-            return Shape(job, footprint, float(more), float(more / job.servers))
+            return Shape(job, footprint, leeway * job.servers, leeway)
         order = np.lexsort((-self._fabric.lane_gbps.min(axis=1), -sizes))[: np.count_nonzero(sizes)]
         racks = order[: np.searchsorted(np.cumsum(sizes[order]), 4 * job.servers) + 1]
         holes = Holes(racks, sizes[racks], sizes[racks], np.ones(len(racks)), 0.0, 0.0)
         costs, later = piece_costs(self._fabric, self._no_traffic, job, holes, footprint)
-        best, most = (math.inf, 0.0), job.servers
+        best, most = (math.inf, 0.0, 0.0), job.servers
         for _ in range(3):
             if not (pieces := cheapest_pieces(costs, holes.idle, job.servers, most)).any():
                 break
             lost = loss_of(self._fabric, self._no_traffic, job, racks, pieces)
             taken = np.arange(len(racks)), pieces
-            best = min(best, (lost + later[taken].sum(), costs[taken].sum() / job.servers))
-            if lost < _NEGLIGIBLE * job.servers:
+            best = min(best, (lost + later[taken].sum(), costs[taken].sum() / job.servers, lost))
+            if lost < NEGLIGIBLE * job.servers:
                 break
             most = max(1, int(pieces.max() * 0.7))
-        more = IDEAL * self._fragment * job.servers / sizes.max()
-        return Shape(job, footprint, float(best[0] + more), float(best[1] + more / job.servers))
+        cost, per_server, lost = map(float, best)
+        wasteful = lost > WASTEFUL * job.servers
+        return Shape(job, footprint, cost + leeway * job.servers, per_server + leeway, wasteful)
 
     def _footprint(self, job: Features) -> Floats:
         """Later neighbours are taken to be like present ones, and to stay for the job's life."""
         later, stranger = self._neighbours, job._replace(run_s=0.0, may_time=False)
-        return LATER * (2 * later.spanning) ** SCARCE * losses_beside(later.fabric, later.traffic, stranger)
+        return LATER * later.spanning * losses_beside(later.fabric, later.traffic, stranger)
 
     def _candidate(self, job: Features, draft: Draft, idle: Sequence[list[int]]) -> Candidate:
         if len(draft.racks) == 1:
@@ -243,3 +270,8 @@ class Placer:
             return candidate
         cost = cost._replace(untimed=1 - self._network.timing_saves(job, candidate.paths))
         return candidate._replace(draft=candidate.draft._replace(lost=cost.timed))
+
+
+def _kind_of(job: Features) -> Hashable:
+    load = round(math.log(job.gbps) * 16), round(job.burst_ms / job.loop_ms * 16)
+    return job.servers, job.patterns.tobytes(), np.round(job.chances * 10).tobytes(), load

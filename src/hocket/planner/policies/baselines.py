@@ -6,6 +6,7 @@ time limits will have freed enough accelerators, and later jobs may start if the
 
 from abc import abstractmethod
 from bisect import bisect_left, insort
+from collections.abc import Iterator
 from itertools import chain, islice
 
 from hocket.model.cluster import Cluster
@@ -36,11 +37,13 @@ class InOrder(Planner):
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
         self.busy = False
-        while not self.busy and (first := next(filter(self._may_start, self.queue), None)):
+        for first in self._startable():
             if not self.slots.fits(first.accelerators):
                 return decisions + self._backfill(first, now_s)
             decisions += self.start(first, now_s)
             self.busy = len(decisions) >= DECISIONS_PER_CALL
+            if self.busy:
+                break
         return decisions
 
     def start(self, request: Request, now_s: float) -> list[Decision]:
@@ -51,6 +54,11 @@ class InOrder(Planner):
     def _run(self, job: Job) -> None:
         super()._run(job)
         insort(self._limits, _freed_by_limit(job))
+
+    def _startable(self) -> Iterator[Request]:
+        """The first job, again and again. Those that cannot start are passed once for many."""
+        while front := self._front(DECISIONS_PER_CALL):
+            yield from filter(self._may_start, front)
 
     def _front(self, depth: int) -> list[Request]:
         """The first jobs in the queue that could start if there were room."""

@@ -5,8 +5,8 @@ scheduler, which the shadow stands for. A job's *urgency* says how far it is fro
 of two rules, and it is due from 1 up:
 
 - **The mean.** By Little's law a group's mean wait is in proportion to the length of its queue. So
-  when more of a group are waiting than in the shadow, enough of them are due, the least work first.
-  A group that has lately been ahead may fall behind by as much, and one that was behind makes it up.
+  when more of a group are waiting than in the shadow, enough of them are due, the oldest first. A
+  group that has lately been ahead may fall behind by as much, and one that was behind makes it up.
 - **The tail.** A job is due when it has waited a little longer than it did in the shadow, and than
   any recent job of its groups did.
 
@@ -21,9 +21,8 @@ from dataclasses import dataclass
 from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.1  # times the shadow's
-SMALLER = 0.85
-POWER = 1.0
 TAIL = 1.1
+SMALLER = 0.85  # of that, while larger jobs wait too: small ones cost little to start early
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 6 * 3600.0  # how long "lately" is
 SIZES = (1, 8, 32)  # servers: the largest of each group but the last
@@ -37,9 +36,17 @@ class Ticket:
     due_s: float = math.inf  # since when it has been due
     late_s: float = math.inf  # and since when by the rule for the tail
 
+    @property
+    def is_late(self) -> bool:
+        return self.late_s < math.inf
+
+
+def size_group(servers: int) -> Group:
+    return "size", sum(servers > most for most in SIZES)
+
 
 def groups_of(servers: int, pattern: int) -> tuple[Group, ...]:
-    return ("size", sum(servers > most for most in SIZES)), ("pattern", min(pattern, 2))
+    return size_group(servers), ("pattern", min(pattern, 2))
 
 
 class Fairness:
@@ -69,16 +76,21 @@ class Fairness:
 
     def slack(self, group: Group) -> float:
         """How many more of a group may wait."""
-        return self._share(group) * self._shadow.waiting[group] + self._ahead[group] - self._waiting[group]
+        return (
+            self._share(group) * self._shadow.waiting[group]
+            + self._ahead[group]
+            - self._waiting[group]
+        )
 
     def _share(self, group: Group) -> float:
-        """Smaller jobs cost little to start, so they are given less of the shadow's doubt."""
         kind, size = group
-        larger = kind == "size" and any(self._waiting[kind, s] for s in range(size + 1, len(SIZES) + 1))
+        larger = kind == "size" and any(
+            self._waiting[kind, s] for s in range(size + 1, len(SIZES) + 1)
+        )
         return MEAN * SMALLER if larger else MEAN
 
     def review(self, tickets: Iterable[tuple[str, Ticket]]) -> None:
-        """Work out the urgency of these waiting jobs, which come with the least work first."""
+        """Work out the urgency of these waiting jobs, which come oldest first."""
         shadow, now_s = self._shadow, self._now_s
         waiting = {group: float(count) for group, count in self._waiting.items()}
         allowed = {group: count + self.slack(group) for group, count in waiting.items()}
@@ -88,7 +100,8 @@ class Fairness:
             usual_s = min(longest_s[group] for group in groups)
             tail = waited_s / (TAIL * max(shadow.wait_s(name), usual_s) + TAIL_GRACE_S)
             mean = max((waiting[group] + 1) / (max(0.0, allowed[group]) + 1) for group in groups)
-            ticket.urgency = max(tail**POWER, mean if waited_s >= GRACE_S else 0.0)
+            # A queue can be several times too long, but a wait only a little.
+            ticket.urgency = max(tail**3, mean if waited_s >= GRACE_S else 0.0)
             ticket.late_s = min(ticket.late_s, now_s) if tail > 1 else math.inf
             ticket.due_s = min(ticket.due_s, now_s) if ticket.urgency > 1 else math.inf
             if ticket.urgency > 1:

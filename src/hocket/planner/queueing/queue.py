@@ -2,7 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, islice, takewhile
 
 from hocket.model.job import Request
 
@@ -33,7 +33,12 @@ class Queue:
         equals = self._levels.get(2 * request.priority)
         returning = equals is not None and request.submit_s < next(iter(equals.values())).submit_s
         level = self._level_of.setdefault(request.name, 2 * request.priority + returning)
-        self._levels.setdefault(level, OrderedDict())[request.name] = request
+        jobs = self._levels.setdefault(level, OrderedDict())
+        is_new, jobs[request.name] = request.name not in jobs, request
+        if is_new and request.ran_s:  # it was stopped, and keeps its place
+            behind = islice(reversed(jobs.values()), 1, None)
+            for other in [*takewhile(lambda each: each.submit_s > request.submit_s, behind)][::-1]:
+                jobs.move_to_end(other.name)
 
     def discard(self, name: str) -> None:
         if (level := self._level_of.pop(name, None)) is not None:

@@ -3,8 +3,11 @@
 Waiting for a better hole is paid for out of the time that better holes save, and how much that is
 depends on the site: hours behind a thin network, and nothing behind a fat one. So a *shadow* of the
 cluster is run under best-fit, with the same arrivals. Its jobs run as long as the real ones do,
-stretched by what their placements there would lose to the network. All of this is an estimate, and
-a new planner simply begins a new shadow.
+stretched by what their placements there would lose to the network.
+
+Where the shadow is ahead it must guess how long a job runs. When the truth comes out, the
+difference is a *debt* of work, which it repays by running its clock slow or fast for a while. So
+its errors do not add up. All of this is an estimate, and a new planner simply begins a new shadow.
 """
 
 import heapq
@@ -27,8 +30,7 @@ from hocket.planner.network.senders import Network
 from hocket.planner.planner import Planner
 
 MOST_BEHIND = 20_000  # jobs that have really ended and that the shadow still has to run
-REPAY_S = 6 * 3600.0
-STRETCH = 1.0
+REPAY_S = 6 * 3600.0  # about how long it takes to make up for an error
 RECENT = 50  # waits remembered for each group
 
 Group = tuple[str, int]  # jobs of about one size, or those expected to have one pattern
@@ -47,9 +49,7 @@ class _Life:
     start_s: float | None = None  # in the shadow
     stretch: float = 1.0
     begun_s: float = 0.0  # on the shadow's own clock
-    charged_s: float | None = (
-        None  # the run time that the shadow has borne, once it has ended there
-    )
+    charged_s: float | None = None  # the run time that it is taken to have had, once it has ended
 
 
 class Shadow:
@@ -78,12 +78,15 @@ class Shadow:
         if (life := self._lives.get(request.name)) and not life.ended:
             return
         self._end(request.name)
-        self._lives[request.name] = _Life(request, groups, at_s, ran_s=0.0)
+        self._lives[request.name] = _Life(request, groups, at_s)
         self.waiting.update(groups)
         self.tell(JobQueued(request))
 
     def adopted(self, fact: JobAdopted) -> None:
         request, started_s = fact.request, fact.started_s
+        if (life := self._lives.get(request.name)) and not life.ended:  # its stop was refused
+            life.ran_s, life.running_since_s = request.ran_s, started_s
+            return
         self._end(request.name)
         life = _Life(request, (), started_s, running_since_s=started_s, start_s=started_s)
         self._lives[request.name] = life
@@ -142,7 +145,7 @@ class Shadow:
         self.waiting.subtract(life.groups)
         for group in life.groups:
             self._waits_s[group].append(now_s - life.queued_s)
-        life.start_s, life.stretch = now_s, 1 + STRETCH * self._loss(life, placement)
+        life.start_s, life.stretch = now_s, 1 + self._loss(life, placement)
         life.begun_s = self._clock_s
         self._review(life, now_s)
 

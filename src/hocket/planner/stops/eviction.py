@@ -1,12 +1,13 @@
-"""The cheapest way to make room for a job by stopping others.
+"""The cheapest ways to make room for a job by stopping others.
 
 Stopping a job costs its servers for as long as it takes to save and load. That is a price on the
 pieces that it stands in, so the placer's knapsack weighs it against collisions like any other.
 Jobs within one rack are priced so, rack by rack. Where too few servers are idle, a few sets of
-larger jobs that would free enough are tried as well.
+jobs of any shape that would free enough are tried as well.
 """
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -16,48 +17,40 @@ import numpy as np
 from hocket.planner.compiled import Floats, Ints, compiled
 from hocket.planner.network.senders import Network
 from hocket.planner.placement.placer import Draft, Placer, Shape
-from hocket.planner.slots import Slots
+from hocket.planner.planner import Job
+from hocket.planner.stops.occupants import Occupant
 
 MOST_IN_A_RACK = 24  # occupants that are considered, cheapest first
-MOST_STOPPED = 32  # occupants, for one job
-
-
-class Occupant(NamedTuple):
-    """Stoppable jobs that hold some servers between them: one job, or all of a shared server's."""
-
-    jobs: tuple[str, ...]
-    servers: tuple[int, ...]
-    used: float  # the servers' worth of accelerators that they hold
-    cost_s: float  # in server-seconds
 
 
 class Eviction(NamedTuple):
-    draft: Draft  # without the cost of the stops
+    draft: Draft
+    servers: tuple[int, ...]  # that the job would have
     occupants: list[Occupant]
-    offered: list[list[int]]  # by rack, with the servers that should be taken first in front
 
     @property
-    def cost_s(self) -> float:
+    def jobs(self) -> list[Job]:
+        return [job for occupant in self.occupants for job in occupant.jobs]
+
+    @property
+    def stops_s(self) -> float:
         return sum(occupant.cost_s for occupant in self.occupants)
 
-    @property
-    def jobs(self) -> list[str]:
-        return [name for occupant in self.occupants for name in occupant.jobs]
+    def total_s(self, shape: Shape) -> float:
+        return self.draft.cost * shape.job.run_s + self.stops_s
 
 
 class Evictor:
-    def __init__(self, slots: Slots, network: Network, placer: Placer) -> None:
-        self._slots, self._network, self._placer = slots, network, placer
-        self._rack_of = network.cluster.rack_of
+    def __init__(self, network: Network, placer: Placer) -> None:
+        self._network, self._placer, self._rack_of = network, placer, network.cluster.rack_of
 
     def options(
         self, shape: Shape, idle: Sequence[list[int]], occupants: list[Occupant]
     ) -> Iterator[Eviction]:
         """`idle` has the servers that the job could have without stopping anyone, by rack."""
         missing = shape.job.servers - sum(map(len, idle))
-        for chosen in (self._rack_by_rack(shape, idle, occupants), *_covers(occupants, missing)):
-            if chosen is not None and len(chosen) <= MOST_STOPPED:
-                yield from self._evict(shape, idle, chosen)
+        for chosen in (*self._rack_by_rack(shape, idle, occupants), *_covers(occupants, missing)):
+            yield from self._evict(shape, idle, chosen)
 
     def _evict(
         self, shape: Shape, idle: Sequence[list[int]], occupants: list[Occupant]
@@ -70,48 +63,44 @@ class Evictor:
         counts = np.array([len(servers) for servers in offered])
         if counts.sum() < shape.job.servers:
             return
-        with self._network.without(name for occupant in occupants for name in occupant.jobs):
+        with self._network.without(job.request.name for each in occupants for job in each.jobs):
             drafts = self._placer.drafts(shape, self._placer.holes(counts), 2)
         for draft in drafts[:1]:
             pieces = zip(draft.racks.tolist(), draft.pieces.tolist(), strict=True)
-            taken = {server for rack, count in pieces for server in offered[rack][:count]}
+            servers = tuple(server for rack, count in pieces for server in offered[rack][:count])
+            taken = set(servers)
             needed = [each for each in occupants if not taken.isdisjoint(each.servers)]
             if len(needed) == len(occupants):
-                yield Eviction(draft, occupants, offered)
+                yield Eviction(draft, servers, occupants)
             else:
                 yield from self._evict(shape, idle, needed)
 
     def _rack_by_rack(
         self, shape: Shape, idle: Sequence[list[int]], occupants: list[Occupant]
-    ) -> list[Occupant] | None:
+    ) -> Iterator[list[Occupant]]:
         by_rack: dict[int, list[Occupant]] = defaultdict(list)
         for occupant in sorted(occupants, key=lambda each: each.cost_s / len(each.servers)):
-            racks = {self._rack_of[server] for server in occupant.servers}
-            if len(racks) == 1 and len(local := by_rack[racks.pop()]) < MOST_IN_A_RACK:
+            own = {self._rack_of[server] for server in occupant.servers}
+            if len(own) == 1 and len(local := by_rack[own.pop()]) < MOST_IN_A_RACK:
                 local.append(occupant)
-        counts = np.array([len(servers) for servers in idle])
-        offered = counts.copy()
         listed = [(rack, each) for rack, local in by_rack.items() for each in local]
-        racks_, sizes = (
-            np.array([[rack, len(each.servers)] for rack, each in listed], np.int64)
-            .reshape(-1, 2)
-            .T.copy()
-        )
-        np.add.at(offered, racks_, sizes)
+        racks = np.array([rack for rack, _ in listed], np.int64)
+        sizes = np.array([len(each.servers) for _, each in listed], np.int64)
+        costs = np.array([each.cost_s for _, each in listed], np.float64) / shape.job.run_s
+        counts = np.array([len(servers) for servers in idle])
+        offered = counts + np.bincount(racks, sizes, len(counts)).astype(np.int64)
         if offered.sum() < shape.job.servers:
-            return None
+            return
         holes = self._placer.holes(offered)._replace(hole_price=0.0, misalignment=0.0)
         most = min(shape.job.servers, int(offered.max()))
-        costs = np.array([each.cost_s for _, each in listed], np.float64) / shape.job.run_s
-        price, stopped = _cheapest_stops(counts, racks_, sizes, costs, most)
+        price, stopped = _cheapest_stops(counts, racks, sizes, costs, most)
         for draft in self._placer.drafts(shape, holes, 1, price[holes.rack]):
-            return [
+            yield [
                 occupant
                 for rack, taken in zip(draft.racks.tolist(), draft.pieces.tolist(), strict=True)
                 for index, occupant in enumerate(by_rack[rack])
                 if stopped[rack, taken] >> index & 1
             ]
-        return None
 
 
 @compiled
@@ -137,14 +126,12 @@ def _covers(occupants: list[Occupant], missing: int) -> Iterator[list[Occupant]]
     """Sets that free enough servers: the cheapest that does so alone, and the closest fit."""
     if missing <= 0:
         return
-    enough = [each for each in occupants if len(each.servers) >= missing]
-    if enough:
+    if enough := [each for each in occupants if len(each.servers) >= missing]:
         yield [min(enough, key=lambda each: each.cost_s)]
     chosen, left = [], sorted(occupants, key=lambda each: (len(each.servers), -each.cost_s))
     while missing > 0 and left:
-        fitting = [each for each in left if len(each.servers) <= missing]
-        chosen.append(fitting[-1] if fitting else left[0])
-        left.remove(chosen[-1])
+        fitting = bisect_right(left, missing, key=lambda each: len(each.servers))
+        chosen.append(left.pop(max(0, fitting - 1)))
         missing -= len(chosen[-1].servers)
     if missing <= 0 and len(chosen) > 1:
         yield chosen

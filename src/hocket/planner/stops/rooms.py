@@ -1,67 +1,101 @@
-"""Servers that are being emptied for one job, and the jobs that are leaving."""
+"""Servers that are being emptied for one job, and the jobs that are leaving.
 
+The log keeps each room, so the next planner is told of it. A room is given up as soon as it could
+not be ready: when one of its servers fails, or a job on it is not leaving after all.
+"""
+
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
+from hocket.model.job import Request
 from hocket.model.planning import RoomKept
+from hocket.planner.planner import Job
+from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
 
 LONGEST_S = 1800.0  # a room that is not ready by then is given up
 
 
+class Leaving(NamedTuple):
+    job: Job
+    since_s: float
+    saving: bool  # a checkpoint, to run again
+
+
 @dataclass(slots=True)
-class Room:
+class _Room:
     servers: tuple[int, ...]
+    logged: bool
     since_s: float | None = None
-    told: bool = False  # whether the scheduler has it in its log
 
 
 class Rooms:
     def __init__(self, slots: Slots) -> None:
         self._slots = slots
-        self._rooms: dict[str, Room] = {}
+        self._rooms: dict[str, _Room] = {}
         self._given_up: list[str] = []
-        self.stopping: dict[str, float] = {}  # since when, by job
+        self.leaving: dict[str, Leaving] = {}
 
-    def __contains__(self, name: str) -> bool:
+    def __contains__(self, name: object) -> bool:
         return name in self._rooms
 
-    def __iter__(self) -> Iterator[str]:
-        return iter(list(self._rooms))
+    def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
+        self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 
-    def keep(self, name: str, servers: tuple[int, ...], told: bool = False) -> None:
-        self.release(name)
+    def slots_being_left(self) -> Counter[int]:
+        """By server."""
+        placements = (leaving.job.placement for leaving in self.leaving.values())
+        return Counter(server for at in placements for server in at.servers for _ in at.slots)
+
+    def keep(self, name: str, servers: tuple[int, ...], logged: bool = False) -> None:
+        self._drop(name)
         if servers and self._slots.kept.isdisjoint(servers):
-            self._rooms[name] = Room(servers, told=told)
+            self._rooms[name] = _Room(servers, logged)
             for server in servers:
                 self._slots.set_kept(server, True)
 
-    def release(self, name: str) -> tuple[int, ...]:
+    def give_up(self, name: str) -> tuple[int, ...]:
+        if name in self._rooms and self._rooms[name].logged:
+            self._given_up.append(name)
+        return self._drop(name)
+
+    def release(
+        self, queue: Queue, now_s: float
+    ) -> Iterator[tuple[Request | None, tuple[int, ...]]]:
+        """The rooms that are ready, each with its job, and those that are given up."""
+        slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()
+        for name, room in list(self._rooms.items()):
+            request, leaving = queue.get(name), self.leaving.get(name)
+            room.since_s = now_s if room.since_s is None else room.since_s
+            wanted = min(slots.width, request.accelerators) if request else slots.width
+            if (
+                not (request or (leaving and leaving.saving))
+                or not slots.are_usable(room.servers)
+                or abs(now_s - room.since_s) > LONGEST_S
+                or any(slots.free_on(s) + being_left[s] < wanted for s in room.servers)
+            ):
+                yield None, self.give_up(name)
+            elif request and all(slots.free_on(server) >= wanted for server in room.servers):
+                yield request, self.give_up(name)
+
+    def holder_of_free_slots(self) -> str | None:
+        """Some job for which slots are kept that are free already."""
+        free_on = self._slots.free_on
+        return next((n for n, room in self._rooms.items() if any(map(free_on, room.servers))), None)
+
+    def news(self) -> list[RoomKept]:
+        """What the log has not been told."""
+        news, self._given_up = [RoomKept(name, ()) for name in self._given_up], []
+        for name, room in self._rooms.items():
+            if not room.logged:
+                room.logged = True
+                news.append(RoomKept(name, room.servers))
+        return news
+
+    def _drop(self, name: str) -> tuple[int, ...]:
         servers = self._rooms.pop(name).servers if name in self._rooms else ()
         for server in servers:
             self._slots.set_kept(server, False)
         return servers
-
-    def give_up(self, name: str) -> tuple[int, ...]:
-        if self._rooms[name].told:
-            self._given_up.append(name)
-        return self.release(name)
-
-    def is_ready(self, name: str) -> bool:
-        slots = self._slots
-        return all(slots.free_on(server) == slots.width for server in self._rooms[name].servers)
-
-    def is_spoilt(self, name: str, now_s: float) -> bool:
-        room = self._rooms[name]
-        room.since_s = now_s if room.since_s is None else room.since_s
-        broken = not self._slots.are_usable(room.servers)
-        return broken or abs(now_s - room.since_s) > LONGEST_S
-
-    def news(self) -> list[RoomKept]:
-        """What the scheduler must keep for the next planner. It keeps rooms of queued jobs only."""
-        news, self._given_up = [RoomKept(name, ()) for name in self._given_up], []
-        for name, room in self._rooms.items():
-            if not room.told and name not in self.stopping:
-                room.told = True
-                news.append(RoomKept(name, room.servers))
-        return news

@@ -94,6 +94,8 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             return (
                 f"{opening} for room. It needs {needs}, and the cluster has {free:,} free{spread}."
             )
+        case Waiting("stops"):
+            return f"{opening} for other jobs to save checkpoints and leave it their servers."
         case Waiting("behind", behind):
             return (
                 f"{opening} behind job {behind}, which goes first. The free accelerators are kept "

@@ -16,7 +16,8 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
         request = _request(job, ledger)
         facts.append(JobAdopted(request, job.placement, job.placed_s, job.plan, job.profile))
         if job.state == "stopping":
-            facts.append(JobStopping(job.id, job.placed_s + job.lasted_s))
+            saving = job.stop_cause == "checkpoint"
+            facts.append(JobStopping(job.id, job.placed_s + job.lasted_s, saving))
     if facts and job.room:
         facts.append(RoomKept(job.id, job.room))
     return facts

@@ -210,7 +210,9 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     if job.state != "stopping":
         job = replace(job, stopped_uptime_s=state.ledger.uptime_s)
         if not job.disbanded:
-            state.changes.facts.append(JobStopping(job.id, state.ledger.at_s))
+            state.changes.facts.append(
+                JobStopping(job.id, state.ledger.at_s, cause == "checkpoint")
+            )
     job = replace(job, stop_cause=cause, reason=reason)
     doing = "is told to save a checkpoint" if cause == "checkpoint" else "is stopping"
     return move(state, job, "stop", f"{doing}, because {reason}")

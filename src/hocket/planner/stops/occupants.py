@@ -1,0 +1,81 @@
+"""The running jobs that may be stopped, and what stopping each would cost."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from hocket.model.job import Request
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.planner import Job
+from hocket.planner.slots import Slots
+from hocket.planner.stops.rooms import Rooms
+
+CAUTION = 2.0  # a stop must gain this many times what it costs, since the gain is only expected
+
+
+class Occupant(NamedTuple):
+    """Jobs that leave some servers together: one job, or several that share a server."""
+
+    jobs: tuple[Job, ...]
+    servers: tuple[int, ...]
+    used: float  # the servers' worth of accelerators that they hold
+    cost_s: float  # in server-seconds
+
+
+class Stoppable:
+    def __init__(self, slots: Slots, rooms: Rooms, estimator: Estimator, min_run_s: float) -> None:
+        self._slots, self._rooms, self._estimator = slots, rooms, estimator
+        self._min_run_s = min_run_s
+        self.jobs: dict[str, Job] = {}  # that run, and whose users said that they can save
+
+    def may_stop(self, job: Job, now_s: float) -> bool:
+        return (
+            now_s - job.started_s > self._min_run_s
+            and job.request.name not in self._rooms.leaving
+            and self._slots.kept.isdisjoint(job.placement.servers)
+            and self._slots.are_usable(job.placement.servers)
+        )
+
+    def cost_s(self, request: Request) -> float:
+        return CAUTION * self._estimator.stop_s(request) * request.accelerators / self._slots.width
+
+    def occupants(
+        self, claimant: Request, yields: Callable[[Request], bool], now_s: float
+    ) -> list[Occupant]:
+        """Those that would yield, and so leave servers with room for the claimant."""
+        width, occupants = self._slots.width, []
+        sharing: defaultdict[int, list[Job]] = defaultdict(list)
+        for job in self._yielding(claimant, yields, now_s):
+            if job.request.accelerators < width:
+                sharing[job.placement.servers[0]].append(job)
+            else:
+                occupants.append(self._together([job]))
+        for server, jobs in sharing.items():
+            missing = min(width, claimant.accelerators) - self._slots.free_on(server)
+            if fewest := _enough(jobs, missing):
+                occupants.append(self._together(fewest))
+        return occupants
+
+    def _yielding(
+        self, claimant: Request, yields: Callable[[Request], bool], now_s: float
+    ) -> Iterator[Job]:
+        avoided = set(claimant.avoid)
+        for job in self.jobs.values():
+            wanted = avoided.isdisjoint(job.placement.servers)
+            if wanted and yields(job.request) and self.may_stop(job, now_s):
+                yield job
+
+    def _together(self, jobs: list[Job]) -> Occupant:
+        used = sum(job.request.accelerators for job in jobs) / self._slots.width
+        cost_s = sum(self.cost_s(job.request) for job in jobs)
+        return Occupant(tuple(jobs), jobs[0].placement.servers, used, cost_s)
+
+
+def _enough(jobs: list[Job], missing: int) -> list[Job]:
+    """The smallest jobs that hold so many accelerators between them; none if all do not."""
+    chosen = []
+    for job in sorted(jobs, key=lambda job: job.request.accelerators):
+        if missing > 0:
+            chosen.append(job)
+            missing -= job.request.accelerators
+    return chosen if missing <= 0 else []
