@@ -31,9 +31,9 @@ from hocket.planner.slots import Slots
 PATIENCE = 3.0  # idle servers may lose this many times what a placement's excess would
 OVERDUE, LATE = 0.1, 1.5  # how much of the time for which a job has been so counts as idle time
 SLIGHT = 0.03  # of a job's time: not worth a wait where there is room for all, or for a priority
-HOLD = 1.5  # how much more urgent a job must be to take the reservation from another
+HOLD = 1.35  # how much more urgent a job must be to take the reservation from another
 
-EFFORT = 4000  # for one start, in about microseconds; the jobs left over are tried in the next call
+EFFORT = 6000  # for one start, in about microseconds; the jobs left over are tried in the next call
 COMPARED = 32  # jobs of one size, for a hole that holds any of them
 IN_FULL = 3  # jobs of one size whose placements are worked out in full
 
