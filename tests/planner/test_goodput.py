@@ -14,13 +14,14 @@ from hocket.sim.simulation import Summary, simulate
 NARROW = replace(PRESETS["narrow"], measured_h=10, load=1.1)
 
 
-def runs(preset: Preset, policy: SimulatedPolicy) -> list[Summary]:
-    return [simulate(generate(preset, seed), policy, stride=64).summary for seed in range(3)]
+def runs(preset: Preset, policy: SimulatedPolicy, seeds: int = 3) -> list[Summary]:
+    return [simulate(generate(preset, seed), policy).summary for seed in range(seeds)]
 
 
 def test_behind_thin_links_placement_wins_much_and_timing_wins_more() -> None:
+    """Timing's gain differs by about a point between workloads, so it takes several to see it."""
     best_fit, untimed, timed = (
-        mean(run.goodput for run in runs(NARROW, policy))
+        mean(run.goodput for run in runs(NARROW, policy, seeds=8))
         for policy in ("best-fit", "hocket-untimed", "hocket")
     )
     assert best_fit + 0.15 < untimed < timed
