@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.api import JobDetail, JobState, RankView, SharedLink, Why
-from hocket.model.job import Profile
+from hocket.model.job import Profile, Report
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Explanation, Running, Waiting
 from hocket.model.spec import JobSpec
@@ -118,3 +118,10 @@ def test_a_backoff_an_avoided_server_and_a_kept_room_are_told() -> None:
     words = told("queued", None, backoff_s=3.2, restarts_used=2, avoids=("gpu7",), room=("gpu1",))
     for expected in "waits 4s more before restart 2", "avoids gpu7", "kept for it on gpu1":
         assert expected in words
+
+
+@pytest.mark.parametrize("free_loops", [0, 5])
+def test_a_gate_that_has_set_its_plan_aside_is_said_to(free_loops: int) -> None:
+    measured = Report(5, 220, 4, 260, 180, 0, free_loops=free_loops)
+    text = told("running", Running({2: ("9",)}, profile_source="measured"), measured=measured)
+    assert ("its latest loops ran free" in text) == bool(free_loops)

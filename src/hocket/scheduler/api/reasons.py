@@ -194,6 +194,10 @@ def _timing(why: Why, expected: Running, cluster: Circumstances) -> str:
     sentences = [_taking_turns(job, expected) if job.plan.turns else _running_free(why, cluster)]
     if expected.profile_source == "guess":  # for all that is known, it sends nothing
         return sentences[0]
+    if job.plan.turns and (seen := job.measured) and seen.free_loops == seen.loops:
+        sentences.append(
+            "But its latest loops ran free: its gate takes turns only while they are seen to pay."
+        )
     if not job.plan.turns and expected.planned_loss > TOO_SMALL_TO_TELL:
         sentences.append(f"Collisions should cost it {words.percent(expected.planned_loss)}.")
     if expected.own_loss > TOO_SMALL_TO_TELL:
