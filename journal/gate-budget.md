@@ -71,6 +71,21 @@ The first column also has the plain rule, which accounts for some of the last ro
   neighbour that ignores its turns, that cut the gain from 1.13 to 1.03: the timed job pushes the other
   into step. Now only time that is really lost counts.
 
+In real bytes, the timing parts of `bench/run ecmp` at 4fdc6bb, one run each on a busy machine: 1.076
+beside neighbours that ignore their turns, 1.008 with 15% jitter, and 0.999 with a clock 100 ms off.
+Three such runs in which nothing was timed gave 0.981, 1.001 and 1.004, so that is their noise.
+
+With no trouble at all the same seed gave only 1.033. In a rerun, two of its three groups gained 4 to 16%
+a job. In the third, four jobs needed 600 ms of one link in every loop of 490. For those profiles the
+planner picks a period of 587 ms, since pair by pair it sees only small overlaps. They collided and
+skipped for 30 loops, were set free, and lost 2 to 5%. Forbidding timetables that overfill a link made
+such groups worse in a replay (1.065 against 1.094): the planner then leaves one job out, and is too
+hopeful about a group with a stranger on its link. **That misjudgement is still there.** Five jobs of
+30% on one link get 0.92 under the plain rule, and 0.98 with the budget.
+
+The budget adds to the gate's own time. On a busy machine, three runs each, the median with cold caches
+went from 19 to 47 µs to 31 to 52 when free, and from about 52 to between 60 and 82 when timed.
+
 ## What is not promised
 
 A job that overstates its own loop, and never reports, is padded to what it said. The first run of

@@ -52,6 +52,18 @@ to the learner, though its bursts are visibly too long after a collision. One of
 it saves a quarter of all new plans in the simulator: loops with skips or free spells are no longer
 taken to have met nobody.
 
+## With real PyTorch
+
+`bench/run torch`, old and new side by side on an otherwise idle machine, five cores each:
+
+| seed | 200 | 201 | 202 |
+| --- | --- | --- | --- |
+| 140f085: `mean_gain`, `p99_gain` | 1.085, 0.84 | 1.095, 0.93 | 1.114, 0.86 |
+| 4fc07e7 | 1.106, 1.01 | 1.098, 0.96 | 1.100, 0.92 |
+
+The mean is the same, and the tail is better in all three. At 4fc07e7 a job could be 47% of a period
+late and still go. It is now 70%, which in the replay gives the tail 0.01 for 0.002 of the mean.
+
 ## The slowest server
 
 The hook's extra collective is gone. Instead every server, and each of its processes, reports each

@@ -3,6 +3,8 @@
 The communication hook of this page has since been replaced: see
 [watching-the-backward-pass.md](watching-the-backward-pass.md).
 
+The hook has since lost its collective, and the gate has a better rule: see [gate-rule.md](gate-rule.md).
+
 ## Where to hold
 
 DistributedDataParallel sends gradients in buckets while the backward pass still runs. The hook
