@@ -71,11 +71,16 @@ The first column also has the plain rule, which accounts for some of the last ro
   neighbour that ignores its turns, that cut the gain from 1.13 to 1.03: the timed job pushes the other
   into step. Now only time that is really lost counts.
 
-In real bytes, the timing parts of `bench/run ecmp` at 4fdc6bb, one run each on a busy machine: 1.076
-beside neighbours that ignore their turns, 1.008 with 15% jitter, and 0.999 with a clock 100 ms off.
-Three such runs in which nothing was timed gave 0.981, 1.001 and 1.004, so that is their noise.
+In real bytes, the timing parts of `bench/run ecmp`:
 
-With no trouble at all the same seed gave only 1.033. In a rerun, two of its three groups gained 4 to 16%
+| | jitter 15% | overloaded | turns ignored | clock 100 ms off | no trouble |
+| --- | --- | --- | --- | --- | --- |
+| seed 0, busy machine, 4fdc6bb | 1.008 | 1.062 | 1.076 | 0.999 | 1.033 |
+| seed 1, idle machine, 77ec1d8 | 0.988 | 1.150 | 1.028 | 1.009 | 1.098 |
+
+Three runs in which nothing was timed gave 0.981, 1.001 and 1.004, so that is their noise.
+
+Why only 1.033 with no trouble? In a rerun of that seed, two of the three groups gained up to 16%
 a job. In the third, four jobs needed 600 ms of one link in every loop of 490. For those profiles the
 planner picks a period of 587 ms, since pair by pair it sees only small overlaps. They collided and
 skipped for 30 loops, were set free, and lost 2 to 5%. Forbidding timetables that overfill a link made

@@ -64,6 +64,16 @@ taken to have met nobody.
 The mean is the same, and the tail is better in all three. At 4fc07e7 a job could be 47% of a period
 late and still go. It is now 70%, which in the replay gives the tail 0.01 for 0.002 of the mean.
 
+Five fresh seeds at 77ec1d8, side by side in the same way:
+
+| seed | 210 | 211 | 212 | 213 | 214 | median |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mean_gain` | 1.097 | 1.086 | 1.091 | 1.077 | 1.047 | 1.086 |
+| `p99_gain` | 0.961 | 0.944 | 0.985 | 0.990 | 0.810 | 0.961 |
+
+The targets of 1.08 and 0.95 are met, narrowly, and two runs miss each. **One run on a busy machine
+lost:** 0.965 and 0.845.
+
 ## The slowest server
 
 The hook's extra collective is gone. Instead every server, and each of its processes, reports each
