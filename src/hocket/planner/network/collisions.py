@@ -25,6 +25,7 @@ from hocket.planner.network.traffic import (
 )
 
 MOST_STEERED_ALL_TO_ALL = 64  # servers; a hash spreads the flows of a larger job about as well
+FEAR = 3.0  # what a collision left to chance counts for, against time lost to padding
 _TINY = 1e-12
 
 
@@ -60,6 +61,13 @@ class Cost(NamedTuple):
     @property
     def timed(self) -> float:
         return self.own + (self.suffered + self.inflicted) * self.untimed
+
+
+@lean
+def loss_and_fear(cost: Cost) -> tuple[float, float]:
+    """The time that is expected to be lost, and a surcharge on what timing cannot remove."""
+    left = (cost.suffered + cost.inflicted) * cost.untimed
+    return cost.own + left, (FEAR - 1) * left * cost.untimed
 
 
 @lean

@@ -10,7 +10,13 @@ from hocket.model.cluster import Cluster
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.planner.compiled import Floats, Ints
 from hocket.planner.network import traffic
-from hocket.planner.network.collisions import Cost, cost_of, is_steered, meet_on_route
+from hocket.planner.network.collisions import (
+    Cost,
+    cost_of,
+    is_steered,
+    loss_and_fear,
+    meet_on_route,
+)
 from hocket.planner.network.fabric import CHOSEN, DEAD_GBPS, fabric_of, lane_capacities
 from hocket.planner.network.features import ALL_TO_ALL, Features
 from hocket.planner.network.routes import UNSET, Flows, Route, flows_of, route
@@ -86,14 +92,15 @@ class Network:
         """Whether a job's spines are known before it runs."""
         return self.fabric.width == 1 or self.fabric.hash_known or bool(pins)
 
-    def expected_loss(self, job: Features, paths: Paths) -> float:
-        """Over the patterns that the job may have."""
-        loss = job.chances[0] * self.cost(job, paths.route).timed
-        for pattern, chance in zip(job.patterns[1:].tolist(), job.chances[1:], strict=True):
+    def expected_loss(self, job: Features, paths: Paths) -> tuple[float, float]:
+        """The loss and the fear, over the patterns that the job may have."""
+        ways = [paths.route]
+        for pattern in job.patterns[1:].tolist():
             flows = flows_of(pattern, job.servers)
             spines = _pinned_spines(flows, paths.servers, paths.pins)
-            loss += chance * self.cost(job, self.route(job, flows, paths.servers, spines)).timed
-        return float(loss)
+            ways.append(self.route(job, flows, paths.servers, spines))
+        lost, fear = job.chances @ np.array([loss_and_fear(self.cost(job, way)) for way in ways])
+        return float(lost), float(fear)
 
     def measured_paths(self, job: Features, old: Paths, flows: Flows, spines: Ints) -> Paths:
         if old.pins and (spines == UNSET).any():

@@ -17,7 +17,14 @@ from typing import NamedTuple
 import numpy as np
 
 from hocket.planner.compiled import Floats, Ints, compiled, lean
-from hocket.planner.network.collisions import Cost, both, cost_of, meet_in_rack, no_meeting
+from hocket.planner.network.collisions import (
+    Cost,
+    both,
+    cost_of,
+    loss_and_fear,
+    meet_in_rack,
+    no_meeting,
+)
 from hocket.planner.network.fabric import Fabric
 from hocket.planner.network.features import Features, crossing_flows
 from hocket.planner.network.traffic import Traffic
@@ -97,18 +104,20 @@ def cheapest_pieces(costs: Floats, idle: Ints, servers: int, most: int) -> Ints:
 
 
 @lean
-def loss_of(fabric: Fabric, traffic: Traffic, job: Features, racks: Ints, pieces: Ints) -> float:
-    """Of all the pieces together, before ranks, spines and timing are worked out."""
-    total = 0.0
+def loss_of(
+    fabric: Fabric, traffic: Traffic, job: Features, racks: Ints, pieces: Ints
+) -> tuple[float, float]:
+    """The loss and fear of all the pieces, before ranks, spines and timing are worked out."""
+    lost = fear = 0.0
     for index in range(len(job.patterns)):
         met, pattern = no_meeting(), job.patterns[index]
         for hole in range(len(pieces)):
             if pieces[hole]:
                 piece = meet_in_rack(fabric, traffic, job, pattern, racks[hole], pieces[hole])
                 met = both(met, piece)
-        cost = cost_of(job, met)
-        total += job.chances[index] * (cost.own + (cost.suffered + cost.inflicted) * cost.untimed)
-    return total
+        if_so = loss_and_fear(cost_of(job, met))
+        lost, fear = lost + job.chances[index] * if_so[0], fear + job.chances[index] * if_so[1]
+    return lost, fear
 
 
 @lean
@@ -124,9 +133,10 @@ def _add_losses(
             if not priced_flows / alike <= flows <= priced_flows * alike:
                 cost = cost_of(job, meet_in_rack(fabric, traffic, job, pattern, rack, taken))
                 priced_flows = flows
+            loss, fear = loss_and_fear(cost)
             # A job is as slow as its worst rack, however many are bad.
-            loss = own * cost.own * math.sqrt(taken / job.servers)
-            loss += (cost.suffered + cost.inflicted) * cost.untimed
+            blamed = cost.own * math.sqrt(taken / job.servers)
+            loss += own * (blamed + fear) - cost.own
             costs[taken] += job.chances[index] * loss
 
 

@@ -15,6 +15,7 @@ import numpy as np
 
 from hocket.planner.compiled import Floats, Ints
 from hocket.planner.estimation.run_times import Departures
+from hocket.planner.network.collisions import loss_and_fear
 from hocket.planner.network.fabric import UNKNOWN_HASH
 from hocket.planner.network.features import ALL_TO_ALL, RING, Features
 from hocket.planner.network.neighbours import Neighbours
@@ -32,7 +33,7 @@ from hocket.planner.placement.pieces import (
 from hocket.planner.placement.ranks import arrange
 from hocket.planner.slots import Slots
 
-LATER = 0.3  # how much a later collision counts against a certain one, if every job spanned racks
+LATER = 0.25  # how much a later collision counts against a certain one, if every job spanned racks
 
 # In fragments: what a piece of the usual job costs later jobs.
 HOLE = 0.4  # a rack left partly idle
@@ -63,10 +64,11 @@ class Draft(NamedTuple):
     pieces: Ints
     lost: float  # now, by the job and its neighbours
     later: float  # by the jobs to come
+    fear: float = 0.0  # see `loss_and_fear`
 
     @property
     def cost(self) -> float:
-        return self.lost + self.later
+        return self.lost + self.later + self.fear
 
 
 class Candidate(NamedTuple):
@@ -161,8 +163,10 @@ class Placer:
             chosen = np.flatnonzero(pieces)
             if pieces.tobytes() not in drafts:
                 racks, taken = holes.rack[chosen], pieces[chosen]
-                lost = loss_of(self._fabric, self._traffic, job, racks, taken)
-                drafts[pieces.tobytes()] = Draft(racks, taken, lost, later[chosen, taken].sum())
+                lost, fear = loss_of(self._fabric, self._traffic, job, racks, taken)
+                drafts[pieces.tobytes()] = Draft(
+                    racks, taken, lost, later[chosen, taken].sum(), fear
+                )
                 if lost < NEGLIGIBLE * job.servers:
                     break
             if attempt % 2 == 0 and ALL_TO_ALL in job.patterns:
@@ -208,7 +212,7 @@ class Placer:
         racks = np.full(2, self._fabric.lane_gbps.min(axis=1).argmax())
 
         def cost_in_halves(shape: Shape) -> float:
-            lost = loss_of(self._fabric, self._no_traffic, shape.job, racks, halves)
+            lost, _ = loss_of(self._fabric, self._no_traffic, shape.job, racks, halves)
             return float(lost + shape.footprint[halves].sum())
 
         return min(shapes, key=cost_in_halves)
@@ -228,7 +232,7 @@ class Placer:
         for _ in range(3):
             if not (pieces := cheapest_pieces(costs, holes.idle, job.servers, most)).any():
                 break
-            lost = loss_of(self._fabric, self._no_traffic, job, racks, pieces)
+            lost, _ = loss_of(self._fabric, self._no_traffic, job, racks, pieces)
             taken = np.arange(len(racks)), pieces
             best = min(best, (lost + later[taken].sum(), costs[taken].sum() / job.servers, lost))
             if lost < NEGLIGIBLE * job.servers:
@@ -258,7 +262,8 @@ class Placer:
         ranked = arrange(self._fabric, self._traffic, job, flows, table, pieces, seed)
         paths = network.expected_paths(job, ranked, network.choose_pins(job, ranked))
         if network.is_routed(paths.pins):
-            draft = draft._replace(lost=network.expected_loss(job, paths))
+            lost, fear = network.expected_loss(job, paths)
+            draft = draft._replace(lost=lost, fear=fear)
         return Candidate(draft, ranked, paths)
 
     def _timed(self, job: Features, candidate: Candidate) -> Candidate:
@@ -269,7 +274,8 @@ class Placer:
         if cost.untimed >= 1:
             return candidate
         cost = cost._replace(untimed=1 - self._network.timing_saves(job, candidate.paths))
-        return candidate._replace(draft=candidate.draft._replace(lost=cost.timed))
+        lost, fear = loss_and_fear(cost)
+        return candidate._replace(draft=candidate.draft._replace(lost=lost, fear=fear))
 
 
 def _kind_of(job: Features) -> Hashable:

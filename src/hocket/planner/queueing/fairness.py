@@ -22,7 +22,7 @@ from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.15  # times the shadow's
 TAIL = 1.1
-SMALLER = 0.6  # of that, while larger jobs wait too: the shadow backfills less than the real thing
+SMALLER = 0.65  # of that, while larger jobs wait too: the shadow backfills less than the real thing
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 3 * 3600.0  # how long "lately" is
 SIZES = (1, 8, 32)  # servers: the largest of each group but the last
