@@ -31,6 +31,7 @@ from hocket.planner.slots import Slots
 PATIENCE = 3.0  # idle servers may lose this many times what a placement's excess would
 OVERDUE, LATE = 0.1, 1.5  # how much of the time for which a job has been so counts as idle time
 SLIGHT = 0.03  # of a job's time: not worth a wait where there is room for all, or for a priority
+LONGEST_S = 1500.0  # that a job waits for a better hole where there is room for all
 HOLD = 1.35  # how much more urgent a job must be to take the reservation from another
 
 EFFORT = 6000  # for one start, in about microseconds; the jobs left over are tried in the next call
@@ -229,10 +230,12 @@ class Selector:
         wait_s = PATIENCE * ((excess - NEGLIGIBLE) * run_s - self.overdue_s(entry)) - idle_s
         if entry.request.priority > window.entries[-1].request.priority:
             wait_s = min(wait_s, entry.seen_s + SLIGHT * run_s - window.now_s)
+        if window.room_for_all:  # idle servers cost nothing, but the job's wait does
+            wait_s = min(wait_s, entry.seen_s + LONGEST_S - window.now_s)
         if wait_s <= 0 or window.flooded:
             return 0.0
         next_departure_s = self._departures.next_s(self.slots.held)
-        if window.room_for_all and (excess < SLIGHT or wait_s < PATIENCE * next_departure_s):
+        if window.room_for_all and (excess < SLIGHT or wait_s < next_departure_s):
             return 0.0
         return wait_s if math.isfinite(next_departure_s) else 0.0  # or no better hole can come
 
