@@ -3,7 +3,7 @@
 import random
 import time
 from collections.abc import Iterable
-from statistics import fmean
+from statistics import fmean, quantiles
 
 from bench.ecmp.switches import Flow, SpineCounters
 from bench.lab import open_lab
@@ -99,7 +99,8 @@ def _loop_error(trial: Trial, job: Emulation) -> float:
     assert record
     loops = record.loops[1:]
     burst_ms = fmean(loop.burst_ms for loop in loops)
-    true_ms = fmean(loop.compute_ms for loop in loops) + min(burst_ms, job.profile.burst_ms)
+    unhindered_ms = min(quantiles((loop.burst_ms for loop in loops), n=10)[0], job.profile.burst_ms)
+    true_ms = fmean(loop.compute_ms for loop in loops) + unhindered_ms
     learned_ms = profile.iteration_ms if profile else 0.0
     hindered = f"its bursts took {burst_ms / job.profile.burst_ms:.2f} times their length"
     print(f"{job.name}: a loop of {true_ms:.1f} ms learned as {learned_ms:.1f}; {hindered}")

@@ -12,14 +12,14 @@ RATE = 1e9
 
 
 def reports_of(traffic: Iterable[Stretch]) -> list[Report]:
-    """Sampled unevenly, about every 16 ms, and reported every 2 s."""
+    """Sampled unevenly, about every 20 ms, and reported every 2 s."""
     draws, rhythm, reports = random.Random(0), Rhythm(0.0), []
     now_s, sample_s, report_s, unsampled = 0.0, 0.012, 2.0, 0.0
     for lasts_s, rate in traffic:
         end_s = now_s + lasts_s
         while sample_s <= end_s:
             rhythm.sample(sample_s, unsampled + (sample_s - now_s) * rate)
-            now_s, sample_s, unsampled = sample_s, sample_s + draws.uniform(0.016, 0.02), 0.0
+            now_s, sample_s, unsampled = sample_s, sample_s + draws.uniform(0.02, 0.024), 0.0
         unsampled, now_s = unsampled + (end_s - now_s) * rate, end_s
         if now_s > report_s:
             reports.append(rhythm.report())

@@ -25,7 +25,7 @@ from hocket.model.messages import Launch, Peer
 FIRST_LOOK_S, IDLE_LOOK_S, SETTLED_LOOK_S = 1.0, 2.0, 10.0
 LEAST_BYTES = 256 * 1024  # less may be no more than the ranks' meeting
 SAMPLES_A_LOOP = 40
-FASTEST_SAMPLE_S, SLOWEST_SAMPLE_S = 0.016, 0.05
+FASTEST_SAMPLE_S, SLOWEST_SAMPLE_S = 0.02, 0.05
 IDLE_SAMPLE_S = 0.25
 COUNTERS_SAMPLED = 2
 
