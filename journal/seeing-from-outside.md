@@ -19,10 +19,10 @@ when the agent first saw the job, so a storage daemon's old terabytes do not swa
 | list all sockets (the kernel walks its whole table of 524,288 buckets, even for an empty namespace) | 0.4 to 0.6 ms |
 | wake the event loop, and nothing else | 0.07 ms |
 
-At 60 samples a second, listing would take 3% of a core, and the agent may have 2%. So the list is
+At 50 samples a second, listing would take 2.5% of a core, and the agent may have 2%. So the list is
 read every 1 to 10 s, and only the two busiest sockets are asked for by name in between. A burst's edge
 is placed inside a sample by the bytes that the sample holds, so the loop is known more finely than the
-16 ms between samples.
+20 ms between samples.
 
 The first version read four sockets every 12 ms, and an agent then used 1.9 to 2.1% of a core on a busy
 machine. With two every 16 ms it used 1.2 to 1.6%, and the bursts that it saw did not change. Sampling
@@ -76,3 +76,5 @@ away when an agent starts, that agent reports no spines at all, which is better 
 Asking agents again after an election would add a message from every server to the worst moment. Every
 replica keeps a copy instead, and agents repeat themselves every 20 s for a replica that has just
 started. A job's flows are held back from the planner until all its servers have reported.
+
+What all this achieves is in [the results](results-on-kernel-ecmp.md).

@@ -12,15 +12,15 @@ from hocket.model.job import Profile
 
 # A job of five servers leaves one idle in a rack. So a job of two must take two of those, and
 # share the links of two racks with the jobs that are there. The kernel's hash decides which of
-# their flows meet, so each run differs. The scheduler is told nothing but each job's size.
+# their flows meet, so each run differs. All loops are alike, so any that meet can take turns.
 CLUSTER = lab_cluster(racks=8, servers_per_rack=3, spines=2, link_gbps=GBPS)
 JOBS = (
-    Emulation("vision-a", 5, Profile(300, 0.45, GBPS), seed=1),
-    Emulation("speech-a", 5, Profile(490, 0.44, GBPS), seed=2),
-    Emulation("vision-c", 5, Profile(314, 0.43, GBPS), seed=3),
-    Emulation("speech-c", 5, Profile(501, 0.45, GBPS), seed=4),
-    Emulation("vision-b", 2, Profile(307, 0.44, GBPS), seed=5),
-    Emulation("speech-b", 2, Profile(512, 0.44, GBPS), seed=6),
+    Emulation("vision-a", 5, Profile(384, 0.45, GBPS), seed=1),
+    Emulation("speech-a", 5, Profile(388, 0.44, GBPS), seed=2),
+    Emulation("vision-c", 5, Profile(392, 0.43, GBPS), seed=3),
+    Emulation("speech-c", 5, Profile(396, 0.45, GBPS), seed=4),
+    Emulation("vision-b", 2, Profile(404, 0.44, GBPS), seed=5),
+    Emulation("speech-b", 2, Profile(408, 0.44, GBPS), seed=6),
 )
 SETTLING_LOOPS = 3  # in which each job moves to its turn, once; too few loops follow to outweigh it
 
@@ -40,7 +40,7 @@ def run_demo(phase_s: float, loopback: bool, tell: Callable[[str], None]) -> Dem
     with Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-demo-")), loopback=loopback) as lab:
         trial = Trial(lab)
         tell(f"Submitting {len(JOBS)} jobs that compute, then send real bytes.")
-        trial.start(job._replace(declared=False) for job in JOBS)
+        trial.start(JOBS)
         tell(f"Timing is off. The jobs run free for {phase_s:g} s.")
         free = trial.run(timing=False, until=_after(phase_s))
         neighbours = list(trial.neighbours())
