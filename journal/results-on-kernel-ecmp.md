@@ -35,7 +35,15 @@ third seed ran at the same time, which overloaded it.
   percentile of the job's own bursts. The error of 0.0202 was an overestimate, and is real.
 - After these runs the agent's fastest sampling went from 16 to 20 ms, to stay under 2% of a core.
 
-LATER
+With both changes, seeds 20, 22 and 23 on a shared machine had every path and pattern right, a `loop_error`
+of 0.017, 0.008 and 0.012, and agents at 1.3 to 1.4% of a core. The hash's luck differs from run to run, so
+these do not show that the earlier misses are gone. `bench/run agent`, whose jobs have gates, gave 43 MiB
+and 0.1%.
+
+`bench/run scale` now has an unknown hash, and its 3,000 agents report flows. One run, on a machine with
+a load of over 100: no violation, no job replanned without a fault or disturbed by a failover, a failover
+in 1.75 s, a storm over in 4.6 s, starts in 49 ms at the 99th percentile, and 757 MiB for a replica.
+`ack_p99_ms` was **65**, against a target of 50. It has not been repeated on an idle machine.
 
 One real job: DistributedDataParallel over gloo on four servers, with no gate, had a loop of 492 to 498 ms
 by its own clock. Hocket learned 491 ms, and saw its ring run against the order of ranks.
