@@ -65,6 +65,9 @@ simulated seeds the means were 0.853, 0.821 and 0.847, with Hocket from 0.71 to 
 that jobs here last a minute, while a planner that has seen few end expects hours, and waits for better
 holes accordingly.
 
+The queue's rules were changed after that. At f8cc2c9 the same twelve simulated seeds give Hocket a mean of
+0.877, and 0.81 at worst. The real-bytes run has not been repeated since.
+
 ## The demo
 
 On two spines the demo's gain depends on which flows the hash brings together, and its placement on what
