@@ -1,14 +1,16 @@
 """A run's records, read back and indexed for the checkers."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeVar, get_args
 
 import msgspec
 from msgspec.structs import replace
 
+from hocket.agent.events import AuditedLaunch
 from tests.faults.records import (
     Call,
     Challenge,
@@ -67,6 +69,22 @@ class History:
         for call in self.calls:
             if call.verb == "submit" and call.outcome == "done":
                 self.acknowledged.setdefault(call.key, call)
+
+    @cached_property
+    def ordered_to(self) -> dict[tuple[str, int], set[int]]:
+        """By job and attempt: the servers whose agents heard of it."""
+        servers = defaultdict(set)
+        for server, launch in self._launches():
+            servers[launch.job, launch.attempt].add(server)
+        return servers
+
+    @cached_property
+    def told_to_save(self) -> set[tuple[str, int]]:
+        return {(launch.job, launch.attempt) for _, launch in self._launches() if launch.save}
+
+    def _launches(self) -> Iterator[tuple[int, AuditedLaunch]]:
+        for server, verdicts in self.verdicts_on.items():
+            yield from ((server, launch) for verdict in verdicts for launch in verdict.launches)
 
     def windows(self, kind: WindowKind) -> list[Window]:
         return [window for window in self._windows if window.kind == kind]

@@ -42,9 +42,12 @@ Attack = Literal["pester", "flood", "read logs", "queue and ask why", "fill hist
 
 
 def start(site: Site, attack: Attack, job: str = "") -> subprocess.Popen[bytes]:
-    """The job is one of its own with a long log. It submits one if none is given."""
+    """The job is one of its own with a long log. It submits one if none is given.
+
+    Linux shares a busy machine equally among sessions, so it gets one of its own, as nodes do.
+    """
     command = [sys.executable, "-m", __name__, str(site.folder), attack, job]
-    return subprocess.Popen(command, env={"PYTHONPATH": PYTHON_PATH})
+    return subprocess.Popen(command, env={"PYTHONPATH": PYTHON_PATH}, start_new_session=True)
 
 
 def own_job(site: Site, name: str) -> str:

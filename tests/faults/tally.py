@@ -19,6 +19,7 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
         "acknowledged": sum(len(history.acknowledged) for history in histories),
         "power_offs": sum(len(history.power_offs) for history in histories),
         "signalled_to_save": sum(bool(p.signalled_s) for h in histories for p in h.processes),
+        "stops": sum(len(history.told_to_save) for history in histories),
         "timed_jobs": len(timed),
         "plan_changes": sum(len(versions) - 1 for versions in timed),
         "healings": len(episodes),

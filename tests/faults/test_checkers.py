@@ -79,6 +79,8 @@ RESTARTABLE = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1))
 WATCHED = replace(SUBMIT, order=Order(3.0, servers=2, restarts=1, restart_if_hung=True))
 STOPPABLE = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True))
 STOPS, SIGNALLED = Window("stops", 4.0, 9.0), Signalled("a", 4.6)
+SAVE = accept(4.5, stop=True, save=True)
+MOVE, KILLED = Setting("drained", 0, 1, 4.1, 4.2), Fault("kill job", 4.4, 4.5, servers=(2,))
 AGAIN = replace(FIRST, process="c", attempt=2, at_s=6.0)
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
@@ -86,7 +88,7 @@ OFF = SwitchedOff(0, 19.0, silent_s=12.0)
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
 AGENT_KILLED = Fault("kill", 1.5, 2.5, servers=(2,))
-FULL_DISK = Fault("full disk", 0.5, 1.5, servers=(1,))
+FULL_DISK = Fault("full disk", 0.5, 1.5, servers=(2,))
 NOT_IN_INVENTORY = shown(100.5, "failed", reason="its agent came back without it")
 NEVER_RAN = [line for line in GOOD if isinstance(line, Started | Looped | Exited)] + [RUNNING, END]
 CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
@@ -106,9 +108,16 @@ NEWCOMER = replace(OTHER, at_s=3.0)
 BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P13", "said to have succeeded", [SUBMIT], [STOPPABLE, SIGNALLED]),
     ("P13", "killed while it saved", [SUBMIT, EXIT], [STOPPABLE, SIGNALLED]),
-    ("P2", "allowed 1", [], [STOPS, SIGNALLED, AGAIN]),
+    ("P13", "not stoppable", [], [SAVE]),
+    ("P13", "said to have failed", [SUBMIT, END], [STOPPABLE, SAVE, FAILED]),
+    ("P2", "allowed 1", [], [STOPS, SAVE, SIGNALLED, AGAIN]),
+    ("P2", "allowed 1", [SUBMIT], [STOPPABLE, STOPS, KILLED, SIGNALLED, AGAIN]),
+    ("P2", "allowed 1", [SUBMIT], [STOPPABLE, STOPS, MOVE, AGAIN]),
+    ("P2", "allowed 1", [SUBMIT], [STOPPABLE, STOPS, SAVE, replace(AGAIN, attempt=3)]),
+    ("P2", "allowed 1", NEVER_RAN, [AGAIN, replace(FULL_DISK, servers=(1,))]),
+    ("P2", "allowed 1", NEVER_RAN, [replace(AGAIN, attempt=3), FULL_DISK]),
     ("P2", "allowed 1", [SUBMIT], [STOPPABLE, STOPS, AGAIN]),
-    ("P2", "allowed 1", [SUBMIT], [STOPPABLE, SIGNALLED, AGAIN]),
+    ("P2", "allowed 1", [SUBMIT], [STOPPABLE, SAVE, SIGNALLED, AGAIN]),
     ("P1", "later not found", [], [NOT_FOUND]),
     ("P1", "could not be asked for", [END], []),
     ("P1", "is still queued", [END], [shown(100.5, "queued")]),
@@ -233,6 +242,8 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
     ("P2", [], [RELEASE, RELEASED]),
+    ("P2", [SUBMIT], [STOPPABLE, STOPS, SAVE, AGAIN]),
+    ("P2", [SUBMIT], [STOPPABLE, STOPS, MOVE, KILLED, AGAIN]),
     ("P8", [SUBMIT], [replace(SUBMIT, outcome="unknown", job="")]),
     ("P9", [], [replace(shown(4.0, "starting"), sent_s=2.0)]),
     ("P12", [EXIT], [Fault("pause job", 4.6, 19.0, servers=(0,)), Exited("a", 20.0, 0)]),

@@ -114,6 +114,7 @@ class AuditedLaunch(Struct, frozen=True):
     version: int
     turns: Turns | None
     stop: bool
+    save: bool = False
 
 
 class Audit(Struct, frozen=True):

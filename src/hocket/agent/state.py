@@ -199,10 +199,8 @@ class AgentState:
 
     def _audit(self, desired: Desired, launches: Iterable[Launch], objection: str = "") -> Audit:
         audited = tuple(
-            AuditedLaunch(
-                launch.job, launch.attempt, launch.version, launch.plan.turns, launch.stop
-            )
-            for launch in launches
+            AuditedLaunch(one.job, one.attempt, one.version, one.plan.turns, one.stop, one.save)
+            for one in launches
         )
         stamp = self.incarnation, desired.epoch, desired.position
         return Audit("reject" if objection else "accept", *stamp, audited, objection)

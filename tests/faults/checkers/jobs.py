@@ -84,33 +84,46 @@ def never_twice(history: History) -> Iterator[str]:
 def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
     if attempt > RELEASED_ATTEMPTS:
         return _was_released_for(history, key, attempt)
-    return attempt - _withdrawn(history, key, attempt) - _stopped(history, key, attempt) <= allowed
+    job = history.processes_of[key][0].started.job
+    free = (
+        _was_stopped(history, key, job, earlier) or _was_withdrawn(history, key, job, earlier)
+        for earlier in range(1, attempt)
+    )
+    return attempt <= allowed or attempt - sum(free) <= allowed
 
 
-def _stopped(history: History, key: str, before: int) -> int:
-    """Earlier attempts of a stoppable job that got their signal, or that a stop may have met."""
-    calls = history.calls_of[key]
-    if not any(call.order and call.order.stoppable for call in calls):
-        return 0
-    attempts = grouped(history.processes_of[key], lambda process: process.started.attempt)
-    from_s, to_s = min(call.sent_s for call in calls), attempts[before][0].started.at_s
+def _was_stopped(history: History, key: str, job: str, attempt: int) -> bool:
+    """An agent was told that it should save, or it died while an operator was moving it.
+
+    A signal is no proof, since the other ranks of a gang that has failed get one too.
+    """
+    if not any(call.order and call.order.stoppable for call in history.calls_of[key]):
+        return False
+    from_s, to_s = _span_s(history, key, attempt)
     if not any(w.began_s < to_s and w.ended_s > from_s for w in history.windows("stops")):
-        return 0
+        return False
+    if (job, attempt) in history.told_to_save:
+        return True
+    drains = (s for s in history.settings if (s.kind, s.value) == ("drained", 1))
+    moved = {drain.owner for drain in drains if from_s < drain.answered_s and drain.sent_s < to_s}
+    servers = history.ordered_to[job, attempt]
+    return bool(moved & servers and history.struck(servers, from_s, to_s, DESTROYING))
 
-    def was_stopped(gang: list[Process]) -> bool:
-        signalled = any(process.signalled_s for process in gang)
-        return signalled or not any(process.exited for process in gang)
 
-    return sum(was_stopped(attempts.get(attempt, [])) for attempt in range(1, before))
+def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
+    """None of it began, and the disk of one of its servers was full."""
+    if any(process.started.attempt == attempt for process in history.processes_of[key]):
+        return False
+    servers = history.ordered_to[job, attempt]
+    return bool(history.struck(servers, *_span_s(history, key, attempt), {"full disk"}))
 
 
-def _withdrawn(history: History, key: str, before: int) -> int:
-    """Earlier attempts of which no process started, and that a full disk may have stood against."""
-    began = {process.started.attempt for process in history.processes_of[key]}
-    from_s = min((call.sent_s for call in history.calls_of[key]), default=0.0)
-    to_s = max(process.started.at_s for process in history.processes_of[key])
-    full = history.struck(range(len(history.setup.rack_of)), from_s, to_s, {"full disk"})
-    return before - 1 - sum(one < before for one in began) if full else 0
+def _span_s(history: History, key: str, attempt: int) -> tuple[float, float]:
+    """From the last start of an earlier attempt, or the submission, to the first of a later one."""
+    starts = [process.started for process in history.processes_of[key]]
+    submitted_s = min((call.sent_s for call in history.calls_of[key]), default=0.0)
+    from_s = max((one.at_s for one in starts if one.attempt < attempt), default=submitted_s)
+    return from_s, min(one.at_s for one in starts if one.attempt > attempt)
 
 
 def _was_released_for(history: History, key: str, attempt: int) -> bool:

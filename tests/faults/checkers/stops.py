@@ -1,4 +1,4 @@
-"""P13: a stop costs a job no work that it could have saved. P1 and P2 judge who may be stopped."""
+"""P13: only a stoppable job is stopped, and that costs it no work that it could have saved."""
 
 from collections.abc import Iterator
 
@@ -11,6 +11,14 @@ def stops_lose_nothing(history: History) -> Iterator[str]:
     for key, made in history.acknowledged.items():
         views = [call.seen for call in history.calls_of[key] if call.seen]
         succeeded = {seen.attempt for seen in views if seen.state == "succeeded"}
+        failed = {seen.attempt for seen in views if seen.state == "failed"}
+        for attempt in {p.started.attempt for p in history.processes_of[key]} | failed:
+            if (made.job, attempt) not in history.told_to_save:
+                continue
+            if not (made.order and made.order.stoppable):
+                yield f"job {made.job} was told to save, though it is not stoppable"
+            elif attempt in failed:
+                yield f"job {made.job} was told to save, and is said to have failed"
         for process in history.processes_of[key]:
             if process.signalled_s is None:
                 continue

@@ -169,7 +169,10 @@ def twin(scene: Scene) -> None:
         f"--site={folder}",
         f"--data={folder}/d",
     ]
-    with (folder / "log").open("w") as log, subprocess.Popen(command, stderr=log) as left:
+    with (
+        (folder / "log").open("w") as log,
+        subprocess.Popen(command, stderr=log, start_new_session=True) as left,  # as any node is
+    ):
         with scene.faults.window("no election"):
             scene.carry_on()
         with suppress(subprocess.TimeoutExpired):

@@ -152,6 +152,8 @@ def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(sit
     assert site.state.servers[1].state == "fenced"
     site.report(1, job, boot="second", replaces=desired(site.state, 1).incarnation)
     assert (site.state.servers[1].state, site.state.servers[1].usable) == ("up", False)
+    site.report(1, job, OK, boot="second")
+    assert not site.state.servers[1].usable  # until the agent has forgotten the stray's exit
     site.report(1, boot="second")
     assert site.state.changes.facts == [ServerChanged(1, usable=True)]
 

@@ -58,6 +58,8 @@ class Checks:
             unwell = job.state in ("stopping", "failed", "queued") or job.attempt > attempt
             if job.stop_cause == "checkpoint" and job.attempt == attempt:
                 assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
+                is_new = (job_id, attempt) not in self._stopped
+                assert self.truth.ledger.stops or not is_new, "P13: stops were switched off"
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
             assert not saving or job.state != "failed", "P13: a stop failed a job"

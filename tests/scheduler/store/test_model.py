@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import pytest
 
 from hocket.scheduler.store.member import joining, rules
-from tests.scheduler.store.model import Voucher, World
+from tests.scheduler.store.model import STEPS_A_SECOND, Voucher, World
 
 SEEDS = range(int(os.environ.get("MODEL_SEEDS", 40)))
 
@@ -32,12 +32,14 @@ def assert_heals(world: World, seed: int) -> None:
 
 @pytest.mark.parametrize("count", [3, 5])
 def test_no_run_loses_a_write_and_every_run_heals(count: int) -> None:
-    """Within 1,000 steps, unless a request that came late has left a learner to be waited out."""
+    """Within 1,000 steps. A learner that a late request left may keep a minority out for a turn."""
     for seed in range(3 * len(SEEDS)):
         world = shaken(seed, count)
         world.run(1000)
-        assert all(map(world.serves, range(count))) or world.has_a_stale_learner(), seed
-        assert_heals(world, seed)
+        assert sum(map(world.serves, range(count))) >= rules.majority(count), seed
+        if world.has_a_stale_learner():
+            world.run(int(joining.ANSWERING_TURN_S * STEPS_A_SECOND))
+        assert all(map(world.serves, range(count))), seed
 
 
 @pytest.mark.parametrize("count", [3, 5])
