@@ -4,11 +4,13 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 import uvloop
 
 from hocket.model.errors import HocketError
 from hocket.scheduler.claim import Claim, ReplicaMoved
+from hocket.scheduler.planner_process import HOST
 from hocket.scheduler.service import Settings, serve
 from hocket.scheduler.store.gateway import StoreFull
 from hocket.scheduler.timeouts import until
@@ -39,6 +41,28 @@ def test_the_old_machine_of_a_moved_replica_never_deposes_the_new(tmp_path: Path
         assert store.truth.ledger.epoch == 1
         assert isinstance(ending, ExceptionGroup)
         assert ending.subgroup(ReplicaMoved)
+
+    uvloop.run(story())
+
+
+def test_the_planner_loads_while_the_claim_still_waits_for_the_store(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Claim, "keep", lambda _: asyncio.Event().wait())
+    site = create_site(tmp_path / "site", CLUSTER, local_replicas(1))
+    settings = Settings(site, 0, Path(), "best-fit", False, lambda _: None)
+    others = set(psutil.Process().children())
+
+    def has_a_planner() -> bool:
+        return any(HOST in child.cmdline() for child in set(psutil.Process().children()) - others)
+
+    async def story() -> None:
+        stop = asyncio.Event()
+        serving = asyncio.create_task(serve(settings, CLUSTER, MemoryStore(), stop))
+        await until(has_a_planner, DEADLINE_S)
+        assert has_a_planner()
+        stop.set()
+        await serving
 
     uvloop.run(story())
 

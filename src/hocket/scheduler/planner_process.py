@@ -36,17 +36,31 @@ class PlannerProcess:
     def __init__(self, policy: Policy) -> None:
         self._policy = policy
         self._process: asyncio.subprocess.Process | None = None
+        self._has_answered = False
+
+    async def start(self) -> asyncio.subprocess.Process:
+        """Loading takes seconds, so a replica begins it before it has any question."""
+        if self._process is None:
+            pipe = asyncio.subprocess.PIPE
+            self._has_answered = False
+            self._process = await asyncio.create_subprocess_exec(
+                sys.executable, "-P", "-m", HOST, self._policy, stdin=pipe, stdout=pipe
+            )
+        return self._process
 
     async def play(self, round_: Round) -> Outcome:
         """After `PlannerFailed`, the next round finds a new planner that knows nothing."""
         try:
-            async with asyncio.timeout(HUNG_S if self._process else FIRST_ROUND_S):
-                return await self._exchange(round_)
+            process = await self.start()
+            async with asyncio.timeout(HUNG_S if self._has_answered else FIRST_ROUND_S):
+                outcome = await _exchange(process, round_)
         except (OSError, EOFError) as error:
             await self.close()
             raise PlannerFailed(
                 "it hung" if isinstance(error, TimeoutError) else "it died"
             ) from error
+        self._has_answered = True
+        return outcome
 
     async def close(self) -> None:
         if process := self._process:
@@ -55,16 +69,12 @@ class PlannerProcess:
                 process.kill()
             await process.wait()
 
-    async def _exchange(self, round_: Round) -> Outcome:
-        if self._process is None:
-            pipe = asyncio.subprocess.PIPE
-            self._process = await asyncio.create_subprocess_exec(
-                sys.executable, "-P", "-m", HOST, self._policy, stdin=pipe, stdout=pipe
-            )
-        requests, replies = self._process.stdin, self._process.stdout
-        assert requests and replies
-        if requests.is_closing():
-            raise EOFError
-        requests.write(frame(round_))
-        length = int.from_bytes(await replies.readexactly(4))
-        return msgpack.decode(await replies.readexactly(length), type=Outcome)
+
+async def _exchange(process: asyncio.subprocess.Process, round_: Round) -> Outcome:
+    requests, replies = process.stdin, process.stdout
+    assert requests and replies
+    if requests.is_closing():
+        raise EOFError
+    requests.write(frame(round_))
+    length = int.from_bytes(await replies.readexactly(4))
+    return msgpack.decode(await replies.readexactly(length), type=Outcome)

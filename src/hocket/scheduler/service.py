@@ -94,6 +94,7 @@ async def serve(settings: Settings, cluster: Cluster, store: Keys, stop: asyncio
     mesh.deliver = replica.receive
     async with AsyncExitStack() as stack:
         stack.push_async_callback(planner.close)
+        await planner.start()  # so that it loads while the store is still on its way
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         stack.callback(tasks.create_task(_take_part(site, store, replica, mesh)).cancel)
         stack.callback(tasks.create_task(give_back_holes()).cancel)
