@@ -79,14 +79,14 @@ def test_what_a_job_leaves_in_shared_memory_goes_with_it(
 def test_no_job_can_take_a_lock_that_the_next_agent_needs(
     unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:
-    """Reading would be enough, for a shared lock. The folder is as open as the agent allows."""
+    """To open a file is enough, even for reading. The folder is as open as the agent allows."""
     (tmp_path / "accounts.toml").write_text('alice = "nobody"')
     with TemporaryDirectory() as folder:
         unstarted.runtime = Path(folder)
         unstarted.runtime.chmod(0o755)
         unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
         script = f"""for file in {folder}/* {folder}/new; do
-            (flock -sn $file true && echo taken || echo refused) 2>/dev/null; done"""
+            ( (: <$file) || (: >>$file) || echo refused) 2>/dev/null; done"""
         scheduler.desire(launch("1", script, workdir="/"))
         assert scheduler.exit_of("1").code == 0
         assert scheduler.log("1").split() == ["refused"] * 3

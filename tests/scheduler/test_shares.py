@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -65,3 +66,19 @@ def test_processor_time_is_charged_to_its_caller_and_waiting_is_not(
             await limit.serve("alice", False, wait)
 
     asyncio.run(play())
+
+
+@pytest.mark.parametrize(("preempted_s", "charged_s"), [(0.05, 0.05), (60.0, shares.BURST_S)])
+def test_time_without_a_processor_is_charged_too_but_not_a_long_pause(
+    monkeypatch: pytest.MonkeyPatch, preempted_s: float, charged_s: float
+) -> None:
+    moments_s, charges_s = iter([0.0, preempted_s]), list[float]()
+    clocks = SimpleNamespace(monotonic=lambda: next(moments_s), thread_time=lambda: 0.0)
+    monkeypatch.setattr(shares, "time", clocks)
+    monkeypatch.setattr(shares._Share, "charge", lambda _, used_s: charges_s.append(used_s))
+
+    async def work() -> None:
+        pass
+
+    asyncio.run(shares.Shares().serve("alice", False, work))
+    assert charges_s == [shares.UNMEASURED_S, charged_s]

@@ -36,10 +36,9 @@ from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from tests.faults.clients import PYTHON_PATH
 from tests.faults.history import read_verdicts
-from tests.faults.load import Job
 from tests.faults.records import Exited, Order, RecordFile, Started
 from tests.faults.rig import Missed, Rig, expect
-from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
+from tests.faults.schedules.scene import BRIEF, TIMEOUTS_S, Scene
 
 AGENTS_A_PROCESS = 1000
 GATHERING_S = 120.0
@@ -50,7 +49,7 @@ def reconnection_storm(scene: Scene) -> None:
     rig, faults, lab = scene.rig, scene.faults, scene.rig.lab
     servers = lab.cluster.servers
     with _drained(rig, range(len(rig.servers), rig.expected_servers)):  # from an earlier try
-        residents = _neighbours(scene)
+        residents = scene.timed_neighbours()
     if rig.expected_servers < servers:
         for first in range(len(rig.servers), servers, AGENTS_A_PROCESS):
             last = min(first + AGENTS_A_PROCESS, servers)
@@ -60,7 +59,7 @@ def reconnection_storm(scene: Scene) -> None:
             )
         rig.expected_servers = servers
     expect("the crowd", lambda: rig.view().servers.get("up") == servers, GATHERING_S)
-    if not _take_turns(scene, residents):
+    if not scene.take_turns(residents):
         raise Missed("residents that still take turns")
     with faults.window("storm"):
         _storm(scene)
@@ -93,20 +92,6 @@ def _storm(scene: Scene) -> None:
         raise Missed("a reconnection that is still going on")
     scene.successor(leader)
     expect("the crowd again", lambda: rig.view().servers.get("up") == servers, GATHERING_S)
-
-
-def _neighbours(scene: Scene) -> list[Job]:
-    """So many residents that some share a link with each other, and not just with the load."""
-    with scene.load.without_gangs():
-        expect("the load's gangs to end", lambda: not scene.load.steady_gangs())
-        gangs = len(scene.rig.servers) // RESIDENT_GANG.servers
-        residents = [scene.run(RESIDENT_GANG)[0] for _ in range(gangs)]
-        expect("residents that take turns", partial(_take_turns, scene, residents))
-        return residents
-
-
-def _take_turns(scene: Scene, residents: list[Job]) -> bool:
-    return sum(bool(seen and seen.turns) for seen in map(scene.load.look, residents)) > 1
 
 
 def _under_later_epoch(rig: Rig, servers: range, epoch: int, by_s: float = math.inf) -> int:

@@ -97,10 +97,11 @@ def partial_plan(scene: Scene) -> None:
 def calm_failover(scene: Scene) -> None:
     """Nothing changes but the leader, the planner and the clocks, so no plan may change."""
     rig, load, faults = scene.rig, scene.load, scene.faults
-    scene.timed_gang()
     with load.without_gangs():
-        expect("the load's gangs to end", lambda: not load.steady_gangs())
+        residents = scene.timed_neighbours()
         scene.wait(3)
+        if not scene.take_turns(residents):
+            raise Missed("residents that still take turns")
         with faults.window("calm"):
             scene.wait(1)
             with faults.window("failover"):

@@ -100,6 +100,18 @@ class Scene:
 
         return expect("a resident gang to take turns", timed)
 
+    def timed_neighbours(self) -> list[Job]:
+        """So many residents that some share a link with each other, and not just with the load."""
+        with self.load.without_gangs():
+            expect("the load's gangs to end", lambda: not self.load.steady_gangs())
+            gangs = len(self.rig.servers) // RESIDENT_GANG.servers
+            residents = [self.run(RESIDENT_GANG)[0] for _ in range(gangs)]
+            expect("residents that take turns", lambda: self.take_turns(residents))
+            return residents
+
+    def take_turns(self, residents: list[Job]) -> bool:
+        return sum(bool(seen and seen.turns) for seen in map(self.load.look, residents)) > 1
+
     def depose(self) -> int:
         """Kills the leader, and returns the next."""
         old = self.rig.leader()

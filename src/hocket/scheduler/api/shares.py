@@ -1,9 +1,10 @@
 """The limit on each caller's use of a replica, so that a flood delays only its own user.
 
-A replica is one thread, which also keeps the log going. So the processor time of every request is
-measured and charged to its caller, whatever the route. A caller who has used more than a quarter of
-the thread waits until that is paid off. Only so many of a caller's requests are in service at once,
-which bounds their memory.
+A replica is one thread, which also keeps the log going. So the time for which each request holds
+that thread is charged to its caller, whatever the route. A caller who has used more than a quarter
+of the thread waits until that is paid off. It is elapsed time, since a replica on a busy machine
+may get less than a quarter of a processor in all. Only so many of a caller's requests are in
+service at once, which bounds their memory.
 
 Waiting costs nothing, and holds back a sender who never pauses. A refusal at once would cost nearly
 as much as an answer, and bring the next request.
@@ -28,7 +29,8 @@ Item = TypeVar("Item")
 MOST_OF_A_PERSON = 64
 MOST_IN_SERVICE = 4096
 THREAD_SHARE = 0.25
-BURST_S = 0.1  # of processor time, that a caller who has been idle may use without a pause
+BURST_S = 0.1  # of the thread's time, that a caller who has been idle may use without a pause
+MOST_PREEMPTED_S = BURST_S  # of one stretch; the rest of a longer pause is charged to nobody
 UNMEASURED_S = 50e-6  # what reading a request costs before its caller is known
 LEAST_PAUSE_S = 0.02
 WAIT_S = 1.0
@@ -80,19 +82,21 @@ class Shares:
 
 @types.coroutine
 def _metered(work: Awaitable[Item], charge: Callable[[float], None]) -> Generator[Any, Any, Item]:
-    """Await the work, and charge for the processor time of each stretch between its waits."""
+    """Await the work, and charge for each stretch between its waits."""
     steps = work.__await__()
     resume: Callable[[Any], Any] = steps.send
     given: Any = None
     while True:
-        began_s = time.thread_time()
+        began_s, processor_s = time.monotonic(), time.thread_time()
         try:
             awaited = resume(given)
         except StopIteration as end:
             result: Item = end.value
             return result
         finally:
-            charge(time.thread_time() - began_s)
+            used_s = time.thread_time() - processor_s
+            preempted_s = max(0.0, time.monotonic() - began_s - used_s)
+            charge(used_s + min(preempted_s, MOST_PREEMPTED_S))
         try:
             resume, given = steps.send, (yield awaited)
         except BaseException as error:
