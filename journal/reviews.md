@@ -95,3 +95,28 @@ only against jobs that fail within the wait, as the benchmark's do and real ones
 | the scale run's rule for forgotten jobs | Was weaker: of 500 uneven users, the busiest had to keep only 154 jobs. It now must also keep what the others leave unused. |
 | `drained` read from its own field | As strict. |
 | three tests that use tenants which exist | As strict: each still fails for the reason that it did. |
+
+## The planner
+
+An independent review of the rewritten planner found **10 bugs that break a promise or a stated rule,
+and 4 others**. Two of them are among those above, as are the five that the last section left open.
+All but one are mended, each with a test that failed before.
+
+1. Asking `why` of a job that waited for a better fit killed the planner: a NumPy number in the answer.
+2. A refused stop crashed it when the job ended.
+3. A job whose room could never be ready waited 30 minutes, even beside idle servers.
+4. A high priority could wait for a better fit while lower ones refilled every hole.
+5. A job that had to avoid the only idle server kept the planner busy for ever.
+6. A small job behind 1,000 others waited beside a slot that was kept for nobody.
+7. One user could turn what was believed of another's recipe from ring to all-to-all, by teaching the
+   planner that recipes mean nothing. Trust is now kept for each user.
+8. A priority job of one accelerator stopped eight jobs, and four small ones stopped a whole cluster.
+9. A stopped job went to the back of the queue if any older job was waiting.
+10. A moved job's room was not in the log while it saved.
+
+The others: every ending was learned as a save; stops for a priority came late, or never if there were
+many; a resumed job was given its whole time limit again; and 150,000 jobs held by a quota made one
+decision take 7 s. That last is now 0.14 s, but each idle call still walks past them.
+
+**Count of rounds so far:** 11, 16 and 9 before this work, and then 4, 1 and 10 in three parts of one
+round. So the next round should be expected to find more.
