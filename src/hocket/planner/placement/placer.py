@@ -33,7 +33,7 @@ from hocket.planner.placement.pieces import (
 from hocket.planner.placement.ranks import arrange
 from hocket.planner.slots import Slots
 
-LATER = 0.25  # how much a later collision counts against a certain one, if every job spanned racks
+LATER = 0.3  # how much a later collision counts against a certain one, if every job spanned racks
 
 # In fragments: what a piece of the usual job costs later jobs.
 HOLE = 0.4  # a rack left partly idle

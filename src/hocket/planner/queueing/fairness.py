@@ -21,8 +21,9 @@ from dataclasses import dataclass
 from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.15  # times the shadow's
-TAIL = 1.1
-SMALLER = 0.65  # of that, while larger jobs wait too: the shadow backfills less than the real thing
+TAIL = 1.2
+SMALLER = 0.7  # of that, while larger jobs wait too: the shadow backfills less than the real thing
+STOPPED = 0.1  # of the shadow's queue
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 3 * 3600.0  # how long "lately" is
 SIZES = (1, 8, 32)  # servers: the largest of each group but the last
@@ -82,11 +83,14 @@ class Fairness:
             - self._waiting[group]
         )
 
+    def may_be_stopped(self, group: Group) -> float:
+        """How many of a group may be sent back to the queue, which they soon leave again."""
+        return self.slack(group) + STOPPED * self._shadow.waiting[group] + 0.5
+
     def _share(self, group: Group) -> float:
         kind, size = group
-        larger = kind == "size" and any(
-            self._waiting[kind, s] for s in range(size + 1, len(SIZES) + 1)
-        )
+        sizes = [(kind, larger) for larger in range(size + 1, len(SIZES) + 1) if kind == "size"]
+        larger = any(self._waiting[each] or self._shadow.waiting[each] for each in sizes)
         return MEAN * SMALLER if larger else MEAN
 
     def review(self, tickets: Iterable[tuple[str, Ticket]]) -> None:

@@ -219,7 +219,8 @@ class Selector:
 
     def _may_take(self, entry: Entry, holes: Holes, draft: Draft) -> bool:
         idle_s = float(draft.pieces @ self._idle_s(entry, draft.racks)) / entry.servers
-        if (wait_s := self._wait_s(entry, draft.cost, idle_s)) > 0:
+        cost = draft.cost - draft.fear * entry.request.stoppable  # bad luck can then be undone
+        if (wait_s := self._wait_s(entry, cost, idle_s)) > 0:
             self._defer(entry, holes, draft.lost / entry.servers, wait_s)
         return wait_s <= 0
 

@@ -197,6 +197,5 @@ class Mover:
         return few and all(count < self._slack(size) + 1 for size, count in sizes.items())
 
     def _slack(self, accelerators: int) -> float:
-        return (
-            self._fairness.slack(size_group(self._network.cluster.servers_for(accelerators))) + 0.5
-        )
+        servers = self._network.cluster.servers_for(accelerators)
+        return self._fairness.may_be_stopped(size_group(servers))

@@ -10,7 +10,7 @@ from hocket.planner.planner import Job
 from hocket.planner.slots import Slots
 from hocket.planner.stops.rooms import Rooms
 
-CAUTION = 2.0  # a stop must gain this many times what it costs, since the gain is only expected
+CAUTION = 1.5  # a stop must gain this many times what it costs, since the gain is only expected
 
 
 class Occupant(NamedTuple):
