@@ -82,6 +82,10 @@ STOPS, SIGNALLED = Window("stops", 4.0, 9.0), Signalled("a", 4.6)
 SAVE = accept(4.5, stop=True, save=True)
 MOVE, KILLED = Setting("drained", 0, 1, 4.1, 4.2), Fault("kill job", 4.4, 4.5, servers=(2,))
 AGAIN = replace(FIRST, process="c", attempt=2, at_s=6.0)
+PLACED_ANEW = [
+    replace(FIRST, process="c", at_s=6.0, rank=1, servers=(4, 0)),
+    *(loop(9.0, process="c"), Exited("c", 9.1, 0)),
+]
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
 OFF = SwitchedOff(0, 19.0, silent_s=12.0)
@@ -158,6 +162,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P6", "back to version 1", [], [accept(3.0, version=2), accept(3.1)]),
     ("P7", "while it was cut off", [EXIT], [CUT_OFF, Exited("a", 20.0, 0)]),
     ("P7", "an older plan", [], [accept(2.1, version=2)]),
+    ("P7", "an older plan", [], [*PLACED_ANEW, accept(6.5, version=2)]),
     ("P7", "nobody had told", [EXIT], [CUT_OFF, Exited("a", 5.0, 143)]),
     ("P7", "nobody had told", [EXIT], [CUT_OFF]),
     ("P8", "yet made a job", [SUBMIT], [replace(SUBMIT, outcome="refused", job="")]),
@@ -238,6 +243,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P1", [END], [FAILED, POWER_CUT]),
     ("P1", [END, RUNNING], [FAILED, CUT_OFF]),
     ("P3", [], [OTHER]),
+    ("P7", [], [*PLACED_ANEW, accept(4.9, version=2)]),
     ("power", GOOD[:1], [FENCING, CUT_OFF, OFF]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),

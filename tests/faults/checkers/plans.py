@@ -161,7 +161,11 @@ def stalls(history: History, process: Process) -> Iterator[tuple[float, float]]:
 def _earlier_run_ended_s(namesakes: list[Process], process: Process) -> float:
     """A rank that runs twice breaks P2. Where that is waived, each run has its own plans."""
     it = process.started
-    runs = (p for p in namesakes if p.started.rank == it.rank or p.started.key != it.key)
+    runs = (
+        p
+        for p in namesakes
+        if p.started.rank == it.rank or (p.started.key, p.started.servers) != (it.key, it.servers)
+    )
     return max((p.last_sign_s for p in runs if p.last_sign_s < it.at_s), default=-math.inf)
 
 
