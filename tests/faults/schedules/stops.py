@@ -81,7 +81,8 @@ def at_the_end(scene: Scene) -> None:
         for order in orders:
             jobs.append(scene.submit(order))
             scene.wait(0.0, 0.08)
-        starts = (start for job in jobs for start in read_starts(scene.rig.records, job.key))
+        keys = {job.key for job in jobs}
+        starts = (start for start in read_starts(scene.rig.records) if start.key in keys)
         _move_off(scene, {start.server for start in starts} - {0})
         ends = [scene.until_finished(job) for job in jobs]
     expect("a job that was moved", lambda: any(end.attempt > 1 for end in ends), 0)
