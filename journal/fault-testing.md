@@ -385,3 +385,97 @@ In `bench/scale` the soak is longer, and the client ends its last try within its
 and a flooded log. No schedule brings those about, so the run shows only that these fixes broke
 nothing else. [The list of what is not covered](../docs/fault-testing.md#what-is-not-covered) now
 names them.
+
+## An independent check of stops, fencing and vouching
+
+Cgroups, vouching, stops, automatic fencing, the gate's rule and the planner were all new, and nobody
+had run everything since. The runs had 16 cores of a shared machine. Eleven clusters now run side by
+side, so the load average was about 100, and a replica under attack got a fifth of a processor.
+
+| run | commit | faults | acknowledged | timed gangs | stops | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| everything, ended after 7 minutes for a fix | 4714d87 | 424 | 21,612 | 1,952 | not counted | 1, of P11; `flood` missed three tries, `twin` two and 10 one |
+| everything, ended after 4 minutes for a fix | ba94e8e | 152 | 10,031 | 824 | 11 | 6, all in `flood` |
+| `flood` alone, beside that run | ba94e8e | 2 | 84 | 14 | 0 | 3 |
+| `flood` and `calm-failover`, twice each, under the same load | e508e5e | 14 | 512 | 56 | 0 | 0 |
+| **everything**, seed 637452 | e508e5e | 678 | 29,149 | 2,562 | 26 | 1, of P7, which was the checker's mistake |
+| of those, the nine clusters that waive nothing | | 648 | 26,229 | 2,403 | 26 | 0 |
+| nine schedules of stops and plans, after a change to the planner | 9a48a67 | 13 | 1,275 | 70 | 21 | 0 |
+| simulation, 500 seeds | 4714d87 | 8,083 | 17,577 | | 0 | 0 |
+| the same with `--stops` | 4714d87 | 8,083 | 17,696 | | 4,172 | 0 |
+| simulation, 300 seeds from 1000 | 9a48a67 | 4,720 | 10,505 | | 0 | 0 |
+| the same with `--stops` | 9a48a67 | 4,720 | 10,597 | | 2,409 | 0 |
+
+One more start never got to a fault, since the planner had not been compiled in that checkout. In the
+whole run every schedule reached its situation, though `stop-at-the-end` only at its fourth try. The
+slowest failover took 2.7 s, the slowest new job 9.4 s, and the slowest recovery 20.6 s.
+
+Three clusters waive promises, and have the other 30 faults and 2,920 jobs. One plays the restores,
+the recoveries and `wrong-fence` without P1, P9 and P10. One plays `expired-keys` without P1 and P9.
+One plays `false-word` without P1, P2, P4 to P6 and P9 to P12.
+
+### Two bugs
+
+**The planner loaded too late.** In `trusted-reboot` no job ran for 15 s. The store had a leader after
+7 s, and then nothing was placed for 7 s more. To keep out a twin, a replica waited for the store
+before it did anything, and that included starting its planner. It now starts the planner first
+(ba94e8e). In the whole run those windows took 7 to 13.5 s of their 15, which is little slack.
+
+**A flood deposed a starved leader.** A caller could use a quarter of the time *in processor time*.
+The replica got 22% of a processor in all, so the flooder was never over its share, and held the thread
+for 63% of the samples in a profile. Answers took up to 14 s. All three floods at ba94e8e showed it.
+Callers are now charged for the time that they hold the thread, with at most 0.1 s for any one
+preemption, so that a paused replica does not punish whoever it was serving (e508e5e). The four floods
+since had no violation. Parsing and refusing are still not measured.
+
+### Mistakes in the tests
+
+- **The flooder was weaker than any node.** Linux shares a busy machine among sessions. Each node had
+  one, while the flooder shared one with the clients of all eleven clusters. So `flood` never came
+  about, and hid the second bug. The flooder and the twin now have their own.
+- **`calm-failover` could judge no timed job.** Its two gangs ran free once the load's gangs had left.
+  It now has the seven gangs of schedule 16, and misses unless some take turns. Its check is still
+  void if any job's loop is learned anew meanwhile, as happened in one of the whole run's two windows.
+- **`stop-at-the-end` read all records thirty times**, which took up to 9 s late in a run. Its jobs live
+  for one. It now reads them once, and reached its situation in two tries of two.
+- **P7 took two runs of a job for one.** After the false word a job ran again on one of its old servers,
+  as another rank. It was blamed for not using a plan that had been accepted for its first run, 41 s
+  earlier. A run is now known by its placement too (69889e1). Where P2 is not waived, a second placement
+  is itself a violation. Judged again with that checker, the same records have no violation.
+
+### Checks that had grown loose
+
+| what had changed | found | now |
+| --- | --- | --- |
+| P2 allowed a skipped attempt under a full disk | any disk at any time excused any number | one of that attempt's own servers, in its own time |
+| P2 allowed further attempts to stoppable jobs | a signal or a death was enough, so a failed gang could restart for free | an agent's audit must show an order to save, or the attempt died while it was being moved |
+| P13 | an order to save was not in the records | it is, and such a job must be stoppable and may not fail |
+| the simulation's P7 excuses a stop | sound, but a stop while stops were off passed | it does not |
+| the store's model excuses a late learner | for 20,000 steps, with nobody serving | a majority serves in 1,000 as before, and all after one turn of 30 s |
+| the test of a squatted lock was replaced | nothing tried the new locks | a job tries to open them |
+| three tests of strays report no exit | they must, since an exit now counts as a stray | one also asserts that |
+
+Four were as strict as before: the window of a broken-off schedule, the orphans' test, `held` after a
+restore, and the simulation's `min_run_s=0`, which `test_stops.py` covers. The test of agents that share
+a machine now gives them different folders. That follows from the design: with one `--runtime` folder,
+the jobs of a dead agent keep another from taking any. That is safe, and [documented](../docs/agent.md).
+
+### No check was empty
+
+In the nine clusters that waive nothing:
+
+| promise | what there was to judge |
+| --- | --- |
+| P1, P8, P9 | 26,229 jobs and 181,278 calls |
+| P2, P3 | 33,238 processes; 417 jobs with a later attempt, of which 23 attempts followed a stop and 4 a withdrawal |
+| P4 | 97,226 accepts, and 5 rejects of an older epoch |
+| P5, P6 | 90,264 loops that took a turn; 6,466 processes that changed version |
+| P7 | about 25,900 loops while cut off |
+| P10 | 1,633 requests with no intact quorum |
+| P11 | 61 windows in which a job had to run despite a fault |
+| P12 | 13 failovers; 54 timed processes in a calm failover or the storm |
+| P13 | 26 stops, and 134 processes that were signalled |
+| holds, hangs, power | 1,495 timed loops while neighbours lied; 9 answers that showed a hang; 10 servers switched off |
+
+Stops and older epochs are thin here, and rest mostly on the simulation.
+[What is not covered](../docs/fault-testing.md#what-is-not-covered) has grown by this round's features.

@@ -15,6 +15,9 @@ never waits takes and returns its place in one step, so that limit never holds i
 - **Charge processor time.** Chosen. One middleware times every stretch that a request spends on the
   thread, and a caller over a quarter of it waits. Reading the thread's clock takes 0.5 µs.
 
+That failed on a replica that got less than a quarter of a processor, so
+[elapsed time is now charged](fault-testing.md#an-independent-check-of-stops-fencing-and-vouching).
+
 What is left: four users who flood together still fill the thread, and TLS is limited only in bytes.
 
 ## `why`
