@@ -1,5 +1,8 @@
 # Where goodput goes, and what won it back
 
+> This describes the first planner, up to 140f085. Its queue, prices and collision model have since been
+> replaced: see [a queue that needs few prices](a-queue-with-few-prices.md).
+
 "The reference workloads" are four fixed ones on which our targets were set. The presets of the same
 names are generated like them, but have fewer all-to-all jobs than the reference `tallow-full` and are easier. Unless a table says otherwise, tuning runs used a stride of 64.
 

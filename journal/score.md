@@ -1,5 +1,8 @@
 # The score: what a placement is judged by
 
+> This describes the first planner, up to 140f085. Its queue, prices and collision model have since been
+> replaced: see [a queue that needs few prices](a-queue-with-few-prices.md).
+
 ## The problem
 
 The paper scores a link by its mean excess demand under the best rotations, and a placement by the

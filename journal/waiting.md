@@ -1,5 +1,8 @@
 # How long a job may wait for a better hole
 
+> This describes the first planner, up to 140f085. Its queue, prices and collision model have since been
+> replaced: see [a queue that needs few prices](a-queue-with-few-prices.md).
+
 ## The problem
 
 Most of Hocket's goodput comes from letting a job that fits overtake one that does not. Left alone,

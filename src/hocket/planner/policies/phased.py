@@ -197,7 +197,7 @@ class Phased(Planner):
             since_s = max(since_s, self._now_s)
         self._saved.discard(request.name)
         likeliest = next(iter(self._estimator.patterns(request)[0]))
-        groups = groups_of(self.cluster.servers_for(request.accelerators), likeliest)
+        groups = groups_of(request.accelerators / self.slots.width, likeliest)
         self._fairness.queued(request.name, groups, since_s)
         self._shadow.queued(request, groups, since_s)
 

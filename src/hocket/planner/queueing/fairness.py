@@ -21,12 +21,12 @@ from dataclasses import dataclass
 from hocket.planner.queueing.shadow import Group, Shadow
 
 MEAN = 1.15  # times the shadow's
-TAIL = 1.2
+TAIL = 1.15
 SMALLER = 0.7  # of that, while larger jobs wait too: the shadow backfills less than the real thing
 STOPPED = 0.1  # of the shadow's queue
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 3 * 3600.0  # how long "lately" is
-SIZES = (1, 8, 32)  # servers: the largest of each group but the last
+SIZES = (0.99, 1, 8, 32)  # servers: the largest of each group but the last
 
 
 @dataclass(slots=True)
@@ -42,11 +42,11 @@ class Ticket:
         return self.late_s < math.inf
 
 
-def size_group(servers: int) -> Group:
+def size_group(servers: float) -> Group:
     return "size", sum(servers > most for most in SIZES)
 
 
-def groups_of(servers: int, pattern: int) -> tuple[Group, ...]:
+def groups_of(servers: float, pattern: int) -> tuple[Group, ...]:
     return size_group(servers), ("pattern", min(pattern, 2))
 
 

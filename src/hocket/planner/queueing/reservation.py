@@ -14,7 +14,7 @@ from hocket.planner.compiled import Floats, Ints
 from hocket.planner.estimation.run_times import Departures
 from hocket.planner.queueing.window import Entry, Window
 
-DELAY = 0.15  # the share of the job's servers taken to stand idle while a borrower overstays
+DELAY = 0.3  # the share of the job's servers taken to stand idle while a borrower overstays
 _ANY = 1e6  # a tolerance that accepts every piece, and can still be reckoned with
 
 

@@ -197,5 +197,4 @@ class Mover:
         return few and all(count < self._slack(size) + 1 for size, count in sizes.items())
 
     def _slack(self, accelerators: int) -> float:
-        servers = self._network.cluster.servers_for(accelerators)
-        return self._fairness.may_be_stopped(size_group(servers))
+        return self._fairness.may_be_stopped(size_group(accelerators / self._slots.width))
