@@ -26,7 +26,7 @@ SMALLER = 0.7  # of that, while larger jobs wait too: the shadow backfills less 
 STOPPED = 0.1  # of the shadow's queue
 GRACE_S, TAIL_GRACE_S = 120.0, 600.0
 MEMORY_S = 3 * 3600.0  # how long "lately" is
-SIZES = (0.99, 1, 8, 32)  # servers: the largest of each group but the last
+SIZES = (0.99, 1, 8, 32)  # servers: the most in each group, the first being parts of one
 
 
 @dataclass(slots=True)

@@ -33,6 +33,7 @@ OVERDUE, LATE = 0.1, 1.5  # how much of the time for which a job has been so cou
 SLIGHT = 0.03  # of a job's time: not worth a wait where there is room for all, or for a priority
 LONGEST_S = 1500.0  # that a job waits for a better hole where there is room for all
 HOLD = 1.35  # how much more urgent a job must be to take the reservation from another
+LARGE_FIRST = 0.05  # the power of its size that a due job's urgency counts: large holes do not last
 
 EFFORT = 6000  # for one start, in about microseconds; the jobs left over are tried in the next call
 COMPARED = 32  # jobs of one size, for a hole that holds any of them
@@ -97,7 +98,7 @@ class Selector:
         self._wasteful = None
         urgency = {entry: self._urgency(entry) for entry in level}
         due = [entry for entry in level if urgency[entry] > 1]
-        for entry in sorted(due, key=lambda e: -urgency[e] * math.pow(e.servers, 0.05)):
+        for entry in sorted(due, key=lambda e: -urgency[e] * math.pow(e.servers, LARGE_FIRST)):
             yield [entry]
             if self.reservation is None and not entry.has_room:
                 self._reserve(entry, any_pieces=False)
@@ -124,7 +125,7 @@ class Selector:
         choice = self._join(equals) if equals[0].request.accelerators < slots.width else None
         if choice is None and servers <= slots.room:
             offers = list(self._offers(equals))
-            choice = self._within_a_rack(offers) or self._across_racks(offers * (servers > 1))
+            choice = self._within_a_rack(offers) or self._across_racks(offers)
         if choice and self.reservation and self.reservation.lends_to(choice.entry):
             self.reservation.entry.lent.update(choice.candidate.servers.tolist())
         return choice
