@@ -30,7 +30,7 @@ sample of the racks seen lately, so it is nothing on a fabric that does not matt
 | that mended, and only good pieces kept for a due job | 95.0 | 93.8 | 79.5 |
 | a price for each piece as a future hole, and for ending apart | 96.0 | 95.7 | 81.5 |
 | neighbours sampled over time; one spare fragment for each rack's worth | 96.4 | 96.4 | 81.9 |
-| collisions that timing cannot remove count three times | 96.9 | 96.4 | 81.8 |
+| collisions that timing cannot remove count three times | 96.7 | 96.6 | 82.3 |
 
 The first row cost us several wrong guesses. A division of zero by zero made the shadow end every
 job at once, so every large job looked hours overdue and took whatever there was. We tuned around it
@@ -64,8 +64,8 @@ logs by a point, and raised collisions by more.
 
 Not as few as we hoped. Of the numbers that were chosen by looking at results, placement has five
 (`LATER`, `HOLE`, `MISALIGNMENT`, `MOST_FOOTPRINT`, `FEAR`), waiting has five (`PATIENCE`, `OVERDUE`,
-`LATE`, `HOLD`, `DELAY`), the guard has four and stops have one. They are round, and most are flat:
-halving or doubling one moves goodput by under half a point. The rest are bounds on effort, and
+`LATE`, `HOLD`, `DELAY`), the guard has five and stops have one. They are round, and most are flat:
+halving or doubling one moves goodput by about half a point or less, and by up to two on Theta's logs. The rest are bounds on effort, and
 thresholds that were not searched. The untimed planner no longer has prices of its own.
 
 [The results](results-on-real-logs.md) have the figures reached, and what limits them.

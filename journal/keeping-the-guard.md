@@ -40,7 +40,7 @@ Together these took the broken weeks from 11 to 3.
 | idea | result |
 | --- | --- |
 | letting the shadow guess short, to be safe | worse for the guard (+0.1 to +0.2) and for goodput (to -1.8) |
-| charging a job in the shadow for the harm that it does to others, as the twin did | waits 20 to 30% too long: each collision was counted twice |
+| charging a job in the shadow for the harm that it does to others, as the twin did | 0.2 to 0.3 more of the guard used: each collision was counted twice |
 | no reserving where a large job is expected to end anyway | -1 on Theta: the expectation is too often wrong |
 | lending kept servers by time limits as well as by estimates | +0.9 on Theta; kept |
 | holding smaller jobs to a part of the shadow's queue | kept: see below |
@@ -53,5 +53,5 @@ of large jobs, because small jobs that start early are not there to fill gaps la
 ## Where it stands
 
 The guard does not hold by construction, since the shadow is an estimate. It holds with room to spare
-where the network makes best-fit slow. Where it does not, there is no room at all, and best-fit's own
-waits move by a fifth from seed to seed. [The results](results-on-real-logs.md) count the misses.
+where the network makes best-fit slow. Where it does not, there is no room at all, and a small error in the
+shadow is enough. [The results](results-on-real-logs.md) count the misses.

@@ -40,7 +40,7 @@ its links. Running jobs are on the links that they were seen to take.
 In the workload format a pair of servers always hashes to one spine, so a planner could learn the whole
 hash by watching. We did not, since on real ECMP the next job's ports differ.
 
-**Timing on measured spines earns little at the reference site:** -0.5 to +0.2 point, which is noise.
+**Timing on measured spines earns little at the reference site:** -0.3 to +0.2 point, which is noise.
 Placement leaves 0.1 point of collisions to time. On Theta's log, where every job spans racks, it earns
-about 1.4. Having two large jobs take turns on the same racks gets no rule of its own. The placer prices
+1.4 to 2.4. Having two large jobs take turns on the same racks gets no rule of its own. The placer prices
 it, and seldom finds two whose loops fit.

@@ -66,7 +66,32 @@ that jobs here last a minute, while a planner that has seen few end expects hour
 holes accordingly.
 
 The queue's rules were changed after that. At f8cc2c9 the same twelve simulated seeds give Hocket a mean of
-0.877, and 0.81 at worst. The real-bytes run has not been repeated since.
+0.877, and 0.81 at worst.
+
+## Both again, with the later queue
+
+At f1bc76b, each seed on a separate machine of 8 virtual cores. `stream` had `--minutes 9`. A seventh seed
+did not run, because two of its three labs drew the same port.
+
+| seed | 40 | 41 | 42 | 43 | 45 | 46 | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `hocket` | 0.94 | 0.92 | 0.89 | 0.95 | 0.91 | 0.95 | 0.928 |
+| `best-fit` | 0.86 | 0.80 | 0.85 | 0.77 | 0.84 | 0.83 | 0.826 |
+| `switches` | 0.92 | 0.94 | 0.91 | 0.88 | 0.93 | 0.92 | 0.917 |
+
+Hocket beats `best-fit` every time. Its lead over `switches` is within the noise.
+
+| `bench/run ecmp`, seed | 47 | 48 | 49 | target |
+| --- | --- | --- | --- | --- |
+| `paths_right`, `patterns_right` | 1.0 | 1.0 | 1.0 | 0.99, 0.95 |
+| `loop_error` | 0.009 | 0.006 | 0.004 | 0.02 |
+| `steered_gain` | 1.64 | 1.34 | 1.44 | 1.15 |
+| `timed_gain` | **1.03** | 1.11 | **1.07** | 1.1 |
+| `worst_gain` | 0.993 | 1.003 | 0.988 | 0.98 |
+| the agent, % of a core, at 43 MiB | 1.4 | 1.5 | 1.4 | 2 |
+
+`timed_gain` misses in most runs. It depends on which flows the hash brings together, and the timing model
+is too hopeful where four or five jobs overfill one link.
 
 ## The demo
 

@@ -99,8 +99,8 @@ only against jobs that fail within the wait, as the benchmark's do and real ones
 ## The planner
 
 An independent review of the rewritten planner found **10 bugs that break a promise or a stated rule,
-and 4 others**. Two of them are among those above, as are the five that the last section left open.
-All but one are mended, each with a test that failed before.
+and 4 others**. Four of the five that the last section left open are among them. All are mended, the
+fifth too, and each of the ten has a test.
 
 1. Asking `why` of a job that waited for a better fit killed the planner: a NumPy number in the answer.
 2. A refused stop crashed it when the job ended.
