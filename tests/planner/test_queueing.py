@@ -279,3 +279,13 @@ def test_a_higher_priority_waits_only_a_little_for_a_better_hole() -> None:
     urgent = Request("urgent", 16, declared=loop(200), time_limit_s=HOUR_S, priority=10)
     assert driver.tell(JobQueued(urgent), JobQueued(Request("low", 8))) == []
     assert [decision.job for decision in driver.tell(after_s=0.03 * HOUR_S)] == ["urgent"]
+
+
+def test_with_room_for_all_a_job_does_not_wait_out_a_neighbour_that_is_just_like_it() -> None:
+    driver = Driver(one_spine(3, 2))
+    for number in range(6):  # after these, jobs are expected to end within minutes
+        driver.tell(JobQueued(Request(str(number), 8)))
+        driver.end(str(number), after_s=1)
+    for name, loop_ms in (("first", 400), ("second", 410)):
+        request = Request(name, 24, driver.now_s, pattern=None, declared=loop(loop_ms, 0.4))
+        assert driver.tell(JobQueued(request), after_s=1)

@@ -206,7 +206,7 @@ class Selector:
             return None
         window.effort += 40
         longest_s = float(self._idle_s(entry, holes.rack).max())
-        wait_s = self._wait_s(entry, self.placer.least_cost(shape, holes), longest_s)
+        wait_s = self._wait_s(entry, self.placer.least_cost(shape, holes), 0.0, longest_s)
         if wait_s > 0 and entry.why and entry.why.loss is not None:
             self._defer(entry, holes, entry.why.loss, wait_s)
             return None
@@ -221,23 +221,25 @@ class Selector:
     def _may_take(self, entry: Entry, holes: Holes, draft: Draft) -> bool:
         idle_s = float(draft.pieces @ self._idle_s(entry, draft.racks)) / entry.servers
         cost = draft.cost - draft.fear * entry.request.stoppable  # bad luck can then be undone
-        if (wait_s := self._wait_s(entry, cost, idle_s)) > 0:
+        if (wait_s := self._wait_s(entry, cost, draft.lost, idle_s)) > 0:
             self._defer(entry, holes, draft.lost / entry.servers, wait_s)
         return wait_s <= 0
 
-    def _wait_s(self, entry: Entry, cost: float, idle_s: float) -> float:
+    def _wait_s(self, entry: Entry, cost: float, lost: float, idle_s: float) -> float:
         """How much longer servers must stand idle before a job may take them at this cost."""
         window, shape = self.window, self.window.shape(entry)
         excess, run_s = (cost - shape.fair_cost) / entry.servers, shape.job.run_s
         wait_s = PATIENCE * ((excess - NEGLIGIBLE) * run_s - self.overdue_s(entry)) - idle_s
         if entry.request.priority > window.entries[-1].request.priority:
             wait_s = min(wait_s, entry.seen_s + SLIGHT * run_s - window.now_s)
-        if window.room_for_all:  # idle servers cost nothing, but the job's wait does
-            wait_s = min(wait_s, entry.seen_s + LONGEST_S - window.now_s)
+        if window.room_for_all:  # idle servers cost nothing, so only the job's own time counts
+            loss = min(excess, lost / entry.servers)
+            worth_s = min(LONGEST_S, loss * run_s) if loss >= SLIGHT else 0.0
+            wait_s = min(wait_s, entry.seen_s + worth_s - window.now_s)
         if wait_s <= 0 or window.flooded:
             return 0.0
         next_departure_s = self._departures.next_s(self.slots.held)
-        if window.room_for_all and (excess < SLIGHT or wait_s < next_departure_s):
+        if window.room_for_all and wait_s < next_departure_s:
             return 0.0
         return wait_s if math.isfinite(next_departure_s) else 0.0  # or no better hole can come
 
