@@ -17,6 +17,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import lru_cache
 
 from hocket.planner.queueing.shadow import Group, Shadow
 
@@ -46,6 +47,7 @@ def size_group(servers: float) -> Group:
     return "size", sum(servers > most for most in SIZES)
 
 
+@lru_cache(1024)  # so that a long queue shares a few of them
 def groups_of(servers: float, pattern: int) -> tuple[Group, ...]:
     return size_group(servers), ("pattern", min(pattern, 2))
 
