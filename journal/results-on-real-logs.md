@@ -1,6 +1,6 @@
 # What the planner reaches when it is told nothing
 
-At 4879172, with default settings: the median of 5 seeds, and the range. Goodput is in percent. The
+At 587407f, with default settings: the median of 5 seeds, and the range. Goodput is in percent. The
 guard is kept up to 1. Runs were spread over separate machines. `bench/run logs --workloads FOLDERS`
 makes the same tables.
 
@@ -12,19 +12,22 @@ traffic are assumed.
 
 | workload | best-fit | `switches` | no stops | target | with stops | target | limit |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| `tallow-blind` | 81.7 | 92.5 | **96.7** (96.6 to 97.1) | 97 | 98.5 (98.2 to 98.7) | 98 | 100 |
-| `tallow-probed` | 81.7 | 92.5 | **97.2** (96.8 to 97.9) | 98 | **98.8** (98.7 to 99.0) | 99 | 100 |
+| `tallow-blind` | 81.7 | 92.5 | **96.7** (96.6 to 97.1) | 97 | 98.3 (98.1 to 98.7) | 98 | 100 |
+| `tallow-probed` | 81.7 | 92.5 | **97.2** (97.1 to 97.9) | 98 | **98.7** (98.7 to 99.1) | 99 | 100 |
 | `itp-week` | 96.1 | 96.1 | 96.4 (96.3 to 96.5) | 96.1 | 97.4 (97.3 to 97.5) | 97.3 | 98.2 |
-| `theta-blind` | 75.8 | 75.6 | 82.3 (81.2 to 82.8) | 82 | **84.6** (84.2 to 86.3) | 86 | 92.0 |
-| `theta-probed` | 75.8 | 75.6 | 89.2 (88.2 to 90.6) | 86 | 90.2 (90.0 to 90.5) | 89 | 92.0 |
+| `theta-blind` | 75.8 | 75.6 | **81.2** (81.2 to 82.8) | 82 | 86.1 (84.5 to 86.7) | 86 | 92.0 |
+| `theta-probed` | 75.8 | 75.6 | 88.8 (88.4 to 89.7) | 86 | 90.0 (89.8 to 90.5) | 89 | 92.0 |
 
 Misses are in bold. The guard's use is 0.82 at most. These five were tuned on, and `theta-blind` moves by
-two points with any small change: the commit before made 81.8 and 86.7, and broke the guard on
-`itp-week` with stops. We kept the guard.
+two points with any small change: 4879172 made 82.3 and 84.6, and the commit before it 81.8 and 86.7.
+So it sits on both of its targets, and neither is safely met.
 
-A decision takes 17 ms at most at the 99th percentile, and 28 ms at 12,000 servers. A second scorer,
-written from the file format alone, checked three runs with stops. It found no broken rule, and agreed
-on goodput within 0.06 point.
+A decision takes 19 ms at most at the 99th percentile, except on `tallow-probed`: 22 ms there (17 at
+4879172, on faster machines), and 27 ms on its preset. At 12,000 servers it takes 28 ms. A second scorer,
+written from the file format alone, checked three earlier runs with stops. It found no broken rule, and
+agreed on goodput within 0.06 point.
+
+What the time to save and load costs, at 4879172:
 
 | | stops for each day that a job runs | goodput if saving and loading take 9 s each | as given | 10 minutes each |
 | --- | --- | --- | --- | --- |
@@ -36,18 +39,19 @@ on goodput within 0.06 point.
 
 With slow checkpoints it stops about half as often, and still gains.
 
-**The first round's workloads** lost no more than 0.3: `tallow-full` 98.3 (was 97.8), `tallow-pinned` 98.7
-(98.4), `narrow` 96.6 (96.9), and `tallow-day` has an efficiency of 100.0.
+**The first round's workloads** lost no more than 0.3: `tallow-full` 98.2 (was 97.8), `tallow-pinned` 98.7
+(98.4), `narrow` 96.6 (96.9), and `tallow-day` has an efficiency of 99.9.
 
 **Timing** is worth nothing at the reference site (untimed: 97.0 and 97.4), 2.4 points on `theta-blind`,
-and about 1 behind thin links. There `loss_cut` is 0.35 over 24 generated workloads, but **0.28 on the
-first 8**, which are those that `bench/run timing` uses. The last two commits gave 0.35 and 0.37 on those.
+and about 1 behind thin links, all at 4879172. Behind thin links `loss_cut` is now 0.34 over 24 generated
+workloads, but **0.24 on the first 8**, which are those that `bench/run timing` uses. The three commits
+before gave 0.35, 0.37 and 0.28 on those.
 
 ## Other weeks: the targets are missed
 
 Forty weeks were made from four real logs, on hashed, probed and sprayed fabrics from 1 to 1 to 8 to 1,
 and on pods of up to 256 servers. Up to 30% of their recipes are all-to-all. We tuned on 24. The other 16
-were scored three times, near the end, and no number was chosen by them.
+were scored four times, near the end, and no number was chosen by them. The rows for the 24 are at 4879172.
 
 | | best-fit | `switches` | Hocket | limit | loss won back | over a point below a baseline | guard broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -72,5 +76,5 @@ Stops made 5 of the 40 worse, by half a point at most.
 - **Idle servers at the reference site** are 2 points without stops. Racks have 25 servers and nearly all
   jobs an even number, and filling the odd ones takes a job across racks.
 - **The guard** rests on [a shadow that must guess run times](keeping-the-guard.md).
-- **Priorities.** With a fifth of jobs urgent and no stops, the commit before made 93.2, against 95.0 for
+- **Priorities.** With a fifth of jobs urgent and no stops, the commit before 4879172 made 93.2, against 95.0 for
   `switches` and 80.3 for best-fit. An urgent job hardly waits for a good hole. With stops it made 97.2.
