@@ -406,6 +406,11 @@ side, so the load average was about 100, and a replica under attack got a fifth 
 | simulation, 300 seeds from 1000 | 9a48a67 | 4,720 | 10,505 | | 0 | 0 |
 | the same with `--stops` | 9a48a67 | 4,720 | 10,597 | | 2,409 | 0 |
 
+We repeated everything ourselves after the last change to the planner (587407f, seed 115490): 824 faults,
+29,953 acknowledged jobs, 2,532 timed gangs and 48 stops, in all clusters together. There was no
+violation, and every schedule reached its situation. A run just before it was ended after a minute, for
+that change. The rest of this part is about the runs in the table.
+
 One more start never got to a fault, since the planner had not been compiled in that checkout. In the
 whole run every schedule reached its situation, though `stop-at-the-end` only at its fourth try. The
 slowest failover took 2.7 s, the slowest new job 9.4 s, and the slowest recovery 20.6 s.
