@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo browser network-tools fence-agents test lint format lock
+.PHONY: setup demo browser network-tools fence-agents test test-slow lint format lock
 
 setup: .venv/ready .venv/compiled
 
@@ -52,7 +52,11 @@ fence-agents:
 	} || echo "There is no fence_dummy, so its test is skipped: sudo apt-get install fence-agents"
 
 test: lint .venv/torch browser network-tools fence-agents
-	$(BIN)/pytest --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest -m 'not slow' --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
+
+# Each of these starts a cluster or a training framework, so it gets two cores.
+test-slow: setup .venv/torch browser network-tools fence-agents
+	$(BIN)/pytest -m slow --numprocesses $$((($$(nproc) + 1) / 2)) --maxprocesses 4
 
 lint: setup
 	$(BIN)/ruff format --check
