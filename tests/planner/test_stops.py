@@ -16,6 +16,7 @@ from hocket.model.planning import (
     RoomKept,
     ServerChanged,
     Stop,
+    StoppableChanged,
 )
 from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.test_learning import seen
@@ -58,6 +59,22 @@ def test_no_job_is_stopped_that_may_not_be(stoppable: bool, after_s: float) -> N
     driver = full(stoppable)
     driver.tell(JobQueued(URGENT), after_s=after_s)
     assert driver.stops == []
+
+
+def test_a_running_job_is_stopped_only_while_it_is_said_to_be_stoppable() -> None:
+    driver = full()
+    driver.tell(StoppableChanged("pair", False), JobQueued(URGENT), after_s=HOUR_S)
+    assert driver.stops == []
+    driver.tell(StoppableChanged("pair", True), after_s=60)
+    assert driver.stops == [Stop("pair", "priority", for_job="urgent")]
+
+
+def test_a_waiting_job_starts_as_stoppable_as_it_was_last_said_to_be() -> None:
+    driver = full(stoppable=False)
+    driver.tell(JobQueued(Request("next", 16, stoppable=True)))
+    driver.tell(StoppableChanged("next", False), StoppableChanged("unknown", False))
+    driver.end("pair")
+    assert not driver.planner.running["next"].request.stoppable
 
 
 def test_a_job_is_not_stopped_for_its_equal() -> None:

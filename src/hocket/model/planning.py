@@ -98,6 +98,13 @@ class TimingSwitched(Struct, frozen=True, tag=True):
     on: bool
 
 
+class StoppableChanged(Struct, frozen=True, tag=True):
+    """A new `Request.stoppable` for a queued or running job. An unknown name is ignored."""
+
+    job: str
+    stoppable: bool
+
+
 class QuotaSet(Struct, frozen=True, tag=True):
     tenant: str
     accelerators: int | None  # the most that it may hold at once; none lifts the quota
@@ -117,6 +124,7 @@ Fact = (
     | ServerChanged
     | LinkChanged
     | TimingSwitched
+    | StoppableChanged
     | QuotaSet
 )
 

@@ -23,6 +23,7 @@ from hocket.model.planning import (
     RankLingers,
     Running,
     ServerChanged,
+    StoppableChanged,
     TimingSwitched,
     Waiting,
 )
@@ -99,7 +100,9 @@ class Planner(ABC):
             case TimingSwitched(None, on):
                 self.timing_on = on
             case TimingSwitched(str(name), on):
-                self._switch_timing(name, on)
+                self._amend(name, timing=on)
+            case StoppableChanged(name, stoppable):
+                self._amend(name, stoppable=stoppable)
 
     def explain(self, name: str) -> Explanation | None:
         if (request := self.queue.get(name)) is None:
@@ -120,11 +123,11 @@ class Planner(ABC):
         fits = request.accelerators <= self.slots.largest * self.slots.width
         return fits and self.within_quota(request)
 
-    def _switch_timing(self, name: str, on: bool) -> None:
+    def _amend(self, name: str, **fields: bool) -> None:
         if job := self.running.get(name):
-            job.request = replace(job.request, timing=on)
+            job.request = replace(job.request, **fields)
         elif waiting := self.queue.get(name):
-            self.queue.add(replace(waiting, timing=on))
+            self.queue.add(replace(waiting, **fields))
 
     def _claim_quotas(self, requests: Iterable[Request]) -> Iterator[Request]:
         """Those within quota if each claims its share in order, or large jobs would starve."""

@@ -145,6 +145,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             stoppable=self.is_stoppable,
             ran_s=self.ran_s,
             avoid=self.avoid,
+            grace_s=self.spec.grace_s,
+            save_limit_s=self.spec.save_limit_s if self.spec.stoppable else 0.0,
         )
 
 
