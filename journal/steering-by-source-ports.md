@@ -32,6 +32,15 @@ ended. That a firewall reload can still kill a steered job is a real cost of thi
 A socket knows only its port before NAT. After a restart the agent would probe that one, and report the
 wrong spine, so it asks connection tracking for the port on the wire.
 
+## Whose connections
+
+The first rule matched the destination alone. An independent check showed the cost: another program's
+connection from port 700 lost its privileged port, as an NFS client's would, and was reset when the job
+ended and the NAT went. The job's account does not tell them apart, since a single-user site has only
+one, and a user may be logged in. The job's cgroup does, so it is now made before the rule. Without
+cgroups, as in the lab, the agent asks the kernel for the socket's inode and looks for that among the
+job's open files.
+
 ## What is not steered
 
 The way back. It is hashed at the other rack, where only the other agent can probe, and by then the port

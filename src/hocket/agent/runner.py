@@ -70,6 +70,7 @@ class _Rank:
 class ProcessRunner:
     def __init__(self, host: Host, routes: Routes, tasks: asyncio.TaskGroup) -> None:
         self._host = host
+        self.has_cgroups = host.cgroups is not None
         self._routes = routes
         self._tasks = tasks
         self._unaccounted = ""
@@ -97,10 +98,7 @@ class ProcessRunner:
     def obey(self, instruction: RankInstruction) -> None:
         match instruction:
             case StartRank(launch):
-                name, mark = RankId(launch.job, launch.attempt), self._unused_mark()
-                entry = Entry(*name, list(launch.slots), mark, self._host.cgroup_of(name, mark))
-                self._ranks[name] = _Rank(name, entry)
-                self._tasks.create_task(self._start(self._ranks[name], launch))
+                self._tasks.create_task(self._start(self._rank_of(launch), launch))
             case ApplyPlan(launch):
                 rank = self._ranks[RankId(launch.job, launch.attempt)]
                 self._apply_plan(rank, launch)
@@ -113,6 +111,13 @@ class ProcessRunner:
             case ForgetRank(name) if name in self._ranks:
                 self._host.table.forget(self._ranks[name].entry)
                 self._ranks.pop(name).forgotten.set()
+
+    def make_cgroup(self, launch: Launch) -> Cgroup | None:
+        """That in which the rank will run once it is started."""
+        if not (folder := self._rank_of(launch).entry.cgroup):
+            return None
+        Cgroup(folder).create()
+        return Cgroup(folder)
 
     def pids(self, name: RankId) -> set[int]:
         """The processes that a rank has now, without its keeper."""
@@ -149,6 +154,13 @@ class ProcessRunner:
     async def _account_until_done(self, adopted: set[int]) -> None:
         while not await self._account(adopted):  # noqa: ASYNC110 (nothing announces it)
             await asyncio.sleep(ACCOUNT_AGAIN_S)
+
+    def _rank_of(self, launch: Launch) -> _Rank:
+        if (name := RankId(launch.job, launch.attempt)) not in self._ranks:
+            mark = self._unused_mark()
+            entry = Entry(*name, list(launch.slots), mark, self._host.cgroup_of(name, mark))
+            self._ranks[name] = _Rank(name, entry)
+        return self._ranks[name]
 
     def _unused_mark(self) -> int:
         used = {rank.entry.mark for rank in self._ranks.values()}
@@ -191,6 +203,8 @@ class ProcessRunner:
         """Failing instead would free the slots, and a full disk would eat the whole queue."""
         log.error("Cannot start %s yet: %s.", rank.name, error)
         self._readiness.start_failed(error)
+        if rank.entry.cgroup:
+            Cgroup(rank.entry.cgroup).remove()
         await asyncio.to_thread(self._host.disk.forget, rank.name, rank.entry.mark)
         await asyncio.sleep(PUT_OFF_S)
         del self._ranks[rank.name]

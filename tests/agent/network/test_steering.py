@@ -28,7 +28,8 @@ SPINE = 5
 RECEIVER = """
 import socket, threading
 def drain(connection):
-    while connection.recv(1 << 16): pass
+    while data := connection.recv(1 << 16):
+        if data == b"?": connection.sendall(b"%d" % connection.getpeername()[1])
 def serve(listener):
     while True: threading.Thread(target=drain, args=[listener.accept()[0]]).start()
 for listener in [socket.create_server(("", port)) for port in (7000, 7001)]:
@@ -47,6 +48,13 @@ while not (folder / "end").exists():
     for connection in connections:
         connection.sendall(bytes(20_000))
     time.sleep(0.02)
+"""
+BYSTANDER = f"""
+import socket, sys
+connection = socket.create_connection(({PEERS[1].address!r}, 7000), 20, ("", 700))
+for _ in sys.stdin:
+    connection.sendall(b"?")
+    print(connection.recv(10).decode(), flush=True)
 """
 
 
@@ -155,6 +163,32 @@ def test_the_roce_port_takes_the_planned_spine_and_a_hung_agent_blocks_nothing(
     (scene.folder / "end").touch()
     assert scene.scheduler.exit_of("1").code == 0
     eventually(lambda: not scene.rules())
+
+
+def test_another_programs_connection_keeps_its_port_and_outlives_the_job(
+    either_way: None, scene: Scene
+) -> None:
+    scene.start_job()
+    scene.await_connections(4)
+    command, pipe = (
+        [*scene.fabric.enter("server0"), sys.executable, "-c", BYSTANDER],
+        subprocess.PIPE,
+    )
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True, bufsize=1) as bystander:
+
+        def port_seen_by_peer() -> str:
+            assert bystander.stdin
+            assert bystander.stdout
+            bystander.stdin.write("\n")
+            return bystander.stdout.readline().strip()
+
+        assert port_seen_by_peer() == "700"
+        assert scene.busy_spines() == {SPINE}
+        if scene.agent.cgroups:
+            assert ". 700 . 7000" not in scene.rules(), "its SYN was held"
+        (scene.folder / "end").touch()
+        eventually(lambda: not scene.rules())
+        assert port_seen_by_peer() == "700"
 
 
 def test_a_fabric_that_answers_no_probe_is_left_to_its_hash(scene: Scene) -> None:

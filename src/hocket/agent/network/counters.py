@@ -17,7 +17,8 @@ _ESTABLISHED = 1 << 1
 _TCP_INFO = 2
 _REQUEST = struct.Struct("=BxxB48sI4x")  # family, attributes wanted, identity, states
 _IDENTITY = slice(4, 52)
-_ATTRIBUTES_AT = 72
+_INODE_AT, _ATTRIBUTES_AT = 68, 72
+_ANY_COOKIE = b"\xff" * 8
 _BYTES_ACKED_AT = 120
 _MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 
@@ -47,6 +48,14 @@ class TcpCounters:
         """Raises `OSError` once it is closed."""
         (answer,) = netlink.ask(self._channel, _GET_TCP_SOCKETS, connection.request)
         return _bytes_acked(answer)
+
+
+def inode_of(sock_diag: socket.socket, ends: Ends) -> int:
+    """Of the TCP socket with these ends. Raises `OSError` if there is none."""
+    ports, addresses = (ends.source_port, ends.destination_port), (ends.source, ends.destination)
+    identity = struct.pack("!HH16s16s4x8s", *ports, *addresses, _ANY_COOKIE)
+    (answer,) = netlink.ask(sock_diag, _GET_TCP_SOCKETS, _request(socket.AF_INET, identity))
+    return int(struct.unpack_from("=I", answer, _INODE_AT)[0])
 
 
 def _request(family: int, identity: bytes) -> bytes:

@@ -9,11 +9,11 @@ import socket
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from ipaddress import IPv4Address
 
 from msgspec.structs import replace
 
-from hocket.agent.agent import Runner
 from hocket.agent.events import (
     ApplyPlan,
     Event,
@@ -29,8 +29,10 @@ from hocket.agent.network import netlink
 from hocket.agent.network.counters import PortCounters, TcpCounters
 from hocket.agent.network.meter import Meter
 from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.owners import OpenFiles
 from hocket.agent.network.probes import Prober
 from hocket.agent.network.steering import Rules, Steering
+from hocket.agent.runner import ProcessRunner
 from hocket.model.messages import (
     CheckRack,
     Flows,
@@ -45,6 +47,8 @@ from hocket.model.messages import (
 ROCE_VARIABLE = "HOCKET_ROCE_PORTS"
 STEER_WITHIN_S = 15.0  # or the job starts without
 
+_SOCK_DIAG = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
+
 log = logging.getLogger(__name__)
 
 
@@ -58,7 +62,7 @@ class _Watched:
 class NetworkRunner:
     def __init__(
         self,
-        inner: Runner,
+        inner: ProcessRunner,
         namespace: Namespace,
         server: int,
         spine_addresses: Sequence[str],
@@ -74,6 +78,7 @@ class NetworkRunner:
         self._changing_rules = asyncio.Lock()
         self._opening = asyncio.Lock()
         self._prober: Prober | None = None
+        self._sock_diag: socket.socket | None = None
         self._steering: Steering | None = None
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
@@ -140,7 +145,7 @@ class NetworkRunner:
             variables[ROCE_VARIABLE] = ",".join(pairs)
             async with self._changing_rules:
                 self._using_rules.add(name)
-                await self._rules.install(destinations)
+                await self._rules.install(destinations, self._inner.make_cgroup(launch))
             log.info("Steering %s over its planned spines.", name)
         except OSError as error:
             why = str(error) or "it took too long"
@@ -157,10 +162,18 @@ class NetworkRunner:
         prober = await self._open_prober()
         if self._steering is None:
             self._steering = await Steering.open(self._namespace, prober)
-        self._steering.follow({address: planned[peer.server] for address, peer in peers.items()})
+        spines = {address: planned[peer.server] for address, peer in peers.items()}
+        self._steering.follow(spines, await self._open_files(launch))
         if not await prober.knows_spines(launch.spines, list(peers)):
             raise ConnectionError("not every spine answers probes")
         return self._steering, list(peers)
+
+    async def _open_files(self, launch: Launch) -> OpenFiles | None:
+        if self._inner.has_cgroups:
+            return None
+        self._sock_diag = self._sock_diag or await self._namespace.open(*_SOCK_DIAG)
+        pids = partial(self._inner.pids, RankId(launch.job, launch.attempt))
+        return OpenFiles(self._sock_diag, pids)
 
     def _watch(self, launch: Launch, adopted: bool = True) -> None:
         name = RankId(launch.job, launch.attempt)
@@ -183,8 +196,7 @@ class NetworkRunner:
             log.warning("Cannot find the spines of %s: %s.", name, error)
         conntrack = self._steering.conntrack if self._steering else None
         try:
-            kind = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
-            with await self._namespace.open(*kind) as sock_diag:
+            with await self._namespace.open(*_SOCK_DIAG) as sock_diag:
                 counters = TcpCounters(sock_diag), PortCounters()
                 meter = self._watched[name].meter = Meter(
                     launch, peers, *counters, prober, conntrack

@@ -1,9 +1,9 @@
 """`probed` routing: each new TCP connection gets a source port that takes the planned spine.
 
 The hash covers the destination port, which nobody knows until the job connects. So an nftables rule
-drops the first SYN of each connection to a planned peer, and hands the agent a copy. The agent
-probes for a port, and sends the same SYN again with that port as its mark. A second rule turns the
-mark into source NAT, which the kernel keeps up for the life of the connection.
+drops the first SYN of each of the job's connections to a planned peer, and hands the agent a copy.
+The agent probes for a port, and sends the same SYN again with that port as its mark. A second rule
+turns the mark into source NAT, which the kernel keeps up for the life of the connection.
 
 The rule drops a SYN only once. If the agent is dead, slow or unanswered, TCP's own retry gets
 through a second later, by the hash. The rules must outlive the agent, because NAT ends with them.
@@ -20,9 +20,11 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Self
 
+from hocket.agent.cgroups import Cgroup
 from hocket.agent.network import netlink
 from hocket.agent.network.conntrack import Conntrack
 from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.owners import OpenFiles, cgroup_match
 from hocket.agent.network.packets import ANY_ADDRESS, Ends, ends_of, with_tcp_checksum
 from hocket.agent.network.probes import Prober
 
@@ -49,7 +51,7 @@ table ip {table} {{
     }}
     chain hold {{
         type filter hook output priority raw
-        tcp flags & (syn | ack) == syn ip daddr {{ {peers} }} \
+        tcp flags & (syn | ack) == syn ip daddr {{ {peers} }} {owner} \
             ip daddr . tcp sport . tcp dport != @held \
             add @held {{ ip daddr . tcp sport . tcp dport }} log group {group} drop
     }}
@@ -68,10 +70,12 @@ class Rules:
         self._namespace = namespace
         self._table = f"hocket_{server}"
 
-    async def install(self, peers: Iterable[bytes]) -> None:
+    async def install(self, peers: Iterable[bytes], cgroup: Cgroup | None) -> None:
+        """Without a cgroup, the agent is handed every program's SYNs to these peers."""
         rules = _RULES.format(
             table=self._table,
             group=_LOG_GROUP,
+            owner=cgroup_match(cgroup) if cgroup else "",
             peers=", ".join(map(socket.inet_ntoa, peers)),
             ports=", ".join(f"{_MARK + port} : {port}" for port in PORTS),
         )
@@ -91,6 +95,7 @@ class Rules:
 class Steering:
     def __init__(self, prober: Prober, held: socket.socket, conntrack: Conntrack) -> None:
         self._spines: Mapping[bytes, int] = {}
+        self._files: OpenFiles | None = None
         self.conntrack = conntrack
         self._prober = prober
         self._held = held
@@ -109,9 +114,9 @@ class Steering:
         netlink.ask(held, _CONFIGURE_LOG, header + body, netlink.ACKNOWLEDGE)
         return cls(prober, held, conntrack)
 
-    def follow(self, spines: Mapping[bytes, int]) -> None:
-        """By destination, the planned spine."""
-        self._spines, self._latest = spines, None
+    def follow(self, spines: Mapping[bytes, int], files: OpenFiles | None) -> None:
+        """By destination, the planned spine. `files` are the job's, if it has no cgroup."""
+        self._spines, self._files, self._latest = spines, files, None
 
     async def roce_ports(self) -> dict[bytes, int]:
         """By destination, a UDP source port for its planned spine, for as many as time allows."""
@@ -144,6 +149,8 @@ class Steering:
 
     async def _choose(self, ends: Ends) -> int | None:
         if (spine := self._spines.get(ends.destination)) is None:
+            return None
+        if self._files and not await self._files.include(ends):
             return None
 
         def is_free(port: int) -> bool:
