@@ -37,6 +37,6 @@ def run(routing: Routing, seed: int, loops: int) -> dict[str, float]:
         trial = start_scattered(lab, draw_places(seed))
         slowdown = Slowdown.of(trial.run(timing=False, until=at_least(loops)))
         pins = (pin for job in trial.ids for pin in trial.status(job).plan.pins)
-        planned = {(pin.source, pin.destination): pin.spine for pin in pins}
+        planned = {(pin.source, pin.destination): pin.spines[0] for pin in pins}
         obeyed = fmean(planned.get(flow) == spine for flow, spine in counters.spines().items())
         return {"mean": slowdown.mean, "obeyed": obeyed}

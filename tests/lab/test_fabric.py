@@ -62,14 +62,14 @@ def test_by_default_the_kernel_spreads_two_servers_connections_over_the_spines()
 
 def test_a_pin_steers_a_flow_until_it_is_lifted() -> None:
     cluster = lab_cluster(2, 2, spines=3, routing="pinned", link_gbps=0.5, hash_known=True)
-    pin = Pin(1, 2, (cluster.hashed_spine(1, 2) + 1) % 3)
+    pin = Pin(1, 2, ((cluster.hashed_spine(1, 2) + 1) % 3,))
     with bare_fabric(cluster) as bare:
 
         def tell_hook(*spines: object) -> None:
             lines = "".join(f"2 {wiring.address(2)} {spine}\n" for spine in spines)
             subprocess.run(bare.fabric.route_hook(1), input=lines, text=True, check=True)
 
-        tell_hook("none", pin.spine + 1 if pin.spine < 2 else 0, pin.spine)
+        tell_hook("none", pin.spines[0] + 1 if pin.spines[0] < 2 else 0, pin.spines[0])
         assert_links_carry_their_shares(bare, cluster, (1, 2), pins=[pin])
         tell_hook("none")
         assert_links_carry_their_shares(bare, cluster, (1, 2))

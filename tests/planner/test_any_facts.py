@@ -89,7 +89,7 @@ class AnyFacts(RuleBasedStateMachine):
         outflows = []
         for source in own:
             sent = data.draw(st.lists(st.tuples(peers, shares, st.integers(-1, 3)), min_size=1))
-            outflows.append(Outflows(source, *zip(*sent, strict=True)))
+            outflows.append(Outflows(source, *zip(*sent, strict=True)))  # type: ignore[arg-type]
         self.tell(FlowsMeasured(name, tuple(outflows)))
 
     @precondition(lambda self: self.sizes)
@@ -123,7 +123,7 @@ class AnyFacts(RuleBasedStateMachine):
     def plans_make_sense(self) -> None:
         for name, plan in self.driver.plans.items():
             assert self.driver.planner.explain(name)
-            assert all(0 <= pin.spine < 2 for pin in plan.pins)
+            assert all(0 <= pin.spines[0] < 2 for pin in plan.pins)
             if turns := plan.turns:
                 assert self.driver.planner.timing_on
                 assert self.driver.planner.running[name].request.timing

@@ -50,7 +50,9 @@ def test_any_jobs_finish_when_the_obvious_model_says(seed: int) -> None:
         gbps = draw.choice([300, 400, draw.uniform(100, 400)])
         spec = JobSpec("job", 0, size * 8, 6, loop_ms, draw.uniform(0.3, 0.8), gbps, pattern, 2, 0)
         turns = draw.choice([None, Turns(loop_ms * 1.1, draw.uniform(0, loop_ms), loop_ms / 5)])
-        pins = tuple(Pin(source, end, draw.randrange(2)) for source in servers for end in servers)
+        pins = tuple(
+            Pin(source, end, (draw.randrange(2),)) for source in servers for end in servers
+        )
         shares = link_shares(cluster, servers, pattern, 2, pins)
         loads = {link: share * gbps / cluster.link_gbps[link] for link, share in shares.items()}
         specs.append(spec)
@@ -123,7 +125,7 @@ def test_flows_as_arrays_load_the_links_as_flows_one_by_one(
 ) -> None:
     cluster = Cluster.regular(480, 25, spines=7, routing=routing)
     servers = [3, 7, 42, 99, 100, 512, 999, 1000, 1001, 9999, 10_000, 11_999]
-    pins = (Pin(99, 100, 6), Pin(999, 1000, 0))
+    pins = (Pin(99, 100, (6,)), Pin(999, 1000, (0,)))
     router = Router(cluster)
     shares = router.link_shares(router.flows(servers, pattern, stages, pins))
     loaded = {link: share for link, share in enumerate(shares.tolist()) if share}

@@ -32,7 +32,7 @@ CLUSTER = Cluster.regular(2, 2, spines=4, oversubscription=0.5, routing="probed"
 JOB = JobSpec("a", 0, 16, 3000, 1000, 0.5, gbps=400, jitter=0, save_s=30, load_s=100)
 WORKLOAD = Workload(CLUSTER, (JOB,), 0, 4000)
 STOP = Stop("a", "placement")
-PINS = (Pin(0, 2, 3),)
+PINS = (Pin(0, 2, (3,)),)
 
 
 class Script(Planner):
@@ -118,7 +118,7 @@ def test_checkpoint_times_can_be_overridden_or_taken_away() -> None:
         ({1800: [STOP, start(0, 1, job="b")]}, "does not fit on server 0"),
         ({3060: [start(0, 1)]}, "starts twice"),
         ({60: [Replan("a", Plan(), None)]}, "changes its probed spines"),
-        ({60: [Replan("a", Plan(None, (Pin(0, 2, 1),)), None)]}, "changes its probed spines"),
+        ({60: [Replan("a", Plan(None, (Pin(0, 2, (1,)),)), None)]}, "changes its probed spines"),
         ({60: [start(1, 3, job="b", pins=PINS)]}, "servers that it does not hold"),
     ],
 )

@@ -126,7 +126,7 @@ def test_a_replay_gives_no_credit_for_a_false_finish() -> None:
 
 
 def test_a_plan_is_logged_whole() -> None:
-    for plan in [Plan(), Plan(Turns(816, 0, 0)), Plan(Turns(816, 120, 80), (Pin(26, 51, 0),))]:
+    for plan in [Plan(), Plan(Turns(816, 0, 0)), Plan(Turns(816, 120, 80), (Pin(26, 51, (0,)),))]:
         assert Planned.of(12, "a", plan).plan == plan
 
 
@@ -155,7 +155,10 @@ def start(job: str, servers: tuple[int, ...], slots: tuple[int, ...] = WHOLE) ->
         ([start("late", (0, 1))], "before it is submitted"),
         ([start("nobody", (0, 1))], "no job named"),
         ([Replan("a", Plan(), None)], "not running"),
-        ([start("a", (0, 2)), Replan("a", Plan(None, (Pin(0, 2, 0),)), None)], "cannot be pinned"),
+        (
+            [start("a", (0, 2)), Replan("a", Plan(None, (Pin(0, 2, (0,)),)), None)],
+            "cannot be pinned",
+        ),
         ([start("a", (0, 2)), Replan("a", Plan(Turns(9, math.nan, 0)), None)], "has Turns"),
     ],
 )

@@ -32,7 +32,7 @@ class Routes:
     def follow(self, launch: Launch) -> None:
         here = launch.peers[launch.rank].server
         pins = () if launch.steered else launch.plan.pins
-        spines = {pin.destination: pin.spine for pin in pins if pin.source == here}
+        spines = {pin.destination: pin.spines[0] for pin in pins if pin.source == here}
         if spines and not self._hook:
             log.warning("Job %s has pinned spines, but no --route-hook applies them.", launch.job)
         self._wanted[RankId(launch.job, launch.attempt)] = {

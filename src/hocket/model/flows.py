@@ -127,7 +127,7 @@ def _between_servers(
 def _link_shares(
     cluster: Cluster, between_servers: Iterable[_Flow], pins: Iterable[Pin], hash_known: bool
 ) -> dict[int, float]:
-    pinned = {(pin.source, pin.destination): pin.spine for pin in pins}
+    pinned = {(pin.source, pin.destination): pin.spines[0] for pin in pins}
     shares: dict[int, float] = defaultdict(float)
     for source, destination, share, seen_spine in between_servers:
         source_rack, destination_rack = cluster.rack_of[source], cluster.rack_of[destination]

@@ -26,11 +26,11 @@ class Turns(Struct, frozen=True, gc=False):
 
 
 class Pin(Struct, frozen=True, array_like=True, gc=False):
-    """The spine for the flow between two servers."""
+    """The spines for the flows from one server to another, which take them in turn."""
 
     source: int
     destination: int
-    spine: int
+    spines: tuple[int, ...]
 
 
 class Plan(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -72,7 +72,7 @@ class Scene:
     def start_job(self) -> None:
         self.want_connections(0)
         command = sys.executable, "-c", SENDER, str(self.folder)
-        plan = Plan(pins=(Pin(0, 1, SPINE),))
+        plan = Plan(pins=(Pin(0, 1, (SPINE,)),))
         steered = launch(command=command, peers=PEERS, plan=plan, spines=8, steered=True)
         self.scheduler.desire(steered)
 

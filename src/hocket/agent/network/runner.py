@@ -230,7 +230,7 @@ def _planned_spines(launch: Launch) -> dict[int, int]:
     if not launch.steered or launch.spines < 2:
         return {}
     here = launch.peers[launch.rank].server
-    return {pin.destination: pin.spine for pin in launch.plan.pins if pin.source == here}
+    return {pin.destination: pin.spines[0] for pin in launch.plan.pins if pin.source == here}
 
 
 def _by_address(peers: Iterable[Peer]) -> dict[bytes, Peer]:
