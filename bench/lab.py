@@ -25,8 +25,6 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from msgspec.structs import astuple
-
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Loops, Slowdown, Trial, at_least
 from hocket.model.cluster import Cluster
@@ -111,9 +109,16 @@ def simulated_mean(run: Run, seed: int) -> float:
 
 
 def _endless(job: Emulation) -> JobSpec:
-    accelerators = job.servers * CLUSTER.accelerators_per_server
-    loop_ms, comm_fraction, gbps, jitter, _ = astuple(job.profile)
-    return JobSpec(job.name, 0, accelerators, 10**9, loop_ms, comm_fraction, gbps, jitter=jitter)
+    return JobSpec(
+        name=job.name,
+        submit_s=0,
+        accelerators=job.servers * CLUSTER.accelerators_per_server,
+        iterations=10**9,
+        iteration_ms=job.profile.iteration_ms,
+        comm_fraction=job.profile.comm_fraction,
+        gbps=job.profile.gbps,
+        jitter=job.profile.jitter,
+    )
 
 
 def _plans(measured: Loops, from_ms: float) -> Iterator[tuple[float, int, Plan]]:

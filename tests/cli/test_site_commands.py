@@ -48,6 +48,21 @@ def test_the_site_has_slurms_topology_and_no_leave_to_empty_its_store() -> None:
     assert not site.new_store_file.exists()
 
 
+def test_rails_and_switches_that_are_left_out_are_named(capsys: Output) -> None:
+    Path("rails.conf").write_text(
+        "".join(
+            f"SwitchName=a{rail} Nodes=gpu[1-4]\nSwitchName=b{rail} Nodes=gpu[5-8]\n"
+            f"SwitchName=spine{rail} Switches=a{rail},b{rail}\n"
+            for rail in range(2)
+        )
+    )
+    capsys.readouterr()
+    assert hocket("import-topology rails.conf --link-gbps 200") == 0
+    rails, switches = capsys.readouterr().err.splitlines()
+    assert "8 servers under several switches" in rails
+    assert switches == "Left out 3 of 6 switches: a1, b1 and spine1."
+
+
 def test_each_folder_holds_only_its_own_secrets() -> None:
     for whom in ("user alice", "server gpu[04-05] 900", "replica 1"):
         assert hocket(f"issue {whom} --out out") == 0

@@ -5,6 +5,8 @@ from pathlib import Path
 import pytest
 
 from hocket.cli.main import run
+from hocket.model.cluster import Cluster
+from hocket.site.cluster_file import format_cluster
 
 
 @pytest.fixture
@@ -49,6 +51,36 @@ def test_a_comparison_opens_with_its_conclusion_and_its_page_loads_nothing(
     assert "loss won back" in terms
     assert " ".join(opening.split()) in report.read_text()
     assert re.findall(r'(?:src|href)="(\w+)', report.read_text()) == ["data"] * 3
+
+
+def test_on_a_cluster_that_is_not_full_it_opens_with_the_time_used_and_the_waits(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    log, cluster, folder = tmp_path / "log.csv", tmp_path / "own.toml", str(tmp_path / "ours")
+    rows = (f"{500 * n},420,{900 + 170 * (n % 7)},{(8, 24, 40, 16)[n % 4]}\n" for n in range(60))
+    log.write_text("submit_s,wait_s,run_s,gpus\n" + "".join(rows))
+    cluster.write_text(format_cluster(Cluster.regular(4, 4, spines=1, oversubscription=8)))
+    assert run(["import", str(log), "--cluster", str(cluster), "--out", folder]) == 0
+    options = ["--policy=hocket", "--policy=switches", "--seeds=1", f"--out={tmp_path}/report"]
+    capsys.readouterr()
+    assert run(["compare", folder, *options, "--json"]) == 0
+    scores = {
+        name: p["median"] for name, p in json.loads(capsys.readouterr().out)["policies"].items()
+    }
+    assert run(["compare", folder, *options]) == 0
+    opening, table, _ = capsys.readouterr().out.split("\n\n")
+    opening = " ".join(opening.split())
+
+    told = re.search(r"uses (\d+) accelerator-hours (more|less) than (\S+),", opening)
+    assert told
+    ours, rival = scores.pop("hocket"), scores[told[3]]
+    assert rival["efficiency"] == max(score["efficiency"] for score in scores.values())
+    work_h = rival["goodput"] * 128 * 59 * 500 * 6 / 7 / 3600
+    more_h = work_h / ours["efficiency"] - work_h / rival["efficiency"]
+    assert int(told[1]) * (1 if told[2] == "more" else -1) == pytest.approx(more_h, abs=0.5)
+    assert opening.startswith("The cluster is not full")
+    assert "In your log they waited 7 min." in opening
+    assert re.search(r"^log .* 7 min +7 min", table, re.M)
 
 
 def test_a_bad_file_gets_one_line(workload: Path, capsys: pytest.CaptureFixture[str]) -> None:

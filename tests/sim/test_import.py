@@ -2,12 +2,15 @@ import gzip
 from pathlib import Path
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from hocket.cli.main import run
 from hocket.model.cluster import Cluster
 from hocket.sim.importing.assumptions import Assumptions
 from hocket.sim.importing.formats import LoggedJob, read_log
 from hocket.sim.importing.importer import import_log
+from hocket.sim.score import Wait
 from hocket.sim.workload import load_workload
 
 SACCT = Path(__file__).parent / "samples" / "sacct.txt"  # as Slurm 22.05.8 printed it
@@ -54,6 +57,72 @@ def test_a_csv_may_have_the_usual_headers_or_its_own(tmp_path: Path) -> None:
     assert log.jobs == [LoggedJob(60, 30.5, 2), LoggedJob(120, 3600, 8)]
 
 
+HEADERS = {
+    "sacct": "JobID|Submit|Start|Elapsed|AllocTRES|JobName",
+    "csv": "submit_s,run_s,gpus,job_name",
+    "swf": "; MaxProcs: 512",
+}
+ROWS = {
+    "sacct": "1|{0}|{0}|01:00:00|cpu=4,node=1|train",
+    "csv": "{0},3600,8,train",
+    "swf": "1 {0} 0 3600 8 -1 -1 8 7200 -1 1 7 2 4 -1 -1 -1 -1",
+}
+
+
+def with_odd_rows(path: Path, kind: str, odd: list[str]) -> Path:
+    """Ten sound rows before each odd one, and after the last."""
+    sound = [ROWS[kind].format(60 * number) for number in range(10)]
+    lines = [HEADERS[kind], *sound, *(line for row in odd for line in (row, *sound))]
+    return written(path, "\n".join(lines))
+
+
+@pytest.mark.parametrize(
+    ("kind", "odd", "kept", "unreadable"),
+    [
+        ("sacct", ["1|5|5|INVALID|node=1|train"], 0, "line 12 ('INVALID' is not a number"),
+        ("sacct", ["1|5|5|01:00|node=1|two\nlines.sh"], 1, "line 13 (Start is missing)"),
+        ("sacct", ["1|5|5|01:00|node=1|test-gres/gpu=1"], 1, ""),
+        ("csv", ['5,60,8,"big'], 0, "line 12 (a quote is out of place)"),
+        ("csv", ['5,60,8,"big', '5,60,8,small"'], 1, "line 12 (a quote is out of place)"),
+        ("csv", ['5,60,8,"two\nlines"'], 1, ""),
+        ("csv", ["5,60,1,024,train"], 0, "line 12 (it has 5 cells, and the header 4)"),
+        ("csv", ["5,1e300,8,train"], 0, "line 12 ('1e300' is longer than any job)"),
+        ("swf", ["1 100 50"], 0, "line 12 (field 4 is missing)"),
+    ],
+)
+def test_an_odd_row_costs_no_other_and_is_named(
+    tmp_path: Path, kind: str, odd: list[str], kept: int, unreadable: str
+) -> None:
+    imported = import_log(read_log(with_odd_rows(tmp_path / "log", kind, odd)), Assumptions())
+    assert len(imported.workload.jobs) == 10 * (len(odd) + 1) + kept
+    assert imported.notes.get("unreadable", "").startswith(unreadable)
+    assert imported.notes.get("left out") == ("1 that could not be read" if unreadable else None)
+
+
+@given(
+    st.sampled_from(list(ROWS)),
+    st.lists(st.text('15-:.,|" \r\0e', min_size=1).map("x{}".format), max_size=5),
+)
+def test_rows_read_are_rows_kept_and_rows_left_out(
+    tmp_path_factory: pytest.TempPathFactory, kind: str, odd: list[str]
+) -> None:
+    log = read_log(with_odd_rows(tmp_path_factory.getbasetemp() / "odd.log", kind, odd))
+    assert len(log.jobs) >= 10 * (len(odd) + 1)
+    assert len(log.jobs) + log.skipped.total() == 10 * (len(odd) + 1) + len(odd)
+
+
+def test_a_name_may_hold_a_bar_in_any_column(tmp_path: Path) -> None:
+    text = "JobID|JobName|Submit|Start|Elapsed|AllocTRES|\n1|a|b|5|5|01:00|gres/gpu=2|\n"
+    assert read_log(written(tmp_path / "log", text)).jobs == [LoggedJob(5, 60, 2, 0, recipe="a|b")]
+
+
+def test_logged_waits_are_measured_in_the_window_as_simulated_ones_are(tmp_path: Path) -> None:
+    rows = ["0,50", "60,140", "300,20", "640,5000", "700,0"]  # measured from 100 to 700
+    text = "submit_s,wait_s,run_s,gpus\n" + "".join(f"{row},60,1\n" for row in rows)
+    imported = import_log(read_log(written(tmp_path / "log", text)), Assumptions())
+    assert imported.logged_wait == Wait.of([140, 20, 60, 0])
+
+
 def test_a_period_begins_with_what_was_left_of_earlier_jobs(tmp_path: Path) -> None:
     rows = [
         "submit_s,wait_s,run_s,time_limit_s,accelerators",
@@ -65,7 +134,7 @@ def test_a_period_begins_with_what_was_left_of_earlier_jobs(tmp_path: Path) -> N
         f"{3 * DAY_S},0,100,,1",  # after it
     ]
     log = read_log(written(tmp_path / "log.csv", "\n".join(rows)))
-    workload, notes = import_log(
+    workload, notes, _ = import_log(
         log, Assumptions(from_day=1, days=1, cluster=Cluster.regular(2, 2))
     )
     assert [(job.submit_s, job.accelerators, job.time_limit_s) for job in workload.jobs] == [
@@ -74,7 +143,8 @@ def test_a_period_begins_with_what_was_left_of_earlier_jobs(tmp_path: Path) -> N
         (5, 16, None),
     ]
     assert [job.worth_ms / 1000 for job in workload.jobs] == pytest.approx([400, 500, 700], abs=2)
-    assert notes["left out"] == "1 larger than the cluster"
+    assert notes["rows"] == "6 read, 3 kept, 3 left out"
+    assert notes["left out"] == "2 outside the period, 1 larger than the cluster"
     assert "1 job had to be rounded up" in notes["sizes"]
 
 

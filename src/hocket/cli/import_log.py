@@ -70,6 +70,7 @@ def import_(
     """Make a workload from your own job log, and say what had to be assumed."""
     from hocket.sim.importing.formats import CSV_COLUMNS, read_log
     from hocket.sim.importing.importer import import_log
+    from hocket.sim.importing.logged_wait import save_logged_wait
     from hocket.sim.workload import ASSUMPTIONS_FILE, save_workload
     from hocket.site.cluster_file import load_cluster
 
@@ -95,8 +96,9 @@ def import_(
         stoppable_share=stoppable_share,
         seed=seed,
     )
-    workload, notes = import_log(read_log(log, log_format, columns), assumed)
+    workload, notes, logged_wait = import_log(read_log(log, log_format, columns), assumed)
     save_workload(workload, out)
+    save_logged_wait(logged_wait, out)
     text = "".join(f"{subject}: {said}.\n" for subject, said in notes.items())
     (out / ASSUMPTIONS_FILE).write_text(text, encoding="utf-8")
     print_fields(notes)

@@ -94,6 +94,7 @@ def compare(
 ) -> None:
     """Say what Hocket would gain over other policies on a workload, and write a report."""
     from hocket.sim import comparison
+    from hocket.sim.importing.logged_wait import load_logged_wait
     from hocket.sim.report import report_html
     from hocket.sim.workload import ASSUMPTIONS_FILE
 
@@ -106,14 +107,22 @@ def compare(
     chosen = [policy for policy in known if policy in policies] if policies else usual
     notes = folder / ASSUMPTIONS_FILE
     assumptions = notes.read_text(encoding="utf-8") if notes.exists() else ""
+    logged_wait = load_logged_wait(folder)
     out.parent.mkdir(parents=True, exist_ok=True)
     with _progress("policies") as show:
         compared = comparison.compare(
-            loaded, chosen, seeds=range(seed, seed + seeds), stride=stride, on_progress=show
+            loaded,
+            chosen,
+            seeds=range(seed, seed + seeds),
+            stride=stride,
+            logged_wait=logged_wait,
+            on_progress=show,
         )
     out.write_text(report_html(folder.resolve().name, compared, assumptions), encoding="utf-8")
     if as_json:
-        print_json({"limit": compared.limit, "policies": compared.standings})
+        print_json(
+            {"limit": compared.limit, "policies": compared.standings, "logged_wait": logged_wait}
+        )
     else:
         _print_comparison(
             compared, f"This rests on the assumptions in {notes}." * bool(assumptions)

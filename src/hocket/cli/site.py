@@ -111,14 +111,17 @@ def import_topology(
     routing: Routing = "hashed",
 ) -> None:
     """Print a cluster file made from a Slurm topology.conf."""
+    topology = read_topology(file, link_gbps, spines)
     cluster = structs.replace(
-        read_topology(file, link_gbps, spines),
+        topology.cluster,
         accelerators_per_server=accelerators_per_server,
         server_gbps=server_gbps,
         routing=routing,
         hash_known=False,  # a real switch's hash is its own
     )
     typer.echo(format_cluster(cluster), nl=False)
+    for each in topology.notes:
+        note(each)
 
 
 def _identities(site: Site, role: Role, names: list[str]) -> list[Identity]:

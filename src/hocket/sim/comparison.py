@@ -11,7 +11,7 @@ from msgspec import Struct
 from hocket.sim import SimulatedPolicy
 from hocket.sim.limit import goodput_limit, loss_won_back
 from hocket.sim.playback import Playback
-from hocket.sim.score import guard_breaches, guard_use, median_of, slowdowns
+from hocket.sim.score import Wait, guard_breaches, guard_use, median_of, slowdowns
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.workload import Workload
 
@@ -23,6 +23,7 @@ class Standing(Struct, frozen=True):
 
     median: Summary
     goodputs: list[float]  # by seed
+    efficiencies: list[float]  # by seed
     loss_won_back: float | None
     guard_use: float
     guard_breaches: list[str]
@@ -33,6 +34,7 @@ class Standing(Struct, frozen=True):
         return cls(
             median=median,
             goodputs=[run.goodput for run in runs],
+            efficiencies=[run.efficiency for run in runs],
             loss_won_back=loss_won_back(median.goodput, base.goodput, limit),
             guard_use=guard_use(median, base),
             guard_breaches=guard_breaches(median, base),
@@ -51,6 +53,7 @@ class Comparison(Struct, frozen=True):
     limit: float
     standings: dict[SimulatedPolicy, Standing]
     curves: dict[SimulatedPolicy, Curves]  # of the first seed
+    logged_wait: Wait | None = None  # in the log that the workload was imported from
 
 
 def compare(
@@ -59,6 +62,7 @@ def compare(
     *,
     seeds: Sequence[int],
     stride: int,
+    logged_wait: Wait | None = None,
     on_progress: Callable[[float], object] = lambda share: None,
 ) -> Comparison:
     """`best-fit` is always among them, since the wait guard is measured against it."""
@@ -79,6 +83,7 @@ def compare(
         limit,
         {policy: Standing.of(summaries[policy], summaries["best-fit"], limit) for policy in runs},
         {policy: runs[policy][0].result()[1] for policy in runs},
+        logged_wait,
     )
 
 

@@ -1,14 +1,27 @@
 """A comparison in words and as a table, for the terminal and the HTML report alike."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from operator import attrgetter
+from statistics import median
 
 from hocket.sim import SimulatedPolicy
 from hocket.sim.comparison import Comparison, Standing
+from hocket.sim.score import Score, Wait
 
 HOUR_S = 3600
 RIVALS: tuple[SimulatedPolicy, ...] = ("best-fit", "switches")
 BUSY = 0.9  # below this limit, a cluster mostly lacks work
-COLUMNS = ["goodput", "seeds", "loss won back", "occupancy", "mean wait", "wait guard", "stops"]
+SAME_WORK = 0.005  # goodputs that are closer than this are not worth a sentence
+COLUMNS = [
+    "goodput",
+    "seeds",
+    "loss won back",
+    "occupancy",
+    "mean wait",
+    "p99 wait",
+    "wait guard",
+    "stops",
+]
 TERMS = {
     "goodput": "the share of all accelerator time that became training; the median of the seeds",
     "seeds": "the worst and the best run. They differ only in each loop's jitter",
@@ -20,6 +33,10 @@ TERMS = {
     " plus 5 minutes on average, and half more plus 30 minutes at the 99th percentile",
     "stops": "how often a job was told to save a checkpoint and start again, per day that it ran",
 }
+LOG_TERM = (
+    "the waits that your log records. They may include holds, dependencies and quotas, which are"
+    " not simulated"
+)
 POLICIES: dict[SimulatedPolicy, str] = {
     "hocket": "places jobs, times their bursts, and stops those that can checkpoint when it pays",
     "hocket-no-stops": "Hocket, if no job could checkpoint",
@@ -38,57 +55,106 @@ def conclusion(comparison: Comparison) -> str:
 
 
 def rows(comparison: Comparison) -> list[list[str]]:
-    """Each policy's name and its cells under `COLUMNS`, and then the limit's."""
-    limit = ["limit", f"{comparison.limit:.1%}", *"-" * (len(COLUMNS) - 1)]
-    return [*([policy, *_cells(each)] for policy, each in comparison.standings.items()), limit]
+    """Each policy's name and its cells under `COLUMNS`, and then the limit's and the log's."""
+    table: dict[str, dict[str, str]] = {
+        policy: _cells(standing) for policy, standing in comparison.standings.items()
+    }
+    table["limit"] = {"goodput": f"{comparison.limit:.1%}"}
+    if comparison.logged_wait:
+        table["log"] = _wait_cells(comparison.logged_wait)
+    return [[name, *(row.get(column, "-") for column in COLUMNS)] for name, row in table.items()]
 
 
 def terms(comparison: Comparison) -> dict[str, str]:
-    return TERMS | {policy: POLICIES[policy] for policy in comparison.standings}
+    policies: dict[str, str] = {policy: POLICIES[policy] for policy in comparison.standings}
+    return TERMS | policies | ({"log": LOG_TERM} if comparison.logged_wait else {})
 
 
 def _sentences(comparison: Comparison) -> Iterator[str]:
-    workload, standings = comparison.workload, comparison.standings
-    accelerators, hours = workload.cluster.accelerators, (workload.to_s - workload.from_s) / HOUR_S
-    name = max(filter(standings.__contains__, RIVALS), key=lambda r: standings[r].median.goodput)
+    """A full cluster is judged by the work that it does, and any other by what the work costs."""
+    full, standings = comparison.limit >= BUSY, comparison.standings
+    by_seed: Callable[[Standing], list[float]] = attrgetter("goodputs" if full else "efficiencies")
+    name = max(filter(standings.__contains__, RIVALS), key=lambda r: median(by_seed(standings[r])))
     ours, rival = standings["hocket"], standings[name]
-    gained = (ours.median.goodput - rival.median.goodput) * accelerators
+    yield from _work_done(comparison, name) if full else _time_held(comparison, name)
+    if len(by_seed(ours)) == 1:
+        yield "That is one run of each, and another seed can move it by several points."
+    elif min(by_seed(ours)) <= max(by_seed(rival)) and min(by_seed(rival)) <= max(by_seed(ours)):
+        yield "Their runs overlap, so the difference may be chance."
+    ours_s, rival_s = ours.median.wait.mean_s, rival.median.wait.mean_s
+    yield f"Jobs wait {_time(ours_s)} on average, against {_time(rival_s)}."
+    if logged := comparison.logged_wait:
+        yield f"In your log they waited {_time(logged.mean_s)}."
+    if ours.guard_breaches:
+        yield f"It breaks the wait guard, so no gain should be counted ({ours.guard_breaches[0]})."
+
+
+def _work_done(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
+    standings, accelerators = comparison.standings, comparison.workload.cluster.accelerators
+    rival, hours = standings[name].median, _hours(comparison)
+    gained = (standings["hocket"].median.goodput - rival.goodput) * accelerators
     yield (
         f"Against {name}, the best baseline here, Hocket {_verb(gained)} the"
         f" work of {abs(gained):,.0f} of the {accelerators:,} accelerators:"
         f" {abs(gained) * hours:,.0f} accelerator-hours in the {hours:,.4g} hours measured."
     )
-    if len(ours.goodputs) == 1:
-        yield "That is one run of each, and another seed can move it by several points."
-    elif min(ours.goodputs) <= max(rival.goodputs) and min(rival.goodputs) <= max(ours.goodputs):
-        yield "Their runs overlap, so the difference may be chance."
     if unstopped := standings.get("hocket-no-stops"):
-        gained = (unstopped.median.goodput - rival.median.goodput) * accelerators
+        gained = (unstopped.median.goodput - rival.goodput) * accelerators
         yield f"If no job may be stopped, it {_verb(gained)} {abs(gained):,.0f}."
-    yield f"Jobs wait {_wait(ours)} on average, against {_wait(rival)}."
-    if ours.guard_breaches:
-        yield f"It breaks the wait guard, so no gain should be counted ({ours.guard_breaches[0]})."
-    if comparison.limit < BUSY:
-        yield f"There is work for only {comparison.limit:.0%} of the cluster, which caps any gain."
+
+
+def _time_held(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
+    """For the work that the rival did, since a policy that does less would seem to hold less."""
+    standings, hours = comparison.standings, _hours(comparison)
+    ours, rival = standings["hocket"].median, standings[name].median
+    capacity_h = comparison.workload.cluster.accelerators * hours
+
+    def held_h(score: Score) -> float:
+        return capacity_h * rival.goodput / score.efficiency if score.efficiency else 0.0
+
+    yield f"The cluster is not full: there is work for {comparison.limit:.0%} of it."
+    more_h = held_h(ours) - held_h(rival)
+    yield (
+        f"For the same work, Hocket uses {abs(more_h):,.0f} accelerator-hours {_more(more_h)} than"
+        f" {name}, the best baseline here: {held_h(ours):,.0f} against {held_h(rival):,.0f} in the"
+        f" {hours:,.4g} hours measured."
+    )
+    if unstopped := standings.get("hocket-no-stops"):
+        more_h = held_h(unstopped.median) - held_h(rival)
+        yield f"If no job may be stopped, it uses {abs(more_h):,.0f} {_more(more_h)}."
+    if abs(gained := ours.goodput - rival.goodput) >= SAME_WORK:
+        gained_h = abs(gained) * capacity_h
+        yield f"It also gets {gained_h:,.0f} accelerator-hours {_more(gained)} work done in time."
+
+
+def _hours(comparison: Comparison) -> float:
+    return (comparison.workload.to_s - comparison.workload.from_s) / HOUR_S
 
 
 def _verb(gained: float) -> str:
     return "gains" if gained >= 0 else "loses"
 
 
-def _cells(standing: Standing) -> list[str]:
-    median, won = standing.median, standing.loss_won_back
-    return [
-        f"{median.goodput:.1%}",
-        f"{100 * min(standing.goodputs):.1f} to {100 * max(standing.goodputs):.1f}",
-        "-" if won is None else f"{won:z.0%}",
-        f"{median.occupancy:.1%}",
-        _wait(standing),
-        "broken" if standing.guard_breaches else "kept",
-        f"{median.stops.per_job_day:.2f}",
-    ]
+def _more(difference: float) -> str:
+    return "more" if difference > 0 else "less"
 
 
-def _wait(standing: Standing) -> str:
-    mean_s = standing.median.wait.mean_s
-    return f"{mean_s / 60:.0f} min" if mean_s < 2 * HOUR_S else f"{mean_s / HOUR_S:.1f} h"
+def _cells(standing: Standing) -> dict[str, str]:
+    score, won = standing.median, standing.loss_won_back
+    return {
+        "goodput": f"{score.goodput:.1%}",
+        "seeds": f"{100 * min(standing.goodputs):.1f} to {100 * max(standing.goodputs):.1f}",
+        "loss won back": "-" if won is None else f"{won:z.0%}",
+        "occupancy": f"{score.occupancy:.1%}",
+        **_wait_cells(score.wait),
+        "wait guard": "broken" if standing.guard_breaches else "kept",
+        "stops": f"{score.stops.per_job_day:.2f}",
+    }
+
+
+def _wait_cells(wait: Wait) -> dict[str, str]:
+    return {"mean wait": _time(wait.mean_s), "p99 wait": _time(wait.p99_s)}
+
+
+def _time(seconds: float) -> str:
+    return f"{seconds / 60:.0f} min" if seconds < 2 * HOUR_S else f"{seconds / HOUR_S:.1f} h"

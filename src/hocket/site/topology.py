@@ -3,30 +3,41 @@
 import re
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from hocket.model.cluster import Cluster
+from hocket.model.words import count, listing
 from hocket.site import hostlist
 from hocket.site.files import BadFile
 
 
-def import_topology(path: Path, link_gbps: float, spines: int | None = None) -> Cluster:
+class Topology(NamedTuple):
+    cluster: Cluster
+    notes: list[str]  # what the file holds and the cluster does not
+
+
+def import_topology(path: Path, link_gbps: float, spines: int | None = None) -> Topology:
     """With `spines`, the switches above the racks are ignored, and every rack reaches that many."""
     racks: dict[str, int] = {}
     rack_of: dict[str, int] = {}
-    children: list[set[str]] = []
+    children: dict[str, set[str]] = {}
+    on_rails: set[str] = set()
     for name, nodes, switches in _switches(path):
-        children.append(set(switches))
+        children.setdefault(name, set()).update(switches)
         for node in nodes:
-            if node not in rack_of:  # a server on several rails counts under its first
+            if node not in rack_of:
                 rack_of[node] = racks.setdefault(name, len(racks))
+            elif rack_of[node] != racks.get(name):
+                on_rails.add(node)
     if not racks:
         raise BadFile(f"{path}: no switch has any Nodes")
-    parents = [below for below in children if below & racks.keys()]
+    above = {name: below for name, below in children.items() if below & racks.keys()}
+    parents = list(above.values())
     if spines:
         parents = [set(racks)] * spines
     elif not parents or not all(len(below & racks.keys()) > len(racks) / 2 for below in parents):
         raise BadFile(f"{path}: this is no two-level leaf-spine; say how many --spines to assume")
-    return Cluster(
+    cluster = Cluster(
         rack_of=tuple(rack_of.values()),
         link_gbps=tuple(
             link_gbps if rack in below else 0.0
@@ -37,6 +48,17 @@ def import_topology(path: Path, link_gbps: float, spines: int | None = None) -> 
         spines=len(parents),
         server_names=tuple(rack_of),
     )
+    used = racks.keys() if spines else racks.keys() | above.keys()
+    notes = []
+    if on_rails:
+        notes.append(
+            f"Rails: {count(len(on_rails), 'server')} under several switches, each counted under"
+            " its first. Hocket models one network, so --link-gbps and --server-gbps should each be"
+            " the sum over all rails."
+        )
+    if unused := [name for name in children if name not in used]:
+        notes.append(f"Left out {len(unused):,} of {len(children):,} switches: {listing(unused)}.")
+    return Topology(cluster, notes)
 
 
 def _switches(path: Path) -> Iterator[tuple[str, list[str], list[str]]]:

@@ -1,4 +1,7 @@
-"""Readers for job logs: Slurm's `sacct`, the Standard Workload Format, and CSV."""
+"""Readers for job logs: Slurm's `sacct`, the Standard Workload Format, and CSV.
+
+Every row becomes a job or is counted as left out, and an odd row costs no other.
+"""
 
 import csv
 import gzip
@@ -6,10 +9,11 @@ import math
 import re
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
+from itertools import chain, takewhile
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from hocket.sim.importing import LogFormat
 from hocket.site.files import BadFile
@@ -29,6 +33,8 @@ CSV_COLUMNS = {
     "recipe": ("job_name", "model_name"),
 }
 CSV_REQUIRED = ("submit_s", "run_s", "accelerators")
+UNREADABLE = "that could not be read"
+LONGEST_S = 1e9
 
 
 class LoggedJob(NamedTuple):
@@ -44,12 +50,12 @@ class LoggedJob(NamedTuple):
 
 class Log(NamedTuple):
     jobs: list[LoggedJob]  # in order of submission
-    skipped: Counter[str]  # records, by why they are left out
+    skipped: Counter[str]  # the other rows, by why they are left out
     unit: str  # what the log counts: "accelerator", "processor" or "server"
+    unreadable: dict[int, str]  # what is wrong, by the number of the row's line
 
 
-Rows = Iterator[tuple[int, dict[str, str]]]  # each with the number of its line
-Reader = Callable[[dict[str, str]], LoggedJob | str]  # a job, or why the record is left out
+Row = TypeVar("Row")
 
 
 def read_log(
@@ -87,15 +93,18 @@ def _guess_format(path: Path, lines: Sequence[str]) -> LogFormat:
     raise BadFile(f"{path}: this is not sacct output, the Standard Workload Format or CSV")
 
 
-def _collect(path: Path, rows: Rows, read: Reader, unit: str) -> Log:
-    log = Log([], Counter(), unit)
+def _collect(
+    path: Path, rows: Iterable[tuple[int, Row]], read: Callable[[Row], LoggedJob | str], unit: str
+) -> Log:
+    """`read` gives a row's job, or says why it has none. Each row comes with its line's number."""
+    log = Log([], Counter(), unit, {})
     for number, row in rows:
         try:
             job = read(row)
         except KeyError as error:
-            raise BadFile(f"{path}:{number}: {error.args[0]} is missing") from None
+            job, log.unreadable[number] = UNREADABLE, f"{error.args[0]} is missing"
         except ValueError as error:
-            raise BadFile(f"{path}:{number}: {error}") from None
+            job, log.unreadable[number] = UNREADABLE, str(error)
         if isinstance(job, str):
             log.skipped[job] += 1
         elif job.run_s <= 0:
@@ -104,6 +113,10 @@ def _collect(path: Path, rows: Rows, read: Reader, unit: str) -> Log:
             log.skipped[f"that used no {unit}"] += 1
         else:
             log.jobs.append(job)
+    if log.unreadable and len(log.unreadable) >= len(log.jobs):  # the format is not what we think
+        number, problem = min(log.unreadable.items())
+        counts = f"{len(log.unreadable):,} of {len(log.jobs) + log.skipped.total():,}"
+        raise BadFile(f"{path}:{number}: {problem} ({counts} rows could not be read)")
     if not log.jobs:
         raise BadFile(f"{path}: no job in it ever ran")
     log.jobs.sort(key=lambda job: job.submit_s)
@@ -114,46 +127,50 @@ def _read_sacct(path: Path, lines: Sequence[str]) -> Log:
     header = lines[0].strip().removesuffix("|").split("|")
     if missing := {"JobID", "Submit", "Start", "Elapsed", "AllocTRES"}.difference(header):
         raise BadFile(f"{path}:1: there is no column {min(missing)}; use `{SACCT_COMMAND}`")
-    unit = "accelerator" if any("gres/gpu" in line for line in lines) else "server"
 
-    def rows() -> Rows:
+    def rows() -> Iterator[tuple[int, dict[str, str]]]:
         for number, line in enumerate(lines[1:], 2):
-            if line.strip():  # a job's name may hold "|", so the last column takes the rest
-                cells = line.rstrip("\r").split("|", lines[0].count("|"))
-                if "|" in cells[-1] and header[-1] != "JobName":
-                    raise BadFile(f"{path}:{number}: a field holds a |; use `{SACCT_COMMAND}`")
+            if line.strip():  # a job's name may hold "|", so it takes the cells that are too many
+                cells = line.rstrip("\r").split("|")
+                extra = len(cells) - 1 - lines[0].count("|")
+                if extra > 0 and "JobName" in header:
+                    name = slice(header.index("JobName"), header.index("JobName") + extra + 1)
+                    cells[name] = ["|".join(cells[name])]
                 yield number, dict(zip(header, cells, strict=False))
 
+    gpus = any(re.search("gres/gpu[=:]", row.get("AllocTRES", "")) for _, row in rows())
+    unit = "accelerator" if gpus else "server"
     return _collect(path, rows(), lambda row: _sacct_job(row, unit), unit)
 
 
 def _sacct_job(row: dict[str, str], unit: str) -> LoggedJob | str:
+    started = row["Start"] not in ("None", "Unknown")
     if "." in row["JobID"]:
         return "job steps"
-    if row["Start"] in ("None", "Unknown"):
+    if not started:
         return "that never ran"
     held = dict(re.findall(r"([^,=]+)=(\d+)", row["AllocTRES"]))
     typed = sum(int(count) for name, count in held.items() if name.startswith("gres/gpu:"))
-    submit_s, limit = _moment_s(row["Submit"]), row.get("Timelimit", "")
+    submit_s = _moment_s(row["Submit"])
     return LoggedJob(
         submit_s=submit_s,
         run_s=_span_s(row["Elapsed"]),
         accelerators=int(held.get("node", 0) if unit == "server" else held.get("gres/gpu", typed)),
         wait_s=_moment_s(row["Start"]) - submit_s,
-        time_limit_s=_span_s(limit) if ":" in limit else None,
+        time_limit_s=_limit_s(row.get("Timelimit", "")),
         user=row.get("User", ""),
         tenant=row.get("Account", ""),
         recipe=re.sub(r"\d+$", "", row.get("JobName", "")),  # run7 is another go at run6
     )
 
 
-def _swf_rows(lines: Sequence[str]) -> Rows:
+def _swf_rows(lines: Sequence[str]) -> Iterator[tuple[int, dict[str, str]]]:
     for number, line in enumerate(lines, 1):
         if fields := line.partition(";")[0].split():
             yield number, {f"field {place}": text for place, text in enumerate(fields, 1)}
 
 
-def _swf_job(row: dict[str, str]) -> LoggedJob:
+def _swf_job(row: dict[str, str]) -> LoggedJob | str:
     def number(place: int) -> float | None:
         value = _number(row[f"field {place}"])
         return None if value < 0 else value
@@ -161,8 +178,10 @@ def _swf_job(row: dict[str, str]) -> LoggedJob:
     def name(kind: str, place: int) -> str:
         return "" if number(place) is None else kind + row[f"field {place}"]
 
+    if (submit_s := number(2)) is None:
+        return "with no time of submission"
     return LoggedJob(
-        submit_s=number(2) or 0.0,
+        submit_s=submit_s,
         run_s=number(4) or 0.0,
         accelerators=number(5) or number(8) or 0.0,
         wait_s=number(3),
@@ -174,8 +193,10 @@ def _swf_job(row: dict[str, str]) -> LoggedJob:
 
 
 def _read_csv(path: Path, lines: Sequence[str], given: Mapping[str, str]) -> Log:
-    table = csv.DictReader(lines, restval="")
-    header = table.fieldnames or ()
+    try:
+        header = _csv_cells(lines[0])
+    except ValueError as error:
+        raise BadFile(f"{path}:1: {error}") from None
     columns = {
         field: column
         for field, usual in CSV_COLUMNS.items()
@@ -186,8 +207,47 @@ def _read_csv(path: Path, lines: Sequence[str], given: Mapping[str, str]) -> Log
         if field not in columns:
             advice = f"name one of its columns with --column {field}=HEADER"
             raise BadFile(f"{path}:1: there is no column {given.get(field, field)}; {advice}")
-    rows = ((table.line_num, {f: row[c].strip() for f, c in columns.items()}) for row in table)
-    return _collect(path, rows, _csv_job, "accelerator")
+
+    def read(text: str) -> LoggedJob:
+        cells = _csv_cells(text)
+        if any(cells[len(header) :]):
+            raise ValueError(f"it has {len(cells)} cells, and the header {len(header)}")
+        row = dict(zip(header, map(str.strip, cells), strict=False))
+        return _csv_job({field: row[column] for field, column in columns.items() if column in row})
+
+    return _collect(path, _csv_rows(lines, read), read, "accelerator")
+
+
+def _csv_rows(lines: Sequence[str], read: Callable[[str], LoggedJob]) -> Iterator[tuple[int, str]]:
+    """A quoted cell may run over several lines, but never over one that is a job by itself."""
+
+    def is_job(line: str) -> bool:
+        try:
+            read(line)
+        except (KeyError, ValueError):
+            return False
+        return True
+
+    first = 1
+    while first < len(lines):
+        later = (lines[index] for index in range(first + 1, len(lines)))
+        rest = takewhile(lambda line: not is_job(line), later)
+        reader = csv.reader(chain([lines[first]], rest), strict=True)
+        try:
+            next(reader)
+            end = first + reader.line_num
+        except csv.Error:
+            end = first + 1
+        if lines[first].strip():
+            yield first + 1, "\n".join(lines[first:end])
+        first = end
+
+
+def _csv_cells(text: str) -> list[str]:
+    try:
+        return next(csv.reader([text], strict=True))
+    except csv.Error as error:
+        raise ValueError("a quote is out of place" if '"' in text else error) from None
 
 
 def _csv_job(row: dict[str, str]) -> LoggedJob:
@@ -196,7 +256,7 @@ def _csv_job(row: dict[str, str]) -> LoggedJob:
         run_s=_span_s(row["run_s"] or "0"),
         accelerators=_number(row["accelerators"] or "0"),
         wait_s=_span_s(row["wait_s"]) if row.get("wait_s") else None,
-        time_limit_s=max(0.0, _span_s(row.get("time_limit_s") or "0")) or None,
+        time_limit_s=_limit_s(row.get("time_limit_s", "")),
         user=row.get("user", ""),
         tenant=row.get("tenant", ""),
         recipe=row.get("recipe", ""),
@@ -213,10 +273,22 @@ def _moment_s(text: str) -> float:
 
 def _span_s(text: str) -> float:
     """Seconds, or Slurm's [[DAYS-]HOURS:]MINUTES:SECONDS."""
-    if not (found := re.fullmatch(r"(?:(?:(\d+)-)?(\d+):)?(\d+):([\d.]+)", text)):
-        return _number(text)
-    days, hours, minutes, seconds = map(float, found.groups("0"))
-    return ((days * 24 + hours) * 60 + minutes) * 60 + seconds
+    if found := re.fullmatch(r"(?:(?:(\d+)-)?(\d+):)?(\d+):([\d.]+)", text):
+        days, hours, minutes, seconds = map(float, found.groups("0"))
+        span_s = ((days * 24 + hours) * 60 + minutes) * 60 + seconds
+    else:
+        span_s = _number(text)
+    if span_s > LONGEST_S:
+        raise ValueError(f"{text!r} is longer than any job")
+    return span_s
+
+
+def _limit_s(text: str) -> float | None:
+    """Logs have many words for none: UNLIMITED, Partition_Limit, -1, 4294967295."""
+    try:
+        return max(0.0, _span_s(text)) or None
+    except ValueError:
+        return None
 
 
 def _number(text: str) -> float:

@@ -8,11 +8,12 @@ from typing import NamedTuple
 
 from hocket.model.cluster import Cluster
 from hocket.model.errors import HocketError
-from hocket.model.words import count
+from hocket.model.words import count, listing
 from hocket.sim import habits
 from hocket.sim.habits import Traffic
 from hocket.sim.importing.assumptions import Assumptions
 from hocket.sim.importing.formats import Log, LoggedJob
+from hocket.sim.score import Wait
 from hocket.sim.workload import JobSpec, Workload
 
 DAY_S = 86_400
@@ -26,6 +27,7 @@ STAGES = (2, 4, 8)
 class Imported(NamedTuple):
     workload: Workload
     notes: dict[str, str]  # by subject: what the log gave, and what was assumed
+    logged_wait: Wait | None  # none if the log has no waits
 
 
 def import_log(log: Log, assumed: Assumptions) -> Imported:
@@ -47,16 +49,25 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     jobs = habits.with_recipes(list(_with_traffic(fitting, cluster, assumed, random)), random)
     jobs = habits.with_checkpoints(jobs, cluster, assumed.stoppable_share, random)
     workload = Workload(cluster, tuple(jobs), to_s * WARM_UP_SHARE, to_s)
-    left_out = log.skipped + Counter({"larger than the cluster": len(sized) - len(fitting)})
+    left_out = log.skipped + Counter(
+        {
+            "outside the period": len(log.jobs) - len(logged),
+            "larger than the cluster": len(sized) - len(fitting),
+        }
+    )
     notes = {
-        "jobs": _jobs_note(workload, from_day),
+        "rows": f"{len(log.jobs) + log.skipped.total():,} read, {len(jobs):,} kept,"
+        f" {left_out.total():,} left out",
         "left out": ", ".join(f"{number:,} {why}" for why, number in left_out.items()),
+        "unreadable": listing([f"line {n} ({why})" for n, why in log.unreadable.items()], most=4),
+        "jobs": _jobs_note(workload, from_day),
         "sizes": f"each {log.unit} in the log is taken as {scale:g} of the accelerators, {width} to"
         f" a server; {count(rounded, 'job')} had to be rounded up",
         "fabric": _fabric_note(cluster, _load(fitting, cluster.accelerators, to_s), assumed),
         **_habit_notes(fitting, cluster, assumed),
     }
-    return Imported(workload, {subject: note for subject, note in notes.items() if note})
+    said = {subject: note for subject, note in notes.items() if note}
+    return Imported(workload, said, _logged_wait(fitting, workload))
 
 
 def _period(
@@ -71,11 +82,24 @@ def _period(
         if left_s > 0 and job.submit_s - begin_s <= length_s:
             limit_s = job.time_limit_s and max(job.time_limit_s - (job.run_s - left_s), 1.0)
             submit_s = max(0.0, job.submit_s - begin_s)
-            chosen.append(job._replace(submit_s=submit_s, run_s=left_s, time_limit_s=limit_s))
+            wait_s = job.wait_s and max(0.0, job.submit_s + job.wait_s - begin_s - submit_s)
+            chosen.append(
+                job._replace(submit_s=submit_s, run_s=left_s, wait_s=wait_s, time_limit_s=limit_s)
+            )
     if length_s <= 0 or not chosen:
         span = (jobs[-1].submit_s - jobs[0].submit_s) / DAY_S
         raise HocketError(f"no job arrives in that period; the log spans {span:.1f} days")
     return chosen, length_s
+
+
+def _logged_wait(jobs: Sequence[LoggedJob], workload: Workload) -> Wait | None:
+    """As a simulated wait is measured: jobs that start in the window, or are queued at its end."""
+    waits_s = [
+        min(job.wait_s, workload.to_s - job.submit_s)
+        for job in jobs
+        if job.wait_s is not None and job.submit_s + job.wait_s >= workload.from_s
+    ]
+    return Wait.of(waits_s) if waits_s else None
 
 
 def _size(accelerators: float, width: int) -> int:
