@@ -4,10 +4,13 @@ It has no jitter, so that both give the same answer to rounding.
 """
 
 import math
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from hocket.model.plan import Turns
+from hocket.model.cluster import Cluster
+from hocket.model.mesh import Mesh, edges
+from hocket.model.plan import Pin, Turns
 
 
 @dataclass(eq=False)
@@ -20,6 +23,35 @@ class Job:
     wake_ms: float = 0.0
     left_ms: float = 0.0
     unused_turn: int = -(10**9)
+
+
+def flows(
+    cluster: Cluster, servers: Sequence[int], mesh: Mesh, pins: Sequence[Pin]
+) -> Iterator[tuple[int, int, int, float]]:
+    """Source, destination, spine or -1, and share."""
+    named = {(pin.source, pin.destination): pin.spines for pin in pins}
+    for rank, peer, share in edges(mesh):
+        pair = servers[rank], servers[peer]
+        for flow in range(cluster.flows_per_pair):
+            spine = cluster.hashed_spine(*pair, flow)
+            if pair in named and cluster.routing != "hashed":
+                spine = named[pair][flow % len(named[pair])]
+            if cluster.routing == "sprayed" or len(cluster.racks_of(pair)) == 1:
+                spine = -1
+            yield *pair, spine, share / cluster.flows_per_pair
+
+
+def link_shares(
+    cluster: Cluster, servers: Sequence[int], mesh: Mesh, pins: Sequence[Pin]
+) -> dict[int, float]:
+    shares: dict[int, float] = defaultdict(float)
+    for source, destination, taken, share in flows(cluster, servers, mesh, pins):
+        if len(cluster.racks_of((source, destination))) == 2:
+            spines = range(cluster.spines) if taken < 0 else [taken]
+            for spine in spines:
+                shares[cluster.uplink(cluster.rack_of[source], spine)] += share / len(spines)
+                shares[cluster.downlink(cluster.rack_of[destination], spine)] += share / len(spines)
+    return shares
 
 
 def finish_times_ms(jobs: Sequence[Job]) -> list[float]:

@@ -163,7 +163,7 @@ def test_an_import_sizes_a_cluster_for_the_load_and_says_what_it_assumed(
     assert run(["import", str(log), *options]) == 0
     workload = load_workload(tmp_path)
     assert (workload.cluster.accelerators, workload.cluster.hash_known) == (2560 / 1.25, False)
-    assert {(job.request.pattern, job.request.declared) for job in workload.jobs} == {(None, None)}
+    assert {(job.pattern_declared, job.declared) for job in workload.jobs} == {(False, None)}
     assert len({(job.tenant, job.iteration_ms, job.pattern) for job in workload.jobs}) == 9
     for said in (capsys.readouterr().out, (tmp_path / "assumptions.txt").read_text()):
         assumed = [line.split()[0].strip(":") for line in said.splitlines() if "assumed" in line]

@@ -6,11 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster, Routing
-from hocket.model.flows import link_shares
 from hocket.model.job import Pattern
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.sim.network.network import Network
-from hocket.sim.network.routing import Router
 from hocket.sim.workload import Change, Checkpoint, JobSpec, Overlap
 from tests.sim import reference
 
@@ -53,7 +51,7 @@ def test_any_jobs_finish_when_the_obvious_model_says(seed: int) -> None:
         pins = tuple(
             Pin(source, end, (draw.randrange(2),)) for source in servers for end in servers
         )
-        shares = link_shares(cluster, servers, pattern, 2, pins)
+        shares = reference.link_shares(cluster, servers, spec.layout(size), pins)
         loads = {link: share * gbps / cluster.link_gbps[link] for link, share in shares.items()}
         specs.append(spec)
         decisions.append((servers, Plan(turns, pins)))
@@ -114,22 +112,6 @@ def test_overlap_hides_a_slow_link_until_the_buckets_queue_up(
     alone = on_one_link([replace(job, gbps=800)])
     assert finish_times_s(alone) == pytest.approx([expected_s])
     assert alone.totals[0]["own_ms"] == pytest.approx(JOB.iterations * (burst_ms - 800))
-
-
-@pytest.mark.parametrize("routing", ["hashed", "probed", "sprayed"])
-@pytest.mark.parametrize(
-    ("pattern", "stages"), [("ring", 1), ("grid", 1), ("grid", 4), ("all_to_all", 1)]
-)
-def test_flows_as_arrays_load_the_links_as_flows_one_by_one(
-    routing: Routing, pattern: Pattern, stages: int
-) -> None:
-    cluster = Cluster.regular(480, 25, spines=7, routing=routing)
-    servers = [3, 7, 42, 99, 100, 512, 999, 1000, 1001, 9999, 10_000, 11_999]
-    pins = (Pin(99, 100, (6,)), Pin(999, 1000, (0,)))
-    router = Router(cluster)
-    shares = router.link_shares(router.flows(servers, pattern, stages, pins))
-    loaded = {link: share for link, share in enumerate(shares.tolist()) if share}
-    assert loaded == pytest.approx(link_shares(cluster, servers, pattern, stages, pins))
 
 
 def test_holds_are_split_into_padding_and_skips() -> None:

@@ -6,15 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.job import Outflows, Request
+from hocket.model.job import Outflows, RecipeStats, Request
+from hocket.model.mesh import mesh_of
 from hocket.model.plan import Pin, Placement, Plan, Turns
 from hocket.model.planning import (
     Decision,
     Fact,
     FlowsMeasured,
+    JobAdopted,
     JobGone,
     JobMeasured,
     JobQueued,
+    JobStopping,
+    RecipeLearned,
     Replan,
     RoomKept,
     Start,
@@ -68,9 +72,9 @@ def test_a_stop_worked_out_by_hand() -> None:
         Finished(1860 + 100 + 1200, "a"),
     ]
     assert [fact for fact in planner.facts if isinstance(fact, JobQueued | JobGone)] == [
-        JobQueued(JOB.request),
+        JobQueued(JOB.request(CLUSTER)),
         JobGone("a", 1830, finished=False),
-        JobQueued(replace(JOB.request, ran_s=1800)),
+        JobQueued(replace(JOB.request(CLUSTER), ran_s=1800)),
         JobGone("a", 3160),
     ]
     replayed = replay(WORKLOAD, result.playback.events)
@@ -169,10 +173,48 @@ def test_a_planner_is_told_only_what_a_scheduler_could_know() -> None:
         save_s=5,
         load_s=6,
     )
-    allowed = Request("a", 32, pattern=None, recipe="r", stoppable=True)
+    allowed = Request("a", 32, pattern=None, recipe="r", stoppable=True, save_limit_s=300)
     for each in (job, other):
         waiting, running = Script({}), Script({0: [start(0, 2, 1, 3)]})
         for planner in (waiting, running):
             simulate(replace(WORKLOAD, jobs=(each,), to_s=900), planner)
         assert waiting.facts == running.facts[:1] == [JobQueued(allowed)]
         assert {type(fact) for fact in running.facts[1:]} == {FlowsMeasured, JobMeasured}
+
+
+def test_where_flows_cannot_be_seen_hosts_report_only_their_mean_bytes() -> None:
+    job = replace(JOB, accelerators=32, mesh=mesh_of("chain", 4))
+    planner = Script({0: [start(0, 2, 1, 3)]})
+    simulate(Workload(replace(CLUSTER, flows_seen=False), (job,), 0, 900), planner)
+    queued, *measured = planner.facts
+    assert isinstance(queued, JobQueued)
+    assert queued.request.mesh == job.mesh
+    assert measured
+    for fact in measured:
+        assert isinstance(fact, JobMeasured)
+        assert fact.report.sent_bytes == pytest.approx(400e9 / 8 * 0.5 * 3 / 4)
+
+
+def test_a_new_leader_is_told_what_the_log_holds_and_no_more() -> None:
+    jobs = (JOB, replace(JOB, name="b"), replace(JOB, name="c"))
+    learned = [RecipeLearned("ann", "r", RecipeStats(save_s=s)) for s in (1, 2)]
+    plan, room = Plan(Turns(1000, 0, 100)), RoomKept("a", (0, 1))
+    script: dict[float, list[Decision]] = {
+        0: [start(1, 3, job="b"), learned[0], RoomKept("c", (0, 2))],
+        60: [learned[1], room, RoomKept("c", ()), Replan("b", plan, JOB.profile)],
+        1800: [Stop("b", "room")],
+    }
+    first, second = Script(script), Script({})
+    workload = Workload(CLUSTER, jobs, 0, 2000)
+    simulate(workload, iter([first, second]).__next__, new_leader_s=1810)
+    a, b, c = (job.request(CLUSTER) for job in jobs)
+    assert second.facts[:8] == [
+        learned[1],
+        JobAdopted(b, start(1, 3).placement, 0, plan, JOB.profile),
+        JobStopping("b", 1800),
+        JobQueued(a),
+        room,
+        JobQueued(c),
+        next(fact for fact in first.facts if isinstance(fact, FlowsMeasured)),
+        JobGone("b", 1830, finished=False),
+    ]

@@ -126,7 +126,11 @@ def test_a_replay_gives_no_credit_for_a_false_finish() -> None:
 
 
 def test_a_plan_is_logged_whole() -> None:
-    for plan in [Plan(), Plan(Turns(816, 0, 0)), Plan(Turns(816, 120, 80), (Pin(26, 51, (0,)),))]:
+    for plan in [
+        Plan(),
+        Plan(Turns(816, 0, 0)),
+        Plan(Turns(816, 120, 80), (Pin(26, 51, (0,)), Pin(50, 25, (0, 5)))),
+    ]:
         assert Planned.of(12, "a", plan).plan == plan
 
 

@@ -44,7 +44,8 @@ def write(folder: Path, second: dict[str, object] | str, cluster: str = CLUSTER)
 def test_the_scheduler_is_told_only_what_was_declared(
     tmp_path: Path, fields: dict[str, object], told: Profile | None
 ) -> None:
-    assert load_workload(write(tmp_path, fields)).jobs[1].request.declared == told
+    workload = load_workload(write(tmp_path, fields))
+    assert workload.jobs[1].request(workload.cluster).declared == told
 
 
 def test_the_window_runs_from_the_first_submission_to_the_last_unless_given(tmp_path: Path) -> None:
@@ -122,7 +123,7 @@ def test_a_workload_starts_full_offers_its_load_and_is_uneven() -> None:
 
 def test_the_usual_preset_declares_nothing_and_its_recipes_mostly_tell_the_truth() -> None:
     workload = generate(PRESETS["tallow-blind"])
-    requests = [job.request for job in workload.jobs]
+    requests = [job.request(workload.cluster) for job in workload.jobs]
     assert not workload.cluster.hash_known
     assert {(each.pattern, each.stages, each.declared) for each in requests} == {(None, 1, None)}
     assert sum(each.stoppable for each in requests) / len(requests) == pytest.approx(0.7, abs=0.03)
