@@ -192,6 +192,8 @@ class Running(Struct, frozen=True, tag=True):
     pattern_source: Source = "guess"
     pattern: Pattern | None = None
     spines_known: bool = False
+    traffic: str = ""  # who sends to whom, as `description.describe` says it
+    traffic_source: Source = "guess"
 
 
 Explanation = Waiting | Running
