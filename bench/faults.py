@@ -59,7 +59,10 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     else:
         print(f"Left out for want of cgroups: {', '.join(WITH_CGROUPS)}", file=sys.stderr)
     of_five = Campaign(
-        ["1", "3", "13-empty", "13-old", "14", "15", "half-join", "vouch-blackout", "vouch-reboot"],
+        [
+            *("1", "3", "13-empty", "13-old", "14", "15", "half-join"),
+            *("vouch-blackout", "vouch-reboot", "broken-links", "one-way-links"),
+        ],
         seed + clusters,
         60 * minutes,
         replicas=5,

@@ -32,7 +32,7 @@ def vouched(scene: Scene, outage: Outage, by_site: bool = False) -> None:
     if not by_site:
         with faults.window("no quorum"):
             scene.wait(TIMEOUTS_S)
-        _vouch(scene, behind[0])
+        vouch(scene, behind[0])
     scene.carry_on()
     scene.load.submit(BRIEF, last.key)
 
@@ -55,7 +55,7 @@ def false_word(scene: Scene) -> None:
     rig.network.heal()
     faults.restart(*(rig.lab.replicas[replica] for replica in (witness, *behind)))
     scene.wait(TIMEOUTS_S)
-    _vouch(scene, witness)
+    vouch(scene, witness)
     expect("a job that was lost", lambda: rig.clients.find(lost.key).code == "not_found")
     scene.flood()
     scene.wait(10)
@@ -68,7 +68,7 @@ def false_word(scene: Scene) -> None:
     cancel_held(scene)
 
 
-def _vouch(scene: Scene, replica: int) -> None:
+def vouch(scene: Scene, replica: int) -> None:
     try:
         scene.operate(lambda operator: operator.vouch(), replica)
     except HocketError as error:

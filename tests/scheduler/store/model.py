@@ -3,7 +3,8 @@
 Each supervisor is a generator that can be interrupted between any two of its actions, even between
 asking one peer and the next, and its timers may run out at any moment. A request to change the list
 of members may arrive long after its sender has died. A fixed minority of disks may be wiped, and
-may go back to any earlier state unless somebody has truly vouched for them.
+may go back to any earlier state unless somebody has truly vouched for them. Links between
+members may be broken, one way or both.
 """
 
 import itertools
@@ -14,12 +15,11 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Literal
 
-from msgspec import structs
-
-from hocket.scheduler.store.member import joining, rules
+from hocket.scheduler.store.member import gossip, joining, rules
 from hocket.scheduler.store.member.rules import Busy, Order, Position, Roll, Running, Stop, Stopped
 
 Log = tuple[int, ...]
+Link = tuple[int, int]  # the member that connects, and the one that it connects to
 Voucher = Literal["nobody", "operator", "site"]
 
 STEPS_A_SECOND = 50
@@ -33,6 +33,7 @@ class Generation:
     seed: Log
     log: Log
     listed: dict[int, joining.Member]  # by id; a founder's is its replica's number
+    leader: int | None = None  # a replica
 
     @property
     def voters(self) -> list[int]:
@@ -54,6 +55,7 @@ class Member:
     off: bool = False  # for good
     pledged: int = 0  # this is on its disk too
     status: rules.Status | None = None  # none while its supervisor is down
+    news: gossip.Gossip = field(default_factory=gossip.Gossip)
     order: Order | None = None
     request: Callable[[], bool] | None = None  # to change the list of members, on its way
     images: list[tuple[Life | None, int]] = field(default_factory=lambda: [(None, 0)])
@@ -66,6 +68,8 @@ class World:
         self.calm = False
         self.rolls_back = voucher == "nobody"
         self.strikes = 0.02  # the share of steps
+        self.broken: set[Link] = set()
+        self.rewires = False  # links break and heal at random
         self.undone = 0  # joins
         self._voucher = voucher
         self._now = 0
@@ -112,6 +116,13 @@ class World:
         status = self.members[me].status
         return isinstance(status, Running) and status.led and self.write(me)
 
+    def connected_to(self, me: int) -> set[int]:
+        """The members that links which work both ways join to this one."""
+        found = {me}
+        for _ in self.members:
+            found |= {b for a in found for b in range(len(self.members)) if self._linked(a, b)}
+        return found
+
     def has_a_stale_learner(self) -> bool:
         """One that is listed, though its replica runs under another id."""
         lives = ((me, one.disk) for me, one in enumerate(self.members) if one.runs and one.disk)
@@ -122,7 +133,11 @@ class World:
         )
 
     def _meddle(self, me: int) -> None:
-        if self._late:
+        if self.rewires and self.random.random() < 0.5:
+            links = itertools.permutations(range(len(self.members)), 2)
+            share = self.random.choice([0.0, 0.15, 0.3])
+            self.broken = {link for link in links if self.random.random() < share}
+        elif self._late:
             self._late.pop(self.random.randrange(len(self._late)))()
         elif self._voucher == "operator":
             self.vouch(me)
@@ -140,26 +155,47 @@ class World:
                 images = member.images[-4:] if self.rolls_back else member.images[:1]
                 member.disk, member.pledged = self.random.choice(images)
 
-    def _live_voters(self, generation: Generation) -> list[Member]:
+    def _linked(self, a: int, b: int) -> bool:
+        return (a, b) not in self.broken and (b, a) not in self.broken
+
+    def _carries_raft(self, a: int, b: int) -> bool:
+        """etcd may make do with a link that works one way, but no healing may count on that."""
+        if self.calm:
+            return self._linked(a, b)
+        return (a, b) not in self.broken or (b, a) not in self.broken
+
+    def _electorate(self, generation: Generation) -> list[int]:
+        """The leader, which has the whole log, and then the voters that it reaches. Or nobody."""
         voters = generation.voters
-        live = [
-            member
-            for member in self.members
+        live = {
+            me: member.disk
+            for me, member in enumerate(self.members)
             if member.runs and member.disk and member.disk.generation is generation
             if member.disk.id in voters
-        ]
-        return live if len(live) >= rules.majority(len(voters)) else []
+        }
+        for leader in generation.leader, *live:
+            if leader in live and len(live[leader].log) == len(generation.log):
+                reached = [me for me in live if me != leader and self._carries_raft(leader, me)]
+                if 1 + len(reached) >= rules.majority(len(voters)):
+                    generation.leader = leader
+                    return [leader, *reached]
+        return []
+
+    def _hears_the_leader(self, me: int, generation: Generation) -> bool:
+        electorate = self._electorate(generation)
+        return bool(electorate) and self._carries_raft(electorate[0], me)
 
     def _commit(self, generation: Generation) -> bool:
         """Onto a bare majority, which is the worst that Raft allows."""
-        if not (live := self._live_voters(generation)):
+        if not (live := self._electorate(generation)):
             return False
         lost = self.acknowledged - set(generation.log)
         assert not lost, f"generation {generation.number} serves without writes {lost}"
         quorum = rules.majority(len(generation.voters))
         assert quorum >= rules.majority(len(self.members)), "a write is on too few disks"
         generation.log += (self._now,)
-        for member in self.random.sample(live, quorum):
+        for me in live[0], *self.random.sample(live[1:], quorum - 1):
+            member = self.members[me]
             assert member.disk
             member.disk = replace(member.disk, log=generation.log)
         self.acknowledged.add(self._now)
@@ -169,18 +205,15 @@ class World:
         member, pledged, led_at = self.members[me], Roll(()), self._now
         patience, trust_disks = joining.Patience(), self._voucher == "site"
         hastiness = self.random.choice([0.0, 1.0, 1.0])
+        member.news = gossip.Gossip()
         while True:
             self._take_stock(me)
-            view: list[rules.Status | None] = [None] * len(self.members)
-            for peer in self.random.sample(range(len(view)), len(view)):
-                yield
-                if peer == me or self.calm or self.random.random() > 0.02:
-                    view[peer] = self.members[peer].status
+            view = yield from self._look(me)
             if rules.leading(view) or rules.missing(view, trust_disks):
                 led_at = self._now
             hasty = not self.calm and self.random.random() < hastiness
             leaderless_s = math.inf if hasty else (self._now - led_at) / STEPS_A_SECOND
-            instruction = rules.decide(me, view, leaderless_s, trust_disks)
+            instruction = rules.decide(me, view, leaderless_s, trust_disks, member.news.relayed)
             yield
             match instruction:
                 case rules.Halt():
@@ -194,13 +227,28 @@ class World:
                     member.order, member.status = member.status.stop.order, None
                 case rules.Join(through):
                     yield from self._join(me, through, view, patience)
-                case rules.Promote():
+                case rules.Promote(through) if (me, through) not in self.broken:
                     assert member.disk
                     if (yield from self._ask(me, partial(self._promote, me, member.disk))):
                         patience = joining.Patience()
+                case rules.Follow(founder) if (me, founder) in self.broken:
+                    member.status = Busy()
                 case rules.Seed() | rules.Follow():
                     self._found(me, pledged)
                     led_at = self._now
+
+    def _look(self, me: int) -> Generator[None, None, rules.View]:
+        member, count = self.members[me], len(self.members)
+        answers: dict[int, tuple[rules.Status, gossip.Gossip] | None] = {}
+        for peer in self.random.sample(range(count), count):
+            yield
+            other = self.members[peer]
+            arrives = (me, peer) not in self.broken and (self.calm or self.random.random() > 0.02)
+            answers[peer] = (other.status, other.news) if arrives and other.status else None
+        del answers[me]
+        member.news = gossip.merge(me, answers)
+        assert member.status
+        return member.news.view(me, member.status, count)
 
     def _take_stock(self, me: int) -> None:
         member, life = self.members[me], self.members[me].disk
@@ -208,9 +256,9 @@ class World:
             member.runs = False
         if life and member.runs:
             votes = life.id in life.generation.voters
-            led = votes and bool(self._live_voters(life.generation))
-            running = Running(life.generation.number, life.roll, led=led)
-            member.status = running if votes else structs.replace(running, standing="caught up")
+            hears = self._hears_the_leader(me, life.generation)
+            standing: rules.Standing = "voter" if votes else "caught up" if hears else "behind"
+            member.status = Running(life.generation.number, life.roll, standing, votes and hears)
         elif member.order or not isinstance(member.status, Stopped):
             disk = Position(life.generation.number, 1, 1 + len(life.log)) if life else None
             highest = max(member.pledged, life.generation.number if life else 0)
@@ -222,7 +270,7 @@ class World:
     ) -> Iterator[None]:
         member, peer = self.members[me], self.members[through].disk
         member.status = Busy()
-        if not peer:
+        if not peer or (me, through) in self.broken:
             return
         generation, added, may_undo = peer.generation, None, False
         while True:

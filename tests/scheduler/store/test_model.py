@@ -1,20 +1,29 @@
 """No run of the model loses a write, and each goes on when it should. MODEL_SEEDS asks for more."""
 
+import itertools
 import os
-from collections.abc import Sequence
+import random
+from collections.abc import Iterator, Sequence
 
 import pytest
 
 from hocket.scheduler.store.member import joining, rules
-from tests.scheduler.store.model import STEPS_A_SECOND, Voucher, World
+from tests.scheduler.store.model import STEPS_A_SECOND, Link, Voucher, World
 
 SEEDS = range(int(os.environ.get("MODEL_SEEDS", 40)))
 
 
-def shaken(seed: int, count: int, voucher: Voucher = "nobody", rolls_back: bool = False) -> World:
+def shaken(
+    seed: int,
+    count: int,
+    voucher: Voucher = "nobody",
+    rolls_back: bool = False,
+    rewires: bool = False,
+) -> World:
     """Frequent crashes exercise founding. With rare ones a quorum lasts, and joins overlap."""
     world = World(seed, count, voucher)
     world.rolls_back |= rolls_back
+    world.rewires = rewires
     world.strikes = 0.02 if seed % 2 else 0.007
     world.run(3000)
     world.calm = True
@@ -54,6 +63,80 @@ def test_a_majority_that_is_vouched_for_loses_nothing(count: int, voucher: Vouch
         if voucher == "operator":
             world.run(1000)
             world.vouch(others[0])
+        assert_heals(world, seed)
+
+
+def graphs(count: int) -> Iterator[set[Link]]:
+    """The links that are broken. Of three members, in every way that they can be.
+
+    Five have too many ways, so each shape of graph is drawn: with the members in a random order,
+    and each missing link broken one way or both.
+    """
+    if count == 3:
+        yield from map(set, subsets(list(itertools.permutations(range(count), 2))))
+        return
+    draws = random.Random(0)
+    for shape in shapes(count) * max(1, len(SEEDS) // 40):
+        order = draws.sample(range(count), count)
+        pairs = [(order[a], order[b]) for a, b in shape]
+        yield {
+            link for a, b in pairs for link in draws.sample([(a, b), (b, a)], draws.randint(1, 2))
+        }
+
+
+def subsets(links: list[Link]) -> Iterator[tuple[Link, ...]]:
+    for size in range(len(links) + 1):
+        yield from itertools.combinations(links, size)
+
+
+def shapes(count: int) -> list[tuple[Link, ...]]:
+    """One of each set of undirected graphs that differ only in the order of the members."""
+    found, seen = [], set()
+    for graph in subsets(list(itertools.combinations(range(count), 2))):
+        if frozenset(map(frozenset, graph)) not in seen:
+            found.append(graph)
+            for order in itertools.permutations(range(count)):
+                seen.add(frozenset(frozenset((order[a], order[b])) for a, b in graph))
+    return found
+
+
+@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("voucher", ["nobody", "operator", "site"])
+def test_members_that_are_connected_go_on_whatever_links_are_broken(
+    count: int, voucher: Voucher
+) -> None:
+    """All of them must be connected, or with somebody's word, a majority that has its disks."""
+    for seed, broken in enumerate(graphs(count)):
+        world = World(seed, count, voucher)
+        world.broken = broken
+        world.run(1500)
+        world.calm = True
+        for me in world.random.sample(range(count), world.random.randint(1, count)):
+            world.reboot(me)
+        group = max(map(world.connected_to, range(count)), key=len)
+        disks = sum(world.members[me].disk is not None for me in group)
+        if len(group) == count or (voucher != "nobody" and disks >= rules.majority(count)):
+            assert_most_serve(world, group, voucher, f"with {sorted(broken)} broken")
+        world.broken = set()
+        assert_heals(world, seed)
+
+
+def assert_most_serve(world: World, group: set[int], voucher: Voucher, when: str) -> None:
+    for attempt in range(20):
+        world.run(500)
+        if sum(map(world.serves, group)) >= rules.majority(len(world.members)):
+            return
+        if voucher == "operator" and attempt == 2:
+            world.vouch(min(group))
+    pytest.fail(f"the store stays down {when}: {[member.status for member in world.members]}")
+
+
+@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("voucher", ["nobody", "operator", "site"])
+def test_links_that_break_and_heal_lose_no_write(count: int, voucher: Voucher) -> None:
+    for seed in SEEDS:
+        world = shaken(seed, count, voucher, rewires=True)
+        world.broken = set()
         assert_heals(world, seed)
 
 

@@ -101,6 +101,11 @@ class Operator:
                 "vouching needs most replicas running with their disks, so nothing was done; "
                 "start them, mount the disks, or run `hocket store recover`"
             )
+        if not await self._is_connected_to_most():
+            raise HocketError(
+                f"replica {self._me} and most of the others do not reach each other both ways, so "
+                "nothing was done; mend the network, or run this on another replica's machine"
+            )
 
     async def vouch(self) -> None:
         await self.check_vouching()
@@ -145,6 +150,10 @@ class Operator:
         if self._site.store_endpoints:
             raise HocketError("this site brings its own etcd, so manage it with etcd's own tools")
         return await self._peers.view()
+
+    async def _is_connected_to_most(self) -> bool:
+        heard = (await self._peers.gossip(self._me)).heard
+        return 1 + len(heard) >= majority(len(self._site.replicas))
 
     async def _member(self, number: int) -> MemberView:
         member = MemberView(number, "silent", "its etcd does not answer, or knows of no leader")

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from hocket.model.errors import HocketError
+from hocket.scheduler.store.member.gossip import Gossip, merge
 from hocket.scheduler.store.member.rules import Order, Status
 from hocket.site.config import Site
 
@@ -19,6 +20,7 @@ class Report(Struct, frozen=True):
     status: Status
     note: str  # what it is doing or waiting for; empty when all is well
     clock_s: float
+    gossip: Gossip
 
 
 class Peers:
@@ -27,8 +29,18 @@ class Peers:
         self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
 
     async def view(self) -> list[Status | None]:
-        reports = await asyncio.gather(*map(self.report, range(len(self._urls))))
-        return [report.status if report else None for report in reports]
+        """Each member's status as it gives it, or else as another has heard it."""
+        reports = await self._reports()
+        answered = [report for report in reports if report]
+        heard = {n: one.status for report in answered for n, one in report.gossip.heard.items()}
+        return [report.status if report else heard.get(n) for n, report in enumerate(reports)]
+
+    async def gossip(self, me: int) -> Gossip:
+        others = ((n, report) for n, report in enumerate(await self._reports()) if n != me)
+        return merge(me, {n: (r.status, r.gossip) if r else None for n, r in others})
+
+    async def _reports(self) -> list[Report | None]:
+        return await asyncio.gather(*map(self.report, range(len(self._urls))))
 
     async def report(self, member: int) -> Report | None:
         timeout = aiohttp.ClientTimeout(total=DEADLINE_S)

@@ -22,10 +22,13 @@ The members must agree on what they compared. Each stop has a name that is never
 once all its stops are pledged to it. So there was a moment when all were stopped with just these
 disks. A pledge is also saved, so that the next generation's number is higher even if the only
 member that founded this one is missing, or has been rolled back and may yet be rolled forward.
+
+Links may be broken too. A member's view then has statuses that others *relayed* (see `gossip`).
+They count like any other, but it can join, or fetch a seed, only through a member that it reaches.
 """
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Literal
 
 import msgspec
@@ -116,7 +119,7 @@ class Running(Struct, frozen=True, tag=True):
 
 
 Status = Stopped | Busy | Running
-View = Sequence[Status | None]  # by member; none for one that does not answer
+View = Sequence[Status | None]  # by member; none for one that is not heard of
 
 
 class Wait(Struct, frozen=True):
@@ -187,45 +190,70 @@ def most_have_data(view: View) -> bool:
     return sum(status is not None for status in view) - empty >= majority(len(view))
 
 
-def decide(me: int, view: View, leaderless_s: float, trust_disks: bool = False) -> Instruction:
+def decide(
+    me: int,
+    view: View,
+    leaderless_s: float,
+    trust_disks: bool = False,
+    relayed: Collection[int] = (),
+) -> Instruction:
     """`leaderless_s` is how long there has been no leader, and no missing member to wait for."""
     mine = view[me]
     if isinstance(mine, Running):
-        return _while_running(mine, view, leaderless_s, trust_disks)
+        return _while_running(mine, view, leaderless_s, trust_disks, relayed)
     assert isinstance(mine, Stopped)
-    return _while_stopped(me, mine, view, leaderless_s, trust_disks)
+    return _while_stopped(me, mine, view, leaderless_s, trust_disks, relayed)
 
 
 def _while_running(
-    mine: Running, view: View, leaderless_s: float, trust_disks: bool
+    mine: Running, view: View, leaderless_s: float, trust_disks: bool, relayed: Collection[int]
 ) -> Instruction:
     stopped = [s for s in view if isinstance(s, Stopped) and (s.pledge or "") != mine.roll]
     if _ordered("restore", stopped):
         return Halt("an operator ordered a restore")
-    for member, status in leading(view).items():
-        if status.generation > mine.generation:
-            return Halt("the others have founded a newer generation")
-        if mine.standing == "caught up":
-            return Promote(member)
-        return Wait("it is catching up" if mine.standing == "behind" else "")
+    if led := leading(view):
+        return _while_some_have_a_leader(mine, led, relayed)
     if absent := missing(view, trust_disks):
         return Wait(_waiting_for(absent, view))
     if len(stopped) >= majority(len(view)) or (stopped and leaderless_s > PATIENCE_S):
         return Halt("too few members are running to elect a leader")
     if (None in view or mine.standing != "voter") and leaderless_s > STUCK_S:
         return Halt("too few of the members that run have a vote")
+    if relayed and leaderless_s > STUCK_S:  # those that reach a majority may all be behind
+        return Halt("the members elect no leader over the links that are left")
     return Wait("the store is electing a leader")
 
 
+def _while_some_have_a_leader(
+    mine: Running, led: dict[int, Running], relayed: Collection[int]
+) -> Instruction:
+    if any(status.generation > mine.generation for status in led.values()):
+        return Halt("the others have founded a newer generation")
+    through = min(led.keys() - relayed, default=None)
+    if mine.standing == "caught up" and through is not None:
+        return Promote(through)
+    if relayed:
+        return Wait(_broken_links(relayed))
+    return Wait("it is catching up" if mine.standing == "behind" else "")
+
+
 def _while_stopped(
-    me: int, mine: Stopped, view: View, leaderless_s: float, trust_disks: bool
+    me: int,
+    mine: Stopped,
+    view: View,
+    leaderless_s: float,
+    trust_disks: bool,
+    relayed: Collection[int],
 ) -> Instruction:
     for member, status in enumerate(view):
-        if mine.pledge and isinstance(status, Running) and status.roll == mine.pledge:
+        has_the_seed = mine.pledge and isinstance(status, Running) and status.roll == mine.pledge
+        if has_the_seed and member not in relayed:
             return Follow(member)
-    if not _ordered("restore", view):
-        for member, status in leading(view).items():
-            return Join(member, status.generation)
+    if (led := leading(view)) and not _ordered("restore", view):
+        through = min(led.keys() - relayed, default=None)
+        if through is None:
+            return Wait(_broken_links(relayed))
+        return Join(through, led[through].generation)
     if absent := missing(view, trust_disks):
         return Wait(_waiting_for(absent, view))
     if any(isinstance(status, Running | Busy) for status in view):
@@ -283,6 +311,11 @@ def _orders(view: View) -> list[Order]:
 
 def _ordered(kind: str, view: View) -> bool:
     return any(order.kind == kind for order in _orders(view))
+
+
+def _broken_links(relayed: Collection[int]) -> str:
+    others = " and ".join(map(str, sorted(relayed)))
+    return f"it hears of replica {others} only through others; mend the network between them"
 
 
 def _waiting_for(absent: list[int], view: View) -> str:

@@ -17,6 +17,7 @@ from hocket.scheduler.store import metrics
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member import rules, upkeep
 from hocket.scheduler.store.member.disk import SEED, Disk, Life, last_words
+from hocket.scheduler.store.member.gossip import Gossip
 from hocket.scheduler.store.member.joining import Patience
 from hocket.scheduler.store.member.membership import Membership, new_peer_url
 from hocket.scheduler.store.member.peers import Peers, Report
@@ -44,6 +45,7 @@ class Supervisor:
         self._replica = site.replicas[me]
         self._disk = Disk(folder)
         self._peers = Peers(gateway.session, site)
+        self._gossip = Gossip()
         self._janitor = upkeep.Janitor(gateway, self._replica.store_url)
         self._patience = Patience()
         self._etcd: Etcd | None = None
@@ -148,8 +150,8 @@ class Supervisor:
             await self._janitor.tidy(health, quota_bytes)
 
     async def _look(self) -> View:
-        view = await self._peers.view()
-        view[self._me] = self.status
+        self._gossip = await self._peers.gossip(self._me)
+        view = self._gossip.view(self._me, self.status, len(self._site.replicas))
         before_s, self._looked_s = self._looked_s, time.monotonic()
         self._leaderless_s += min(self._looked_s - before_s, LONGEST_LOOK_S)
         if rules.leading(view) or rules.missing(view, self._site.trust_disks):
@@ -157,7 +159,8 @@ class Supervisor:
         return view
 
     async def _step(self, view: View) -> None:
-        match rules.decide(self._me, view, self._leaderless_s, self._site.trust_disks):
+        trust_disks, relayed = self._site.trust_disks, self._gossip.relayed
+        match rules.decide(self._me, view, self._leaderless_s, trust_disks, relayed):
             case rules.Wait(why):
                 self._say(why)
             case rules.Halt(why):
@@ -259,7 +262,8 @@ class Supervisor:
             log.info("Store member %d: %s", self._me, note or "it is running")
 
     async def _serve_report(self, _: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(Report(self.status, self.note, time.time())))
+        report = Report(self.status, self.note, time.time(), self._gossip)
+        return web.Response(body=msgspec.json.encode(report))
 
     async def _serve_seed(self, request: web.Request) -> web.StreamResponse:
         current = self._disk.current()
