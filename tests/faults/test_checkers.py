@@ -156,6 +156,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P5", "version 1 of job 1", [], [replace(loop(4.6), turns=replace(TURNS, shift_ms=250.0))]),
     ("P5", "version 1 of job 1", [], [accept(3.0, turns=None)]),
     ("P5", "version 1 of job 1", [], [shown(4.0, "running", version=1)]),
+    ("P5", "version 1 of job 1", [], [shown(4.0, "queued", version=1)]),
     ("P5", "another origin", [], [replace(loop(4.6), turn_ms=1060.0)]),
     ("holds", "held for 3.0 s", [], [Window("lied to", 2, 5), replace(loop(4.6), hold_ms=3000)]),
     ("P6", "from version 2 to 1", [], [loop(4.6, 2), loop(4.7, 1)]),

@@ -88,7 +88,7 @@ def one_plan_a_version(history: History) -> Iterator[str]:
         for launch in (launch for verdict in verdicts for launch in verdict.launches):
             contents[launch.job, launch.version].add(launch.turns)
     for call in history.calls:
-        if call.seen and call.seen.version and call.seen.state in ("starting", "running"):
+        if call.seen and call.seen.version:
             contents[call.job, call.seen.version].add(call.seen.turns)
     for (job, version), plans in contents.items():
         if len(plans) > 1:

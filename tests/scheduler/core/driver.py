@@ -7,7 +7,7 @@ from msgspec import msgpack
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, RankStatus, Status
-from hocket.model.plan import Placement, Plan
+from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
@@ -34,6 +34,7 @@ class Driver:
         self.now_s = START_S
         self.epoch = 1
         self._keys = itertools.count()
+        self._turns: dict[tuple[str, int], Turns | None] = {}  # by job and version
         self.do(commands.Found(Cluster.regular(2, 2)))
         for server in range(4):
             self.report(server)
@@ -43,6 +44,9 @@ class Driver:
         entry = Entry(self.epoch, position, 0, self.now_s, tuple(Proposal(1, c) for c in some))
         changes = apply(self.state, decode_entry(msgpack.encode(entry)))
         validate(self.state)
+        for job in self.state.jobs.values():
+            first = self._turns.setdefault((job.id, job.version), job.plan.turns)
+            assert first == job.plan.turns, "P5: one version has two plans"
         return changes.results.get(1)
 
     def wait(self, seconds: float) -> None:

@@ -15,7 +15,7 @@ from hocket.model.planning import JobGone, JobStopping, RankLeft, RankLingers
 from hocket.scheduler.core import backoff, bad_servers, checkpoints
 from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release
 from hocket.scheduler.core.job_facts import introduce
-from hocket.scheduler.core.plans import put_plan
+from hocket.scheduler.core.plans import put_plan, without_plan
 from hocket.scheduler.core.records import Job, Rank, StopCause
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import SEQUELS, Event, move
@@ -264,17 +264,16 @@ def _may_have_run_again(job: Job) -> bool:
 
 
 def hold(state: State, job: Job) -> None:
-    job = replace(job, reason=_why_held(state, job), plan=Plan(), room=(), backoff_until_s=0.0)
+    job = replace(without_plan(job), reason=_why_held(state, job), room=(), backoff_until_s=0.0)
     move(state, job, "hold", f"is held, because {job.reason}")
 
 
 def _hold_cancelled(state: State, job: Job, doubt: str) -> None:
-    job = replace(job, plan=Plan())
-    move(state, job, "hold", f"is cancelled, but held for now, because {doubt}")
+    move(state, without_plan(job), "hold", f"is cancelled, but held for now, because {doubt}")
 
 
 def _queue(state: State, job: Job, event: Event, sentence: str) -> None:
-    job = move(state, replace(job, reason="", plan=Plan()), event, sentence)
+    job = move(state, replace(without_plan(job), reason=""), event, sentence)
     state.changes.facts += introduce(job, state.ledger)
 
 

@@ -1,4 +1,4 @@
-"""Giving a placed job a new version of its plan."""
+"""Giving a job a new version of its plan. A version never names two plans (P5)."""
 
 from msgspec.structs import replace
 
@@ -11,6 +11,11 @@ def put_plan(state: State, job: Job, plan: Plan) -> None:
     job = replace(job, plan=plan, version=job.version + 1)
     state.put_job(job, f"got plan {job.version}, {describe(job.plan)}")
     state.changes.servers.update(job.placement.servers)
+
+
+def without_plan(job: Job) -> Job:
+    """For a job that has left its servers, and may be placed again."""
+    return job if job.plan == Plan() else replace(job, plan=Plan(), version=job.version + 1)
 
 
 def describe(plan: Plan) -> str:
