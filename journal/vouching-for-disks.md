@@ -48,4 +48,5 @@ the first. It now tells the two runs apart, which changes nothing wherever P2 ho
 
 A false word could sometimes be proven afterwards, when the missing replica returns with a commit index
 beyond the seed. Nothing looks for that. With the setting, three replicas that are stopped, of which two
-cannot reach each other, disagree about who is present and wait until that heals.
+cannot reach each other, disagree about who is present and wait until that heals. (That was
+[mended later](broken-links.md).)

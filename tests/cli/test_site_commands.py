@@ -4,6 +4,7 @@ from pathlib import Path
 import pytest
 
 from hocket.cli.main import run
+from hocket.site import config
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import load_site
 from hocket.site.identity import Identity
@@ -113,3 +114,20 @@ def test_the_doctor_finds_an_exposed_key_an_expiry_and_a_missing_store(capsys: O
         ("start `hocket scheduler` there", "problem"),
     ]:
         assert any(words in what and found == level for what, found in findings.items())
+
+
+def test_the_doctor_finds_the_machines_site_and_is_not_content_without_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: Output
+) -> None:
+    def levels() -> dict[str, str]:
+        capsys.readouterr()
+        assert hocket("doctor --json") == 1
+        return {found["check"]: found["level"] for found in json.loads(capsys.readouterr().out)}
+
+    assert hocket("issue replica 0 --out out") == 0
+    monkeypatch.delenv("HOCKET_SITE")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setattr(config, "MACHINE_SITE", tmp_path / "nowhere")
+    assert levels()["site"] == "problem"
+    monkeypatch.setattr(config, "MACHINE_SITE", tmp_path / "out" / "replica-0")
+    assert levels().items() >= {("store", "problem"), ("cluster", "skipped")}

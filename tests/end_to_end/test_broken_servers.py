@@ -28,6 +28,11 @@ def test_a_sick_server_is_drained_and_a_silent_one_is_switched_off(tmp_path: Pat
         (silent,) = (rank.server for rank in client.status(job).ranks)
         assert silent != sick
         lab.agents[silent].kill()
+        eventually(lambda: client.servers()[silent].state == "silent")
+        assert [found.level for found in doctor._cluster(lab.site)].count("problem") == 1
+        waiting = client.submit(JobSpec(("true",))).job
+        assert "No server can take a job" in " ".join(client.why(waiting).words)
+        client.cancel(waiting)
         (tmp_path / f"fault-{sick}-of-8").unlink()
         eventually(lambda: client.servers()[silent].state == "fenced")
         assert not power.processes_of(lab.folder, silent)

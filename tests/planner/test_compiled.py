@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -24,15 +25,16 @@ print(caller(), sum(caller.stats.cache_hits.values()))
 
 
 def test_the_cache_is_used_until_anything_that_went_into_it_changes(tmp_path: Path) -> None:
-    def answer_and_hits() -> str:
-        command = [sys.executable, "-B", "-m", "loops.caller"]
-        return subprocess.check_output(command, cwd=tmp_path, text=True).strip()
+    def answer_and_hits(**variables: str) -> str:
+        command, env = [sys.executable, "-B", "-m", "loops.caller"], os.environ | variables
+        return subprocess.check_output(command, cwd=tmp_path, env=env, text=True).strip()
 
     for name, source in SOURCES.items():
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_text(source)
     assert answer_and_hits() == "111 0"
     assert answer_and_hits() == "111 1"
+    assert answer_and_hits(NUMBA_CACHE_DIR=str(tmp_path / "a service's empty cache")) == "111 1"
     for name, answer in zip(SOURCES, (112, 122, 222), strict=False):
         (tmp_path / name).write_text(SOURCES[name].replace("1", "2"))
         assert answer_and_hits() == f"{answer} 0"

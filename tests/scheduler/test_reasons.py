@@ -10,7 +10,9 @@ from hocket.model.planning import Explanation, Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.reasons import Circumstances, explain
 
-NOW = Circumstances(now_s=100.0, free_accelerators=20, policy="hocket", timing=True, quotas={})
+NOW = Circumstances(
+    now_s=100.0, free_accelerators=20, policy="hocket", timing=True, quotas={}, servers={"up": 4}
+)
 TIMED = Plan(Turns(440, 0, 50))
 SHARED = [SharedLink(2, "rack1>spine0", ("9", "10"))]
 RANKS = tuple(RankView(number, f"server{number}", "running", False) for number in (0, 1))
@@ -125,3 +127,14 @@ def test_a_gate_that_has_set_its_plan_aside_is_said_to(free_loops: int) -> None:
     measured = Report(5, 220, 4, 260, 180, 0, free_loops=free_loops)
     text = told("running", Running({2: ("9",)}, profile_source="measured"), measured=measured)
     assert ("its latest loops ran free" in text) == bool(free_loops)
+
+
+def test_a_job_that_waits_for_room_is_told_of_servers_that_take_no_jobs() -> None:
+    def waiting(explanation: Waiting | None, up: int) -> str:
+        now = NOW._replace(servers={"up": up, "unready": 3, "silent": 1, "drained": 0})
+        return told("queued", explanation, now=now)
+
+    assert "No server can take a job: 3 unready and 1 silent." in waiting(None, up=0)
+    assert "Some servers take no jobs: 3 unready and 1 silent." in waiting(Waiting("slots"), up=2)
+    assert "unready" not in waiting(Waiting("quota"), up=2)
+    assert "hocket servers" not in told("queued", Waiting("slots"))

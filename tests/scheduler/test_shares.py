@@ -1,6 +1,8 @@
 """One limit on each caller, on every route."""
 
 import asyncio
+import resource
+import socket
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -13,9 +15,15 @@ from aiohttp import web
 from hocket import web as dashboard
 from hocket.scheduler.api import server, shares
 from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.porters.crowds import MOST_OF_ONE_IDENTITY
+from hocket.site.authority import issue
+from hocket.site.door import revoke
 from hocket.site.identity import Identity
+from hocket.site.tls import client_context
 from tests.scheduler.served import Served, request
 from tests.waiting import eventually
+
+MOST_FILES = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 
 
 def test_every_route_passes_the_same_limit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -82,3 +90,23 @@ def test_time_without_a_processor_is_charged_too_but_not_a_long_pause(
 
     asyncio.run(shares.Shares().serve("alice", False, work))
     assert charges_s == [shares.UNMEASURED_S, charged_s]
+
+
+def test_a_revoked_certificate_uses_none_of_its_replacements_share(tmp_path: Path) -> None:
+    alice = Identity("user", "alice")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (MOST_FILES, MOST_FILES))
+    with Served(tmp_path, 1) as served:
+        thief, stolen = served.http(alice), client_context(served.site, alice)
+        revoke(served.site, [alice])
+        eventually(lambda: request(thief, "GET", "/metrics")[0] == 401)
+        issue(served.site, [alice])
+        owner = served.http(alice)
+        assert request(owner, "GET", "/metrics")[0] == 200
+
+        address = served.site.replicas[0].host, served.site.replicas[0].api_port
+        for _ in range(MOST_OF_ONE_IDENTITY):
+            served.stack.enter_context(stolen.wrap_socket(socket.create_connection(address)))
+        thief.close()
+        with patch.object(shares, "UNMEASURED_S", 3600.0):
+            assert request(thief, "GET", "/metrics")[0] == 429
+        assert request(owner, "GET", "/metrics")[0] == 200

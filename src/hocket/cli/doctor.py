@@ -4,7 +4,7 @@ import asyncio
 import random
 import resource
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -14,7 +14,7 @@ from msgspec import Struct
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, print_json, print_table
 from hocket.model import words
-from hocket.model.api import ClusterView
+from hocket.model.api import ClusterView, ServerState
 from hocket.model.errors import HocketError
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site, find_site
@@ -26,7 +26,7 @@ POWER_SAMPLES = 8
 
 
 class Finding(Struct):
-    level: Literal["ok", "warning", "problem"]
+    level: Literal["ok", "skipped", "warning", "problem"]
     what: str  # for anything but "ok", with what to do about it
     check: str = ""
 
@@ -37,7 +37,7 @@ def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
     try:
         found = find_site(site)
     except HocketError as error:
-        findings.append(Finding("warning", str(error), "site"))
+        findings.append(Finding("problem", f"no cluster was checked, because {error}", "site"))
     else:
         findings += _run("credentials", lambda: _credentials(found))
         findings += _run("limits", lambda: _limits(found))
@@ -139,6 +139,7 @@ def _store(site: Site) -> Iterator[Finding]:
             return await operator.members()
 
     if local_replica(site) is None:
+        yield Finding("skipped", "this is not a replica's machine; run `hocket doctor` on one too")
         return
     members = asyncio.run(look())
     unwell = [member for member in members if member.note or member.state != "voter"]
@@ -155,6 +156,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
     from hocket.client import Client
 
     if not any(site.credentials_folder.glob("[ou]*.pem")):
+        yield Finding("skipped", "it needs a person's credentials; run `hocket doctor` as one too")
         return
     with Client.for_site(site.folder, within_s=5.0) as client:
         view = client.cluster()
@@ -162,16 +164,24 @@ def _cluster(site: Site) -> Iterator[Finding]:
     for replica in view.replicas:
         if not replica.reachable:
             yield Finding("problem", f"{replica.name} is out of reach; start `hocket scheduler`")
-    if unready := view.servers.get("unready"):
-        yield Finding("warning", f"{unready} servers cannot start jobs; `hocket servers` says why")
-    if silent := view.servers.get("silent"):
-        advice = "start their agents, or switch them off and `hocket fence` them"
-        yield Finding("warning", f"{silent} servers are silent; {advice}")
+    yield from _servers(view.servers)
     bad = {name: ms for name, ms in view.clock_errors_ms.items() if abs(ms) > MOST_CLOCK_ERROR_MS}
     yield from map(_bad_clock, bad, bad.values())
     if view.clock_errors_ms and not bad:
         yield Finding("ok", f"servers agree to within {MOST_CLOCK_ERROR_MS:.0f} ms", "clocks")
     yield from _racks(view)
+
+
+def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:
+    if not counts.get("up"):
+        yield Finding("problem", "no server can take a job; `hocket servers` says why")
+    if unready := counts.get("unready"):
+        yield Finding("warning", f"{unready} servers cannot start jobs; `hocket servers` says why")
+    if silent := counts.get("silent"):
+        advice = "start their agents, or switch them off and `hocket fence` them"
+        yield Finding("warning", f"{silent} servers are silent; {advice}")
+    if unregistered := counts.get("unregistered"):
+        yield Finding("warning", f"{unregistered} servers have never connected; start their agents")
 
 
 def _racks(view: ClusterView) -> Iterator[Finding]:

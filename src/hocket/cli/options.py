@@ -11,7 +11,9 @@ from hocket.site import hostlist
 
 SiteFolder = Annotated[
     Path | None,
-    typer.Option("--site", help="The site folder. By default $HOCKET_SITE, or else ~/.hocket."),
+    typer.Option(
+        "--site", help="The site folder. By default $HOCKET_SITE, ~/.hocket or /etc/hocket."
+    ),
 ]
 JobId = Annotated[str, typer.Argument(metavar="JOB", help="The number that `submit` printed.")]
 JobIds = Annotated[list[str], typer.Argument(metavar="JOB", help="One or more job numbers.")]

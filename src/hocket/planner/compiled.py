@@ -8,7 +8,6 @@ modules of its folder that import this one, and those of the compiled functions 
 import inspect
 import zlib
 from collections.abc import Callable
-from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -17,6 +16,8 @@ import numba
 import numpy as np
 from numba.core.dispatcher import Dispatcher
 from numpy.typing import NDArray
+
+from hocket.planner.code_cache import CodeCache
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
@@ -46,8 +47,7 @@ def _cached(function: _Function, **options: bool) -> _Function:
     sources |= _importers(Path(inspect.getfile(function)).parent)
     function.__qualname__ += f"_{_digest(frozenset(sources)):x}"
     dispatcher = numba.njit(function, error_model="numpy", **options)
-    with suppress(RuntimeError):  # with nowhere to write a cache, every start compiles afresh
-        dispatcher.enable_caching()
+    dispatcher._cache = CodeCache(function)
     return cast(_Function, dispatcher)
 
 

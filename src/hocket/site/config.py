@@ -23,6 +23,8 @@ from hocket.site.identity import Identity
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
+MACHINE_SITE = Path("/etc/hocket")  # of a replica or a server, as the units in deploy/ have it
+
 
 class Replica(Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, Meta(pattern=r"^[\w.-]+$")]
@@ -147,7 +149,11 @@ def site_folder(given: Path | None = None) -> Path:
 
 
 def find_site(given: Path | None = None) -> Site:
+    """If none is named and the caller has none, it is the machine's, where they may read that."""
     folder = site_folder(given)
+    is_named = given or os.environ.get("HOCKET_SITE")
+    if not (is_named or folder.exists()) and os.access(MACHINE_SITE / "site.toml", os.R_OK):
+        folder = MACHINE_SITE
     if not (folder / "site.toml").exists():
         raise BadFile(
             f"{folder}: no site is here; name one with --site or HOCKET_SITE, "

@@ -134,6 +134,28 @@ def test_a_silent_server_keeps_its_slots_until_it_is_fenced(site: Driver) -> Non
     assert (site.state_of(job), site.busy_slots) == ("cancelled", [0, 0, 0, 0])
 
 
+@pytest.mark.parametrize("noticed", ["before", "after"])
+def test_the_healthy_peer_of_a_dead_server_is_not_blamed(site: Driver, noticed: str) -> None:
+    job = site.run(RESTARTING, 0, 1)
+    if noticed == "before":
+        site.do(commands.Detached(0, (1,)))
+    site.report(0, job, Exit("exited", 1))
+    site.fence(1)
+    *_, cause = (event.what for event in site.state.jobs[job].history if "because" in event.what)
+    healthy, dead = map(site.state.server_name, (0, 1))
+    assert cause.index(dead) < cause.index(healthy)
+    assert site.state.jobs[job].avoid == (1,)
+
+
+def test_a_job_that_goes_back_to_the_queue_has_a_new_version_without_turns(site: Driver) -> None:
+    job = site.run(RESTARTING, 0, 1)
+    site.decide(Replan(job, TIMED, None))
+    for server in 0, 1:
+        site.report(server, job, Exit("exited", 1))
+    queued = site.state.jobs[job]
+    assert (queued.state, queued.plan, queued.version) == ("queued", Plan(), 3)
+
+
 def test_a_fence_holds_only_for_the_silence_that_it_was_meant_for(site: Driver) -> None:
     assert site.refusal(commands.Fence(1, "boot", "off")) == "conflict"
     site.do(commands.Detached(0, (1,)))

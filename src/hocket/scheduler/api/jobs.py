@@ -118,8 +118,10 @@ async def why(call: Call[api.Input]) -> api.Why:
         ],
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
     )
-    free, ledger = replica.state.census.free_slots, replica.state.ledger
-    now = Circumstances(replica.clock(), free, call.services.policy, ledger.timing, ledger.quotas)
+    census, ledger, policy = replica.state.census, replica.state.ledger, call.services.policy
+    now = Circumstances(
+        replica.clock(), census.free_slots, policy, ledger.timing, ledger.quotas, census.by_state
+    )
     return replace(answer, words=tuple(explain(answer, now)))
 
 

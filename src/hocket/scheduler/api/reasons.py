@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from hocket.model import words
-from hocket.model.api import FINISHED, JobDetail, Why
+from hocket.model.api import FINISHED, JobDetail, ServerState, Why
 from hocket.model.planning import Policy, Running, Source, Waiting
 
 TOO_SMALL_TO_TELL = 0.0005
@@ -27,12 +27,14 @@ class Circumstances(NamedTuple):
     policy: Policy
     timing: bool
     quotas: Mapping[str, int]
+    servers: Mapping[ServerState, int]  # how many are in each state
 
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.state == "queued":
         yield _backoff(job) if job.backoff_s else _waiting(job, why.explanation, cluster)
+        yield from _out_of_service(why.explanation, cluster.servers)
         yield from _servers_in_view(job)
     elif job.state == "held" and job.cancelled:
         yield f"Job {job.job} is cancelled, and ends once no server can be running it any more."
@@ -66,6 +68,16 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
 def _backoff(job: JobDetail) -> str:
     left = words.duration(math.ceil(job.backoff_s))
     return f"Job {job.job} failed, and waits {left} more before restart {job.restarts_used}."
+
+
+def _out_of_service(
+    explanation: Waiting | Running | None, servers: Mapping[ServerState, int]
+) -> Iterator[str]:
+    out = [f"{count:,} {state}" for state, count in servers.items() if count and state != "up"]
+    if out and not servers.get("up"):
+        yield f"No server can take a job: {words.listing(out)}. `hocket servers` says why."
+    elif out and isinstance(explanation, Waiting) and explanation.reason == "slots":
+        yield f"Some servers take no jobs: {words.listing(out)}. `hocket servers` says why."
 
 
 def _servers_in_view(job: JobDetail) -> Iterator[str]:

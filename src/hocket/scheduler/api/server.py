@@ -26,7 +26,7 @@ from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, now_s
 from hocket.site.identity import Credential
 
 SENDING_S = 30.0
-STRANGERS = "a caller without credentials"  # who all have one share
+STRANGERS = "a caller without valid credentials"  # who all have one share
 HANDLERS = jobs.handlers | site.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
@@ -84,7 +84,7 @@ class _Server:
         """Every request passes here, with or without a route, and counts against its caller."""
         request[_BEGAN_S] = now_s()
         credential = request[_CREDENTIAL] = self._credential_shown(request)
-        caller = credential.identity.name if credential else STRANGERS
+        caller = credential.identity.name if credential and self._admits(credential) else STRANGERS
         resource = request.match_info.route.resource
         label = f"{request.method} {resource.canonical}" if resource else "no route"
         try:
@@ -145,13 +145,16 @@ class _Server:
         # A browser that holds a certificate would show it on behalf of any site's page.
         return None if "Origin" in request.headers else request.get_extra_info("credential")
 
+    def _admits(self, credential: Credential) -> bool:
+        return self._services.door.admits(credential, self._services.replica.clock())
+
     def _authenticate(self, request: web.Request) -> Credential:
-        door, credential = self._services.door, request[_CREDENTIAL]
+        credential = request[_CREDENTIAL]
         if credential is None and "Origin" in request.headers:
             raise Refused("unauthenticated", "a web page must show a token")
         if credential is None:
             raise Refused("unauthenticated", "show a certificate or a token")
-        if not door.admits(credential, self._services.replica.clock()):
+        if not self._admits(credential):
             raise Refused("unauthenticated", "these credentials have expired or been revoked")
         if not credential.identity.is_person:
             raise Refused("forbidden", f"the API is for people, not for {credential.identity}")

@@ -126,15 +126,37 @@ def _judge_exit(state: State, job: Job, rank: Rank, end: Exit) -> Job:
         return stop(state, replace(job, exit_code=end.code), "time_limit", failure)
     if job.stop_cause == "withdrawal" and end.cause != "unstarted":
         return stop(state, job, "failure", f"{job.reason}, and rank {rank.rank} may have run")
+    if end.cause == "lost" and _blames_a_healthy_peer(state, job, number):
+        job = backoff.avoiding(replace(job, exit_code=None, avoid=job.avoid[:-1]), number)
+        return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
     if job.stop_cause or end.is_success:
         return job
     if end.save:
         return stop_to_save(state, job, "it was told to save after the backup that was restored")
+    if end.cause == "exited" and (silent := _silent_peer(state, job)) is not None:
+        reason = f"{state.server_name(silent)} went silent, and then {failure}"
+        return stop(
+            state, backoff.avoiding(replace(job, exit_code=end.code), silent), "failure", reason
+        )
     job = backoff.avoiding(replace(job, exit_code=end.code), number)
     job = stop(state, job, "failure", failure)
     if end.cause != "lost":
         bad_servers.blame(state, job, number)
     return job
+
+
+def _silent_peer(state: State, job: Job) -> int | None:
+    """When a server dies, the job's processes on the healthy ones fail for want of it."""
+    holding = (n for n in job.placement.servers if state.servers[n].rank_of(job.id))
+    return next((n for n in holding if state.servers[n].replica is None), None)
+
+
+def _blames_a_healthy_peer(state: State, job: Job, lost: int) -> bool:
+    """The exit of a healthy peer may be reported before anyone notices that a server is dead."""
+    if job.stop_cause != "failure" or job.exit_code is None or not job.avoid:
+        return False
+    blamed = job.avoid[-1]
+    return blamed != lost and state.servers[blamed].replica is not None
 
 
 def _yields_to_time_limit(job: Job) -> bool:

@@ -1,4 +1,6 @@
-"""One identity's share of a porter. All callers without a certificate are one crowd.
+"""One certificate's share of a porter. All callers without a certificate are one crowd.
+
+The share is not its owner's, or a revoked certificate could use up that of its replacement.
 
 Every tunnel shares the trunk, and a porter reads faster than its replica. So a crowd that sent
 without limit would fill the trunk, and keep everyone else waiting behind it. Instead a crowd may

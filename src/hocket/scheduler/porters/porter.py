@@ -18,7 +18,7 @@ from hocket.scheduler.porters.crowds import Crowd
 from hocket.scheduler.porters.listening import listen
 from hocket.scheduler.porters.tunnels import Admit, Opened, Port, Trunk
 from hocket.site.config import load_site
-from hocket.site.identity import Identity, credential_of
+from hocket.site.identity import Credential, Identity, credential_of
 from hocket.site.node_logs import start_logging
 from hocket.site.tls import server_context
 
@@ -58,7 +58,7 @@ class _Splice(asyncio.Protocol):
 
 class _Caller(_Splice):
     def __init__(
-        self, trunk: Trunk, number: int, port: Port, crowd_of: Callable[[Identity | None], Crowd]
+        self, trunk: Trunk, number: int, port: Port, crowd_of: Callable[[Credential | None], Crowd]
     ) -> None:
         self._trunk, self._number, self._port, self._crowd_of = trunk, number, port, crowd_of
 
@@ -68,7 +68,7 @@ class _Caller(_Splice):
         opened = Opened(self._number, self._port, credential)
         self._trunk.send(opened)
         self._other = self._trunk.open(opened, _Splice(self._own), GAP_S[self._port])
-        self._crowd = self._crowd_of(credential.identity if credential else None)
+        self._crowd = self._crowd_of(credential)
         self._crowd.join(self._own, self._other)
 
     def data_received(self, data: bytes) -> None:
@@ -79,9 +79,13 @@ class _Caller(_Splice):
         super().connection_lost(exc)
 
 
+def _new_crowd(credential: Credential | None) -> Crowd:
+    return Crowd(credential.identity if credential else None)
+
+
 async def serve(orders: Orders) -> None:
     site, loop = load_site(Path(orders.site)), asyncio.get_running_loop()
-    admitted, numbers, crowd_of = orders.admitted, itertools.count(), cache(Crowd)
+    admitted, numbers, crowd_of = orders.admitted, itertools.count(), cache(_new_crowd)
 
     def hear(_: Trunk, order: Opened | Admit) -> None:
         nonlocal admitted

@@ -1,0 +1,41 @@
+"""Where compiled code is kept: in Numba's own cache, and beside the sources.
+
+`make setup` compiles into the folders of the sources. Numba ignores a cache that it cannot write
+to, so a replica under an account of its own would compile it all again before its first placement.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from numba.core import caching
+
+
+class _BesideSources(caching.InTreeCacheLocator):
+    def ensure_cache_path(self) -> None:
+        """It need not be writable."""
+
+
+class _InstalledCode(caching.FunctionCache):
+    class _impl_class(caching.CompileResultCacheImpl):
+        _locator_classes = (_BesideSources,)
+
+
+class CodeCache(caching.NullCache):
+    """It reads from both places, and writes to Numba's own, if there is one."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self._own = self._installed = caching.NullCache()
+        with suppress(RuntimeError):  # there is nowhere to write
+            self._own = caching.FunctionCache(function)
+        with suppress(RuntimeError):  # there is no source file
+            self._installed = _InstalledCode(function)
+
+    def load_overload(self, signature: object, context: object) -> object:
+        with suppress(OSError):
+            if (code := self._installed.load_overload(signature, context)) is not None:
+                return code
+        return self._own.load_overload(signature, context)
+
+    def save_overload(self, signature: object, code: object) -> None:
+        self._own.save_overload(signature, code)
