@@ -3,6 +3,9 @@
 One process trains each model on random data, in arms that take turns, so that none gets the cooler
 chip. All times are read from CUDA events, so they are the accelerator's and not the program's.
 A burst begins when the stream reaches DDP's first bucket. It needs PyTorch and torchvision.
+
+Then four processes share the accelerator as four servers, so that NCCL sends over sockets, and
+`report_traffic` is held against their counters.
 """
 
 import argparse
@@ -26,6 +29,7 @@ from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_
 from torch.nn.parallel import DistributedDataParallel
 
 from hocket.gate import channel, pytorch
+from tests.gate.ranks import agreement, run_ranks
 
 WARM_UP_STEPS = 6
 PADDING = 1.2
@@ -130,7 +134,7 @@ def measure(name: str, rounds: int, steps: int) -> dict[str, Any]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
+    parser.add_argument("--models", nargs="*", choices=MODELS, default=list(MODELS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=50)
     options = parser.parse_args()
@@ -142,6 +146,8 @@ def main() -> None:
             results[name] = measure(name, options.rounds, options.steps)
             print(name, results[name], flush=True)
     distributed.destroy_process_group()
+    cases = run_ranks("traffic_cases.py", servers=4, on_accelerator=True)
+    results["matrix_right"] = {case: round(agreement(*both), 4) for case, both in cases.items()}
     print(json.dumps(results))
 
 

@@ -80,7 +80,6 @@ for _ in range(10_000):
     scheduler.desire(launch(command=command, slots=(0, 1, 2), peers=peers, plan=plan))
     eventually(lambda: any(each.report.hold_ms for each in scheduler.measurements))
     report = scheduler.measurements[-1].report
-    assert report.sent_bytes == pytest.approx(2 * 2 / 3 * 4 * 65 * 64)
     assert report.compute_ms >= 120
 
 

@@ -50,7 +50,6 @@ class WatchedGate(Gate):
 
     def end_burst(self, sent_bytes: float = 0) -> None:
         note(")")
-        seen["sent_bytes"] = sent_bytes
         super().end_burst(sent_bytes)
 
 
@@ -172,7 +171,7 @@ def local(gradient: torch.Tensor) -> torch.Tensor:
 
 def run(case: str) -> dict[str, object]:
     groups = {distributed.group.WORLD, *hybrid_mesh.get_all_groups()}
-    seen.update(case=case, calls="", warnings=[], groups=groups, sent=0, sent_bytes=None)
+    seen.update(case=case, calls="", warnings=[], groups=groups, sent=0)
     expected = train(case, build(case))
     model = pytorch.take_turns(build(case))
     if case == "called_twice":
@@ -193,7 +192,6 @@ def run(case: str) -> dict[str, object]:
         "is_freed": alive() is None,
         "calls": re.sub("s+", "s", seen["calls"]),
         "warnings": seen["warnings"],
-        "sent_bytes": seen["sent_bytes"],
     }
 
 

@@ -1,18 +1,11 @@
 """`take_turns` on three real ranks, in every setting of cases.py. One run serves all the tests."""
 
-import json
-import os
 import re
-import subprocess
-import sys
-from contextlib import ExitStack
-from pathlib import Path
 from typing import Any
 
 import pytest
 
-from hocket.gate.channel import CHANNEL_BYTES, CHANNEL_VARIABLE
-from hocket.site.create import local_replicas
+from tests.gate.ranks import run_ranks
 from tests.installed import needs
 
 pytestmark = needs("torch")
@@ -35,25 +28,8 @@ Results = dict[str, dict[str, Any]]
 
 
 @pytest.fixture(scope="module")
-def results(tmp_path_factory: pytest.TempPathFactory) -> Results:
-    channel = tmp_path_factory.mktemp("gate") / "channel"
-    channel.write_bytes(bytes(CHANNEL_BYTES))
-    program = Path(__file__).with_name("cases.py")
-    command = [sys.executable, str(program), *TIMED, *FREE, "fsdp_failed_pass"]
-    environment = os.environ | {
-        CHANNEL_VARIABLE: str(channel),
-        "MASTER_ADDR": "127.0.0.1",
-        "MASTER_PORT": str(local_replicas(1)[0].api_port),
-        "WORLD_SIZE": str(RANKS),
-        "OMP_NUM_THREADS": "1",
-        "CUDA_VISIBLE_DEVICES": "",
-    }
-    with ExitStack() as others:
-        for rank in range(1, RANKS):
-            other = subprocess.Popen(command, env=environment | {"RANK": str(rank)})
-            others.callback(others.enter_context(other).kill)
-        printed = subprocess.check_output(command, env=environment | {"RANK": "0"})
-    return dict(json.loads(printed))
+def results() -> Results:
+    return run_ranks("cases.py", *TIMED, *FREE, "fsdp_failed_pass", servers=RANKS)
 
 
 @pytest.mark.parametrize("case", TIMED)
@@ -78,8 +54,3 @@ def test_where_it_cannot_time_it_warns_once_and_runs_free(results: Results, case
 
 def test_turns_go_on_after_a_backward_pass_that_raised(results: Results) -> None:
     assert results["fsdp_failed_pass"]["calls"] == "s(s).s(s(s).s(s)."
-
-
-def test_bytes_are_reported_only_where_they_are_known(results: Results) -> None:
-    assert results["default"]["sent_bytes"] == pytest.approx(2 * 2 / 3 * 4 * (64 * 64 + 64) * 4)
-    assert not any(results[case]["sent_bytes"] for case in ("sparse", "own_hook_after", "fsdp"))

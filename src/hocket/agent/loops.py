@@ -61,8 +61,8 @@ def read_version(channel: int) -> int:
 
 def gate_progress(channel: int) -> Progress | None:
     """None until a gate has told of a loop, or if the job has damaged the file."""
-    rings = os.pread(channel, CHANNEL_BYTES - RING_OFFSET, RING_OFFSET)
-    if len(rings) < CHANNEL_BYTES - RING_OFFSET or rings == bytes(len(rings)):
+    rings = os.pread(channel, RINGS * RING_BYTES, RING_OFFSET)
+    if len(rings) < RINGS * RING_BYTES or rings == bytes(len(rings)):
         return None
     numbers = memoryview(rings).cast("d")[:: LOOP_BYTES // struct.calcsize("d")]
     return Progress(zlib.crc32(rings), max(numbers) >= LOOPS_TO_A_HABIT)

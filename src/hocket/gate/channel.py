@@ -1,16 +1,19 @@
 """The shared memory between a server's agent and the gates of one job.
 
 The agent writes the timing in force at the front. Each process's gate writes its finished loops
-into a ring of its own behind it. Nobody takes a lock, so a paused or killed process can hold up
-nobody else. Each record ends in a checksum instead, and a reader ignores one that is half written.
+into a ring of its own behind it. Last comes a record for each process of what it has sent to the
+job's other servers. Nobody takes a lock, so a paused or killed process can hold up nobody else.
+Each record ends in a checksum instead, and a reader ignores one that is half written.
 """
 
 import math
 import mmap
+import os
 import struct
 import zlib
 from functools import reduce
 from operator import add
+from pathlib import Path
 from typing import NamedTuple
 
 CHANNEL_VARIABLE = "HOCKET_GATE"
@@ -43,6 +46,14 @@ class Loop(NamedTuple):
     overlaps: bool = False  # the burst includes compute
 
 
+class Sent(NamedTuple):
+    """What one process has sent to the job's other servers since it started."""
+
+    all_bytes: float
+    loop_bytes: float  # in one of its recent loops; 0 if it has no gate
+    by_node_rank: dict[int, float]  # the destinations that got most, up to `SENT_DESTINATIONS`
+
+
 LoopFields = tuple[int, int, float, float, float, float, float, int, float, bool, bool]
 
 _TIMING = struct.Struct("<q5d")
@@ -57,7 +68,21 @@ TIMING_BYTES = _TIMING.size + _CHECKSUM_BYTES
 RING_OFFSET = math.ceil(TIMING_BYTES / _WORD_BYTES) * _WORD_BYTES
 LOOP_BYTES = _LOOP_WORDS * _WORD_BYTES
 RING_BYTES = RING_LOOPS * LOOP_BYTES
-CHANNEL_BYTES = RING_OFFSET + RINGS * RING_BYTES
+
+SENT_RECORDS = 16  # likewise
+SENT_DESTINATIONS = 128
+_SENT = struct.Struct(f"<2d{SENT_DESTINATIONS}I{SENT_DESTINATIONS}d")
+SENT_BYTES = _SENT.size + _CHECKSUM_BYTES
+SENT_OFFSET = RING_OFFSET + RINGS * RING_BYTES
+CHANNEL_BYTES = SENT_OFFSET + SENT_RECORDS * SENT_BYTES
+
+
+def open_channel() -> mmap.mmap | None:
+    """None outside Hocket. Raises `OSError` or `ValueError` if the file cannot be used."""
+    if not (path := os.environ.get(CHANNEL_VARIABLE)):
+        return None
+    with Path(path).open("r+b") as file:
+        return mmap.mmap(file.fileno(), CHANNEL_BYTES, mmap.MAP_SHARED | mmap.MAP_POPULATE)
 
 
 def pack_timing(timing: Timing) -> bytes:
@@ -65,8 +90,25 @@ def pack_timing(timing: Timing) -> bytes:
 
 
 def unpack_timing(record: bytes) -> Timing | None:
-    intact = len(record) == TIMING_BYTES and record == _sealed(record[:-_CHECKSUM_BYTES])
-    return Timing(*_TIMING.unpack_from(record)) if intact else None
+    return Timing(*_TIMING.unpack_from(record)) if _is_intact(record, TIMING_BYTES) else None
+
+
+def sent_place(local_rank: int) -> slice:
+    start = SENT_OFFSET + local_rank * SENT_BYTES
+    return slice(start, start + SENT_BYTES)
+
+
+def pack_sent(sent: Sent) -> bytes:
+    listed, unused = sent.by_node_rank, [0] * (SENT_DESTINATIONS - len(sent.by_node_rank))
+    return _sealed(_SENT.pack(*sent[:2], *listed, *unused, *listed.values(), *unused))
+
+
+def unpack_sent(record: bytes) -> Sent | None:
+    if not _is_intact(record, SENT_BYTES):
+        return None
+    all_bytes, loop_bytes, *lists = _SENT.unpack_from(record)
+    entries = zip(lists[:SENT_DESTINATIONS], lists[SENT_DESTINATIONS:], strict=True)
+    return Sent(all_bytes, loop_bytes, {rank: size for rank, size in entries if size})
 
 
 def ring_of(channel: mmap.mmap | bytearray, local_rank: int = 0) -> "memoryview[float]":
@@ -93,6 +135,10 @@ def unpack_loop(record: bytes) -> Loop | None:
     number, version, began, compute, hold, burst, drift, skips, sent, *flags = words
     times_ms = began, compute, hold, burst, drift
     return Loop(int(number), int(version), *times_ms, int(skips), sent, *map(bool, flags))
+
+
+def _is_intact(record: bytes, size_bytes: int) -> bool:
+    return len(record) == size_bytes and record == _sealed(record[:-_CHECKSUM_BYTES])
 
 
 def _sealed(body: bytes) -> bytes:

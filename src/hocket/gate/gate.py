@@ -15,22 +15,21 @@ import mmap
 import os
 import time
 import warnings
-from pathlib import Path
 from typing import Protocol, Self
 
 from hocket.gate.channel import (
-    CHANNEL_BYTES,
-    CHANNEL_VARIABLE,
     RINGS,
     TIMING_BYTES,
     Loop,
     LoopFields,
     Timing,
+    open_channel,
     ring_of,
     unpack_timing,
     write_loop,
 )
 from hocket.gate.rule import MOST_HOLD_LOOPS, NO_TURN, Pacing, count_loop, pause_ms, release_ms
+from hocket.gate.sent_counter import SentCounter
 
 LOOK_EVERY_S = 0.05  # for a new plan, during a hold
 _BURST_FIELD = Loop._fields.index("burst_ms")
@@ -117,6 +116,8 @@ class Gate:
             took_turn,
             self._overlaps,
         )
+        if SentCounter.current:
+            SentCounter.current.end_loop()
         self._loops += 1
         self._ended_s = ended_s
 
@@ -169,12 +170,8 @@ class Gate:
 
 
 def _open_channel() -> mmap.mmap | None:
-    path = os.environ.get(CHANNEL_VARIABLE)
-    if not path:
-        return None
     try:
-        with Path(path).open("r+b") as file:
-            return mmap.mmap(file.fileno(), CHANNEL_BYTES, mmap.MAP_SHARED | mmap.MAP_POPULATE)
+        return open_channel()
     except (OSError, ValueError) as error:
-        warnings.warn(f"This job runs untimed: its gate cannot open {path}: {error}", stacklevel=3)
+        warnings.warn(f"This job runs untimed: cannot open HOCKET_GATE: {error}", stacklevel=3)
         return None

@@ -1,4 +1,4 @@
-"""When DistributedDataParallel and FSDP2 send, and how much.
+"""When DistributedDataParallel and FSDP2 send.
 
 Modules are held weakly, so that taking turns never keeps a model's memory alive.
 """
@@ -46,10 +46,6 @@ class Parallel(ABC):
     @abstractmethod
     def device(self) -> torch.device: ...
 
-    def sent_bytes(self) -> float:
-        """What this server sends in a burst, or 0 where that is not known."""
-        return 0
-
 
 class Replicated(Parallel):
     """DDP. A burst runs from its first full bucket to the end of the backward pass."""
@@ -59,9 +55,7 @@ class Replicated(Parallel):
         if model._use_python_reducer:
             raise CannotTime("with python_reducer, DDP sends from inside compiled code")
         trained = self._trained()
-        gradient_bytes, ranks = sum(each.nbytes for each in trained), model.process_group.size()
-        is_sparse = any(getattr(module, "sparse", False) is True for module in model.modules())
-        self._ring_bytes = 0 if is_sparse else 2 * (ranks - 1) / ranks * gradient_bytes
+        gradient_bytes = sum(each.nbytes for each in trained)
         self._device = trained[0].device
         if not (model.find_unused_parameters or model.static_graph):  # which may fill no bucket
             self.first_send_bytes = min(FIRST_BUCKET_BYTES, model.bucket_bytes_cap, gradient_bytes)
@@ -82,10 +76,6 @@ class Replicated(Parallel):
 
     def device(self) -> torch.device:
         return self._device
-
-    def sent_bytes(self) -> float:
-        may_compress = any(model._comm_hooks for model in self.modules())
-        return 0 if may_compress else self._ring_bytes
 
 
 class Sharded(Parallel):

@@ -22,6 +22,9 @@ from hocket.gate.backward import after_backward
 from hocket.gate.channel import CHANNEL_VARIABLE
 from hocket.gate.gate import Gate
 from hocket.gate.parallel import CannotTime, Parallel, find_parallel
+from hocket.gate.pytorch_traffic import report_traffic
+
+__all__ = ["report_traffic", "take_turns"]
 
 Model = TypeVar("Model")
 
@@ -33,10 +36,12 @@ def take_turns(model: Model) -> Model:
     """Times a model that is, or holds, a DistributedDataParallel or FSDP2 module.
 
     Outside Hocket it does nothing. Where it cannot time, it logs why, and the job runs free.
+    Either way it calls `report_traffic`.
     """
     global _current
     if not os.environ.get(CHANNEL_VARIABLE):
         return model
+    report_traffic()
     try:
         _check_one_world()
         parallel = find_parallel(model)
@@ -106,7 +111,7 @@ class _Turns:
         self._pass = None
         if finished.is_sending:
             self._await_device()
-            self._gate.end_burst(self.parallel.sent_bytes())
+            self._gate.end_burst()
 
     def _await_device(self) -> None:
         """The accelerator runs behind the program, and it is the one that must be on time."""

@@ -1,0 +1,175 @@
+"""Tells Hocket which of a PyTorch job's servers send how much to which, whatever the transport.
+
+Every collective and every send of a process group goes through one of PyTorch's `c10d` operators,
+whether Python calls it or C++ does, as in DDP and DTensor. This adds a kernel to each of those,
+which counts the input's bytes and passes the call on unchanged. No other operator is touched, no
+tensor's contents are read, and nothing is sent, so ranks need not agree on whether to report.
+"""
+
+import logging
+import os
+import weakref
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch import distributed
+
+from hocket.gate import collectives
+from hocket.gate.channel import CHANNEL_VARIABLE, SENT_RECORDS, open_channel
+from hocket.gate.collectives import Member, Sends
+from hocket.gate.sent_counter import SentCounter
+
+
+class _Operator(NamedTuple):
+    """An algorithm, and the names of the operator's arguments that it needs."""
+
+    algorithm: Callable[..., Sends]
+    inputs: str
+    peer: str = ""  # the root or the destination
+
+
+_OPERATORS = {
+    "allreduce_": _Operator(collectives.all_reduce, "tensors"),
+    "allreduce_coalesced_": _Operator(collectives.all_reduce, "tensors"),
+    "allgather_": _Operator(collectives.all_gather, "input_tensors"),
+    "_allgather_base_": _Operator(collectives.all_gather, "input_tensor"),
+    "allgather_coalesced_": _Operator(collectives.all_gather, "input_list"),
+    "allgather_into_tensor_coalesced_": _Operator(collectives.all_gather, "inputs"),
+    "reduce_scatter_": _Operator(collectives.reduce_scatter, "input_tensors"),
+    "_reduce_scatter_base_": _Operator(collectives.reduce_scatter, "input_tensor"),
+    "reduce_scatter_tensor_coalesced_": _Operator(collectives.reduce_scatter, "inputs"),
+    "alltoall_": _Operator(collectives.all_to_all, "input_tensors"),
+    "alltoall_base_": _Operator(collectives.all_to_all, "input"),
+    "broadcast_": _Operator(collectives.broadcast, "tensors", "root_rank"),
+    "reduce_": _Operator(collectives.reduce, "tensors", "root_rank"),
+    "scatter_": _Operator(collectives.scatter, "input_tensors", "root_rank"),
+    "gather_": _Operator(collectives.send, "input_tensors", "root_rank"),
+    "send": _Operator(collectives.send, "tensors", "dst"),
+}
+
+_log = logging.getLogger("hocket")
+_reporter: "_Reporter | None" = None
+
+
+class _CannotReport(Exception):
+    """Its text completes "this job's traffic is not reported:"."""
+
+
+def report_traffic() -> None:
+    """Call it once in each process, before training. It never raises.
+
+    Outside Hocket, and in a job of one server, it does nothing.
+    """
+    global _reporter
+    servers = os.environ.get("HOCKET_SERVERS", "").split(",")
+    if _reporter or len(servers) < 2 or not os.environ.get(CHANNEL_VARIABLE):
+        return
+    _reporter = _Reporter()
+    try:
+        _reporter.start(len(servers), servers.index(os.environ["HOCKET_SERVER"]))
+    except Exception as error:
+        _reporter.give_up(error)
+
+
+class _Group:
+    """A process group, with its members' servers."""
+
+    def __init__(self, group: distributed.ProcessGroup, per_server: int) -> None:
+        ranks = distributed.get_process_group_ranks(group)
+        self._node_ranks = [rank // per_server for rank in ranks]
+        self._rank, self._here = group.rank(), self._node_ranks[group.rank()]
+        self._backends = distributed.get_backend_config(group)
+        self._known: dict[tuple[object, ...], Sends] = {}
+        self.spans_servers = len(set(self._node_ranks)) > 1
+
+    def sends(self, algorithm: Callable[..., Sends], device: str, *peer: int) -> Sends:
+        if (sends := self._known.get(key := (algorithm, device, *peer))) is None:
+            me = Member(self._rank, len(self._node_ranks), f"{device}:gloo" in self._backends)
+            sends = self._known[key] = self.by_server(algorithm(me, *peer))
+        return sends
+
+    def by_server(self, sends: Sends) -> Sends:
+        """What stays within this server is left out."""
+        sums: dict[int, float] = defaultdict(float)
+        for member, amount in sends:
+            sums[self._node_ranks[member]] += amount
+        return [
+            (node_rank, amount) for node_rank, amount in sums.items() if node_rank != self._here
+        ]
+
+
+class _Reporter:
+    def __init__(self) -> None:
+        self._groups: weakref.WeakKeyDictionary[object, _Group] = weakref.WeakKeyDictionary()
+        self._gave_up = False
+
+    def start(self, servers: int, node_rank: int) -> None:
+        self._servers, self._node_rank = servers, node_rank
+        self._library = torch.library.Library("c10d", "IMPL")  # its kernels last as long as it does
+        for name, operator in _OPERATORS.items():
+            kernel = self._kernel(getattr(torch.ops.c10d, name).default, operator)
+            self._library.impl(name, kernel, "BackendSelect", with_keyset=True)
+
+    def give_up(self, error: Exception) -> None:
+        """The kernels stay, since another thread may be inside one."""
+        self._gave_up, SentCounter.current = True, None
+        reason = str(error) if isinstance(error, _CannotReport) else repr(error)
+        _log.warning("hocket: this job's traffic is not reported: %s", reason)
+
+    def _kernel(self, original: Any, operator: _Operator) -> Callable[..., object]:
+        """`BackendSelect` is the last stop before the device's own kernel, so tracing is done."""
+        rest = torch._C._dispatch_keyset_full_after(torch._C.DispatchKey.BackendSelect)
+        at = {argument.name: at for at, argument in enumerate(original._schema.arguments)}
+        group_at, inputs_at = at["process_group"], at[operator.inputs]
+        peer_at, splits_at = at.get(operator.peer), at.get("input_split_sizes")
+
+        def count(arguments: Sequence[Any]) -> None:
+            group = self._group(distributed.ProcessGroup.unbox(arguments[group_at]))
+            if not (group.spans_servers and (tensors := _flat(arguments[inputs_at]))):
+                return
+            counter, sizes = SentCounter.current, [_size_bytes(tensor) for tensor in tensors]
+            if not counter or (device := tensors[0].device.type) == "meta":
+                return
+            if splits_at is not None and (rows := sum(arguments[splits_at])):
+                counter.add(group.by_server([*enumerate(arguments[splits_at])]), sizes[0] / rows)
+            elif operator.algorithm is collectives.all_to_all and len(sizes) > 1:
+                counter.add(group.by_server([*enumerate(sizes)]))
+            else:
+                peer = () if peer_at is None else (arguments[peer_at],)
+                counter.add(group.sends(operator.algorithm, device, *peer), sum(sizes))
+
+        def kernel(keys: Any, *arguments: Any, **options: Any) -> object:
+            if not self._gave_up:
+                try:
+                    count(arguments)
+                except Exception as error:
+                    self.give_up(error)
+            return original.redispatch(keys & rest, *arguments, **options)
+
+        return torch.compiler.disable(kernel)  # type: ignore[no-any-return]
+
+    def _group(self, group: distributed.ProcessGroup) -> _Group:
+        if (known := self._groups.get(group)) is None:
+            known = self._groups[group] = _Group(group, self._join_server())
+        return known
+
+    def _join_server(self) -> int:
+        """Opens this process's record if need be, and gives the number of processes a server."""
+        per_server, odd = divmod(distributed.get_world_size(), self._servers)
+        if odd or distributed.get_rank() // per_server != self._node_rank:
+            raise _CannotReport("its ranks are not numbered server by server, in Hocket's order")
+        if per_server > SENT_RECORDS:
+            raise _CannotReport(f"it has more than {SENT_RECORDS} processes on a server")
+        if not SentCounter.current and (channel := open_channel()):
+            SentCounter.current = SentCounter(channel, distributed.get_rank() % per_server)
+        return int(per_server)
+
+
+def _flat(tensors: Any) -> list[torch.Tensor]:
+    return [one for each in tensors for one in _flat(each)] if type(tensors) is list else [tensors]
+
+
+def _size_bytes(tensor: torch.Tensor) -> int:
+    return int((tensor._values() if tensor.is_sparse else tensor).nbytes)

@@ -1,0 +1,57 @@
+"""`report_traffic` on real ranks, against what their sockets received."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from hocket.gate.channel import (
+    CHANNEL_BYTES,
+    CHANNEL_VARIABLE,
+    SENT_DESTINATIONS,
+    sent_place,
+    unpack_sent,
+)
+from hocket.gate.sent_counter import SentCounter
+from tests.gate.ranks import agreement, run_ranks
+from tests.installed import needs
+
+
+@needs("torch")
+def test_every_kind_of_parallelism_is_reported_as_it_was_sent_and_no_result_changes() -> None:
+    cases = run_ranks("traffic_cases.py", servers=3, per_server=2)
+    assert {"ddp", "hsdp", "tensor", "experts", "pipeline"} < cases.keys()
+    assert not {case for case, both in cases.items() if agreement(*both) < 0.98}
+
+
+@needs("torch")
+@pytest.mark.parametrize(("server", "size_bytes"), [("7", CHANNEL_BYTES), ("3", 10)])
+def test_with_ranks_out_of_order_or_a_bad_file_it_warns_once_and_the_job_goes_on(
+    tmp_path: Path, server: str, size_bytes: int
+) -> None:
+    program = """import torch, torch.testing._internal.distributed.fake_pg as fake
+from hocket.gate.pytorch import report_traffic
+report_traffic()
+torch.distributed.init_process_group("fake", store=fake.FakeStore(), rank=0, world_size=2)
+for _ in range(3): torch.distributed.all_reduce(torch.ones(8))"""
+    (channel := tmp_path / "gate").write_bytes(bytes(size_bytes))
+    job = {CHANNEL_VARIABLE: str(channel), "HOCKET_SERVERS": "3,7", "HOCKET_SERVER": server}
+    command = [sys.executable, "-c", program]
+    ended = subprocess.run(command, env=os.environ | job, capture_output=True, check=True)
+    assert ended.stderr.count(b"traffic is not reported") == 1
+    assert not any(channel.read_bytes())
+
+
+def test_the_busiest_destinations_are_listed_and_start_up_is_no_loop() -> None:
+    counter = SentCounter(channel := bytearray(CHANNEL_BYTES), 3)
+    counter.add([(rank, 1.0) for rank in range(1000)])
+    for _ in range(4):
+        counter.add([(999, 10.0)], scale=5)
+        counter.end_loop()
+    counter.write()
+    sent = unpack_sent(bytes(channel[sent_place(3)]))
+    assert sent
+    assert (sent.all_bytes, sent.loop_bytes, sent.by_node_rank[999]) == (1200, 50, 201)
+    assert len(sent.by_node_rank) == SENT_DESTINATIONS
