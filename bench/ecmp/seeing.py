@@ -9,7 +9,9 @@ from bench.ecmp.switches import Flow, SpineCounters
 from bench.lab import open_lab
 from hocket.lab.lab import lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Trial, at_least
+from hocket.model.description import describe
 from hocket.model.job import Outflows, Pattern, Profile
+from hocket.model.mesh import edges, mesh_of
 
 CLUSTER = lab_cluster(racks=12, servers_per_rack=3, spines=4, link_gbps=GBPS)
 SHAPES: list[tuple[Pattern, int, int]] = [
@@ -89,8 +91,13 @@ def _patterns_right(trial: Trial) -> list[bool]:
             if record and len(record.loops) >= LOOPS_TO_RECOGNISE:
                 young.remove(job)
             else:
-                right[job] = (seen.pattern, seen.stages) == (job.pattern, job.stages)
+                right[job] = seen.traffic.partition(";")[0] == _true_traffic(trial, job)
     return list(right.values())
+
+
+def _true_traffic(trial: Trial, job: Emulation) -> str:
+    servers = len(trial.servers(job))
+    return describe(servers, edges(mesh_of(job.pattern, servers, job.stages)))
 
 
 def _loop_error(trial: Trial, job: Emulation) -> float:

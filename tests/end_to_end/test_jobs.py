@@ -45,7 +45,9 @@ def test_a_job_runs_on_every_accelerator_and_keeps_its_logs(hocket: Terminal) ->
 
 def test_a_job_that_sends_across_racks_is_followed_to_its_end(hocket: Terminal) -> None:
     job = f"hocket-emulate --loops 3 --pattern all_to_all {PROFILE} 100"
-    assert "loop 3: " in hocket.run(f"submit -n 32 --process-per server --follow -- {job}")
+    assert "loop 3: " in hocket.run(
+        f"submit -n 32 --mesh ep=32 --process-per server --follow -- {job}"
+    )
 
 
 def test_a_key_makes_one_job(hocket: Terminal, tmp_path: Path) -> None:
@@ -57,7 +59,17 @@ def test_a_key_makes_one_job(hocket: Terminal, tmp_path: Path) -> None:
     assert (tmp_path / "runs").read_text() == "ran\n"
 
 
-@pytest.mark.parametrize("options", ["-n 56", "-n 12", "-n 16 --pattern grid --stages 3", "-n 0"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-n 56",
+        "-n 12",
+        "-n 16 --pattern grid --stages 3",
+        "-n 0",
+        "-n 16 --mesh tp=8,pp=4",
+        "--mesh 8x4",
+    ],
+)
 def test_an_impossible_job_is_refused_in_a_line(hocket: Terminal, options: str) -> None:
     before = hocket.json("jobs --all")
     result = hocket.attempt(f"submit {options} -- true")

@@ -73,12 +73,22 @@ def test_another_replica_can_brief_its_planner_from_what_was_shared() -> None:
         (0, Outflows(0, (2,), (9.0,), (0,))),
         (0, Outflows(0, (2,), (1.0,), (99,))),
         (0, Outflows(0, (2,), (1.0,), ())),
+        (0, Outflows(0, (2, 2), (0.5, 0.5), (0, 0))),
+        (0, Outflows(0, (2,), (1.0,), (0,), float("inf"))),
+        (0, Outflows(0, (2,), (1.0,), (0,), -1.0)),
     ],
 )
 def test_flows_that_cannot_be_true_are_dropped(server: int, outflows: Outflows) -> None:
     _, job, measured, _ = running_gang()
     measured.from_agent(server, Flows(job, 1, outflows))
     assert not measured.of(job)
+
+
+def test_a_destination_may_come_once_for_each_spine() -> None:
+    _, job, measured, _ = running_gang()
+    twice = Outflows(0, (2, 2), (0.75, 0.25), (0, -1), sent=3e9)
+    measured.from_agent(0, Flows(job, 1, twice))
+    assert measured.of(job) == (twice,)
 
 
 def test_a_server_in_the_wrong_rack_is_named() -> None:

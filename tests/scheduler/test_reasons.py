@@ -109,11 +109,14 @@ def test_a_job_of_which_nothing_is_known_is_told_no_losses() -> None:
 
 
 def test_what_is_known_is_told_with_its_source() -> None:
-    known = Running({}, 0.3, profile_source="measured", pattern_source="remembered", pattern="grid")
+    known = Running(
+        {}, 0.3, profile_source="measured", traffic="rings", traffic_source="remembered"
+    )
     words = told("running", known, Plan())
-    assert "a loop of 400 ms, as measured" in words and "in a grid, as remembered" in words
+    assert "a loop of 400 ms, as measured" in words
+    assert "Its traffic, as remembered from earlier jobs of its recipe: rings." in words
     assert "more than its links carry, which costs it 30.0%" in words
-    assert "If the guess" in told("running", replace(known, pattern_source="guess"), Plan())
+    assert "If the guess" in told("running", replace(known, traffic_source="guess"), Plan())
 
 
 def test_a_backoff_an_avoided_server_and_a_kept_room_are_told() -> None:

@@ -52,6 +52,17 @@ def test_a_server_is_named_only_if_it_is_always_the_slowest(
     assert merger.stragglers.find() == named
 
 
+@pytest.mark.parametrize("gated", [True, False])
+def test_the_bytes_sent_are_the_mean_of_the_servers_that_know_theirs(gated: bool) -> None:
+    merger, merged = Merger(servers=4), []
+    for number in 1, 2:
+        for rank, sent_bytes in enumerate([100, 200, 300, 0]):
+            one = measured(rank, number, [200])
+            report = replace(one.report, sent_bytes=sent_bytes, gated=gated)
+            merged += merger.add(replace(one, report=report))
+    assert merged[-1].report.sent_bytes == 200
+
+
 def test_a_silent_server_only_delays_the_others_reports() -> None:
     merger = Merger(servers=3)
     merged = []

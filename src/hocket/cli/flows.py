@@ -14,7 +14,7 @@ def flows(
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
-    """Show a job's traffic between servers, as their agents measure it."""
+    """Show a job's traffic between servers, as measured or as the job reports it."""
     with Client.for_site(site) as client:
         seen = client.flows(job)
         names = {rank.server: rank.server_name for rank in client.status(job).ranks}
@@ -29,5 +29,5 @@ def flows(
             for peer, share, spine in zip(one.destinations, one.shares, one.spines, strict=True)
         )
         print_table(["from", "to", "share", "spine"], rows)
-        stages = f", with {seen.stages} stages" if seen.pattern == "grid" else ""
-        note(f"\nIts pattern is {seen.pattern or 'none that Hocket knows'}{stages}.")
+        if seen.traffic:
+            note(f"\nIts traffic: {seen.traffic}.")

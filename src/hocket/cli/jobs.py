@@ -217,7 +217,7 @@ def _loop_fields(job: JobDetail) -> dict[str, object]:
     elif job.state == "running":
         fields["Plan"] = f"version {job.version}: runs free"
     if job.plan.pins:
-        fields["Spines"] = f"{words.count(len(job.plan.pins), 'flow')} pinned"
+        fields["Spines"] = f"pinned for {words.count(len(job.plan.pins), 'pair')} of servers"
     if loop := job.measured:
         fields["Loop"] = (
             f"{words.ms(loop.loop_ms)}: compute {words.ms(loop.compute_ms)}, "

@@ -7,6 +7,7 @@ a server sends nothing over the network, and is left out.
 
 import math
 from collections.abc import Iterator
+from functools import lru_cache
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -24,6 +25,7 @@ class Dimension(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
 Mesh = tuple[Dimension, ...]
 
 
+@lru_cache(1024)  # so that queued jobs share theirs
 def mesh_of(pattern: Collective | Literal["grid"], servers: int, stages: int = 1) -> Mesh:
     """The mesh for which a pattern is short. A grid is two rings."""
     if pattern == "grid":

@@ -7,8 +7,10 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from hocket.model import parallelism
 from hocket.model.job import Pattern, Profile
 from hocket.model.launchers import find_launchers
+from hocket.model.mesh import Mesh, mesh_of
 
 _NAME = r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)"
 _TEXT = r"^[^\x00]*$"
@@ -51,7 +53,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     process_per: ProcessPer = "auto"  # a server if the command is a launcher, else an accelerator
     env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}
     workdir: Text | None = None  # none: a folder that the agent makes
-    pattern: Pattern | None = None  # none: it is learned
+    pattern: Pattern | None = None  # short for a simple `mesh`
     stages: Count = 1  # the rows of a grid
     declared: Profile | None = None
     timing: bool = True
@@ -66,15 +68,40 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     recipe: Name | None = None  # shared by jobs that run alike; none: judged from the command
     stoppable: bool = False  # on `warning_signal` it saves and exits, so Hocket may move it
     save_limit_s: Annotated[float, Meta(ge=0, le=3600)] = 300.0  # how long that may take
+    mesh: Line | None = None  # its parallelism, such as "tp=8,pp=4,dp=2"; none: it is learned
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):
             raise ValueError("the command is empty")
         if self.restart_if_hung and not self.restarts:
             raise ValueError("to be restarted if it hangs, a job must allow some restarts")
+        if self.mesh is not None:
+            if self.pattern:
+                raise ValueError("give a mesh or a pattern, but not both")
+            parallelism.parse(self.mesh)
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
+
+    def mesh_between_servers(self, accelerators_per_server: int) -> Mesh:
+        """Empty if none is declared. Raises `ValueError` if the job cannot be laid out so."""
+        servers, spare = divmod(self.accelerators, min(self.accelerators, accelerators_per_server))
+        if spare:
+            width = accelerators_per_server
+            raise ValueError(
+                f"a job of more than {width} accelerators must take whole servers of {width}"
+            )
+        if self.pattern != "grid" and self.stages != 1:
+            raise ValueError("only a grid has stages")
+        if servers % self.stages:
+            raise ValueError(
+                f"{self.stages} stages do not divide {servers} servers into equal rows"
+            )
+        if self.mesh is not None:
+            return parallelism.between_servers(
+                self.mesh, self.accelerators, accelerators_per_server
+            )
+        return mesh_of(self.pattern, servers, self.stages) if self.pattern and servers > 1 else ()
 
     def one_process_for_each(self) -> Literal["accelerator", "server"]:
         if self.process_per == "auto":

@@ -8,7 +8,7 @@ servers have reported, or have had time to, since half a picture would change pl
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from hocket.model.flows import MOST_DESTINATIONS
+from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
 from hocket.model.messages import FLOWS_REPEATED_S, Flows
 from hocket.model.planning import FlowsMeasured, JobAdopted
@@ -19,6 +19,7 @@ from hocket.scheduler.peers import FlowsSeen, Peers
 from hocket.scheduler.timeouts import now_s
 
 SHARED_AT_ONCE = 64
+MOST_SENT = 1e24
 AWAITED_S = 1.25 * FLOWS_REPEATED_S
 
 
@@ -110,9 +111,13 @@ class MeasuredFlows:
 
 
 def _plausible(outflows: Outflows, servers: frozenset[int], spines: int) -> bool:
-    peers = set(outflows.destinations) - {outflows.source}
+    peers = set(outflows.destinations)
     return (
-        len(peers) == len(outflows.destinations) == len(outflows.shares) == len(outflows.spines)
+        len(outflows.destinations) == len(outflows.shares) == len(outflows.spines) <= MOST_ENTRIES
+        and len(set(zip(outflows.destinations, outflows.spines, strict=True)))
+        == len(outflows.spines)
+        and 0 <= outflows.sent < MOST_SENT
+        and outflows.source not in peers
         and len(peers) <= MOST_DESTINATIONS
         and outflows.source in servers
         and peers <= servers

@@ -11,8 +11,9 @@ import logging
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable
-from itertools import chain, islice
+from itertools import accumulate, chain, islice, takewhile
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.messages import Measurement
@@ -34,7 +35,7 @@ logger = logging.getLogger(__name__)
 
 TICK_S = 1.0
 FACTS_A_ROUND = 2_000
-MOST_PINS = 20_000  # so that a decision fits in an entry; further flows are hashed
+MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
 FAILURES_BORNE = 3  # within `PLAIN_S`; after these, jobs are placed by best-fit for that long
 PLAIN_S = 600.0
 
@@ -177,6 +178,10 @@ def _first_loop_s(measurement: Measurement) -> float:
 
 
 def _bounded(decision: Decision) -> Decision:
-    if not isinstance(decision, Start | Replan):
+    if not isinstance(decision, Start | Replan) or not (pins := decision.plan.pins):
         return decision
-    return replace(decision, plan=replace(decision.plan, pins=decision.plan.pins[:MOST_PINS]))
+    if len(msgpack.encode(pins)) <= MOST_PIN_BYTES:
+        return decision
+    sizes = accumulate(len(msgpack.encode(pin)) for pin in pins)
+    kept = sum(1 for _ in takewhile(MOST_PIN_BYTES.__ge__, sizes))
+    return replace(decision, plan=replace(decision.plan, pins=pins[:kept]))

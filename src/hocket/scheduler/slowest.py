@@ -29,11 +29,22 @@ class Merger:
     stragglers: Stragglers = field(default_factory=Stragglers)
     _waiting: list[Measurement] = field(default_factory=list)
     _loops: dict[int, _Loop] = field(default_factory=dict)
+    _sent_bytes: dict[int, float] = field(default_factory=dict)  # by rank, in its latest loops
     _gated: bool = False
     _witness: Witness = field(default_factory=Witness)
 
     def add(self, measurement: Measurement) -> list[Measurement]:
         """Returns those reports of the first server that are now complete, or can wait no more."""
+        if measurement.report.sent_bytes:
+            self._sent_bytes[measurement.rank] = measurement.report.sent_bytes
+        return [self._with_mean_bytes(ready) for ready in self._ready(measurement)]
+
+    def _with_mean_bytes(self, measurement: Measurement) -> Measurement:
+        """The first server's own would mislead: the end of a pipeline sends half as much."""
+        mean = sum(self._sent_bytes.values()) / (len(self._sent_bytes) or 1)
+        return replace(measurement, report=replace(measurement.report, sent_bytes=mean))
+
+    def _ready(self, measurement: Measurement) -> list[Measurement]:
         if not measurement.report.gated:
             return [measurement] if not self._gated and self._witness.speaks(measurement) else []
         self._gated |= measurement.rank == 0

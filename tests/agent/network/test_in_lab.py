@@ -46,7 +46,7 @@ def await_true_spines(lab: Lab, trial: Trial) -> dict[Flow, int]:
 
 
 def test_its_pattern_and_its_loop_are_learned(trial: Trial) -> None:
-    eventually(lambda: trial.flows(JOB).pattern == "all_to_all")
+    eventually(lambda: "all-to-all" in trial.flows(JOB).traffic)
     eventually(lambda: trial.status(JOB).profile)
     measured = trial.status(JOB).measured
     assert measured

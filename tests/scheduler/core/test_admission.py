@@ -1,6 +1,8 @@
 import pytest
 
 from hocket.model.api import Acknowledgement
+from hocket.model.mesh import Dimension
+from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import admission
 from hocket.scheduler.core.commands import (
@@ -98,12 +100,20 @@ def test_a_flood_leaves_room_for_others(site: Driver, monkeypatch: pytest.Monkey
         JobSpec(("x",), 12),
         JobSpec(("x",), 24, pattern="grid", stages=2),
         JobSpec(("x",), 16, stages=2),
+        JobSpec(("x",), 16, mesh="tp=8,pp=4"),
     ],
 )
 def test_a_job_that_could_never_fit_is_refused(site: Driver, spec: JobSpec) -> None:
     site.do(RemoveServer(3))
     assert site.refusal(Submit("alice", "key", spec)) == "impossible"
     assert not site.state.ledger.accounts
+
+
+def test_the_planner_is_told_the_mesh_between_servers(site: Driver) -> None:
+    site.submit(JobSpec(("x",), 32, mesh="tp=4,pp=2"))
+    (queued,) = site.state.changes.facts
+    assert isinstance(queued, JobQueued)
+    assert queued.request.mesh == (Dimension(2, "chain", 0.2), Dimension(2, "ring", 0.8))
 
 
 def test_members_and_their_tenant_keep_to_each_other(site: Driver) -> None:

@@ -1,5 +1,6 @@
 """The routes about jobs."""
 
+import asyncio
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Literal
@@ -7,7 +8,7 @@ from typing import Literal
 from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
-from hocket.model.flows import recognise
+from hocket.model.flows import describe_outflows
 from hocket.model.messages import ReadLog
 from hocket.model.planning import Running
 from hocket.scheduler.api.calls import Call, Handlers
@@ -137,7 +138,9 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
     by_source = {one.source: one for one in call.replica.flows.of(job.id)}
     servers = job.placement.servers if by_source else ()
     outflows = [by_source[server] for server in servers if server in by_source]
-    return api.JobFlows(outflows, *recognise(servers, outflows) or (None, 1))
+    cluster = call.replica.state.ledger.cluster
+    traffic = await asyncio.to_thread(describe_outflows, cluster, servers, outflows)
+    return api.JobFlows(outflows, traffic)
 
 
 @handlers.of(routes.LOG)

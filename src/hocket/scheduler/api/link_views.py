@@ -82,12 +82,7 @@ class LinkLoads:
         for job, outflows in jobs:
             key = job.id, job.version, outflows
             shares = self._shares[key] = known.get(key) or seen_link_shares(
-                cluster,
-                job.placement.servers,
-                job.spec.pattern,
-                job.spec.stages,
-                job.plan.pins,
-                outflows,
+                cluster, job.placement.servers, job.mesh(cluster), job.plan.pins, outflows
             )
             for number, share in shares.items():
                 loads[number].append(Load(job, share * job.profile.gbps if job.profile else 0.0))

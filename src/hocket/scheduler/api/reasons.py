@@ -18,7 +18,6 @@ _SOURCES: dict[Source, str] = {
     "declared": "as declared by its user",
     "guess": "which is only a guess",
 }
-_PATTERNS = {"ring": "in a ring", "grid": "in a grid", "all_to_all": "all to all"}
 
 
 class Circumstances(NamedTuple):
@@ -156,7 +155,9 @@ def _place(why: Why) -> str:
         return f"{opening}. It fits in one server, so it sends nothing over the network."
     if len(why.racks) == 1:
         return f"{opening}. These are all in rack {why.racks[0]}, so it needs no spine link."
-    pinned = f" Hocket chose the spine for {len(job.plan.pins):,} of its flows."
+    pinned = (
+        f" Hocket chose the spines for {words.count(len(job.plan.pins), 'pair')} of its servers."
+    )
     return (
         f"{opening}. These are in racks {words.listing(why.racks)}, so its bursts cross the "
         f"spines.{pinned if job.plan.pins else ''}"
@@ -183,13 +184,12 @@ def _knowledge(job: JobDetail, expected: Running) -> str:
     else:
         length = f" of {words.ms(job.profile.iteration_ms)}" if job.profile else ""
         loop = f"It is planned for a loop{length}, {_SOURCES[expected.profile_source]}."
-    if expected.pattern:
-        source = _SOURCES[expected.pattern_source]
-        pattern = f"Its servers send {_PATTERNS[expected.pattern]}, {source}."
+    if expected.traffic:
+        traffic = f"Its traffic, {_SOURCES[expected.traffic_source]}: {expected.traffic}."
     else:
-        pattern = "Who sends to whom is not known yet."
+        traffic = "Who sends to whom is not known yet."
     spines = f"The spines that its flows take are {'' if expected.spines_known else 'not '}known."
-    return f"{loop} {pattern} {spines}"
+    return f"{loop} {traffic} {spines}"
 
 
 def _company(why: Why) -> str:
@@ -216,7 +216,7 @@ def _timing(why: Why, expected: Running, cluster: Circumstances) -> str:
         cost = words.percent(expected.own_loss)
         sentences.append(
             f"If the guess at its flows is right, even alone they cost it {cost}."
-            if expected.pattern_source == "guess"
+            if expected.traffic_source == "guess"
             else f"Even alone it sends more than its links carry, which costs it {cost}."
         )
     return " ".join(sentences)

@@ -120,21 +120,13 @@ def _credible_date_s(state: State, key: str) -> float | None:
 
 
 def _check_fit(state: State, spec: JobSpec) -> None:
-    cluster = state.ledger.cluster
-    width = cluster.accelerators_per_server
-    servers = cluster.servers_for(spec.accelerators)
-    most = state.accelerators
-    if spec.accelerators > most:
+    if spec.accelerators > (most := state.accelerators):
         problem = f"the job needs {spec.accelerators} accelerators and the cluster has {most}"
-    elif servers > 1 and spec.accelerators % width:
-        problem = f"a job of more than {width} accelerators must take whole servers of {width}"
-    elif spec.pattern != "grid" and spec.stages != 1:
-        problem = "only a grid has stages"
-    elif servers % spec.stages:
-        problem = f"{spec.stages} stages do not divide {servers} servers into equal rows"
-    else:
-        return
-    raise Refused("impossible", problem)
+        raise Refused("impossible", problem)
+    try:
+        spec.mesh_between_servers(state.ledger.cluster.accelerators_per_server)
+    except ValueError as error:
+        raise Refused("impossible", str(error)) from None
 
 
 def _check_priority(state: State, spec: JobSpec) -> None:
@@ -148,4 +140,5 @@ def _check_priority(state: State, spec: JobSpec) -> None:
 
 def _size_bytes(spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
-    return JOB_BYTES + sum(STRING_BYTES + len(text.encode()) for text in strings)
+    text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
+    return JOB_BYTES + text_bytes + len(spec.mesh or "")

@@ -29,4 +29,5 @@ def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
 
 
 def _request(job: Job, ledger: Ledger) -> Request:
-    return job.request if ledger.stops else replace(job.request, stoppable=False)
+    stoppable = ledger.stops and job.is_stoppable
+    return replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))

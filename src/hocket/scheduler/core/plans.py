@@ -1,10 +1,18 @@
 """Giving a job a new version of its plan. A version never names two plans (P5)."""
 
+from collections import defaultdict
+
 from msgspec.structs import replace
 
-from hocket.model.plan import Plan
+from hocket.model.plan import Pin, Plan
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
+
+PLANS_INDEXED = 32
+
+# By the identity of a plan, which is kept so that no other takes it. Hashing one would be as slow
+# as indexing it again.
+_indexed: dict[int, tuple[Plan, dict[int, list[Pin]]]] = {}
 
 
 def put_plan(state: State, job: Job, plan: Plan) -> None:
@@ -16,6 +24,21 @@ def put_plan(state: State, job: Job, plan: Plan) -> None:
 def without_plan(job: Job) -> Job:
     """For a job that has left its servers, and may be placed again."""
     return job if job.plan == Plan() else replace(job, plan=Plan(), version=job.version + 1)
+
+
+def own_part(plan: Plan, server: int) -> Plan:
+    """With only the pins from or to this server. A wide job's others are hundreds of kilobytes."""
+    if not plan.pins:
+        return plan
+    if id(plan) not in _indexed:
+        by_server = defaultdict(list)
+        for pin in plan.pins:
+            by_server[pin.source].append(pin)
+            by_server[pin.destination].append(pin)
+        if len(_indexed) >= PLANS_INDEXED:
+            del _indexed[next(iter(_indexed))]
+        _indexed[id(plan)] = plan, by_server
+    return replace(plan, pins=tuple(_indexed[id(plan)][1].get(server, ())))
 
 
 def describe(plan: Plan) -> str:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.model.api import FINISHED, JobEvent, JobState, JobStop, ServerState
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, RecipeStats, Request
+from hocket.model.mesh import Mesh
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement, Plan
 from hocket.model.spec import JobSpec
@@ -126,6 +127,13 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def accelerator_s(self, uptime_s: float) -> float:
         """What its latest attempt has taken by then."""
         return self.freed_accelerator_s + self.held_accelerators * (uptime_s - self.placed_uptime_s)
+
+    def mesh(self, cluster: Cluster) -> Mesh:
+        """As declared. None is left if the cluster's servers have since changed their width."""
+        try:
+            return self.spec.mesh_between_servers(cluster.accelerators_per_server)
+        except ValueError:
+            return ()
 
     @property
     def request(self) -> Request:

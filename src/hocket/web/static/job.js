@@ -24,16 +24,18 @@ export async function jobPage({ id, rank = "0" }) {
     samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(job, samples)),
     job.stops.length > 0 && stopsCard(job),
     log,
-    h("div.columns", card("Details", null, jobFacts(job)), card("History", null, history(job))),
+    h("div.columns", card("Details", null, jobFacts(job, why.explanation)), card("History", null, history(job))),
   ];
 }
 
-function jobFacts(job) {
+function jobFacts(job, explanation) {
   const { spec, plan } = job;
   return facts({
     Command: h("code", spec.command.join(" ")),
     User: `${job.user}, in tenant ${job.tenant}, at priority ${job.priority}`,
     Accelerators: format.number(job.accelerators),
+    Mesh: spec.mesh && h("code", spec.mesh),
+    Traffic: explanation?.traffic && `${explanation.traffic} (${explanation.traffic_source})`,
     Time: jobTime(job),
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s),
     Attempt: job.attempt > 1 && `${job.attempt}`,
