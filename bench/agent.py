@@ -15,6 +15,7 @@ from pathlib import Path
 
 import psutil
 
+from bench.tiny import add_tiny
 from hocket.model.plan import Plan, Turns
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, make_site
@@ -90,6 +91,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--starts", type=int, default=200)
     parser.add_argument("--seconds", type=int, default=30, help="of steady running")
+    add_tiny(parser, starts=3, seconds=1)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         site = make_site(Path(folder, "site"))

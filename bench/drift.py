@@ -13,6 +13,7 @@ from statistics import mean
 import numpy as np
 from msgspec.structs import replace
 
+from bench.tiny import add_tiny
 from hocket.cli.output import print_table
 from hocket.model.cluster import Cluster
 from hocket.model.plan import Placement, Plan, Turns
@@ -128,15 +129,15 @@ def sweep() -> dict[str, object]:
     return best
 
 
-def measure() -> dict[str, object]:
-    scenarios = {name: against_rivals(pair) for name, pair in SCENARIOS.items()}
+def measure(pairs: int) -> dict[str, object]:
+    scenarios = {name: against_rivals(pair, pairs) for name, pair in SCENARIOS.items()}
     rows = [[name, *(f"{loss:.2%}" for loss in by.values())] for name, by in scenarios.items()]
-    print_table(["mean loss of 20 pairs", "free", "shift once", "hocket"], rows)
+    print_table([f"mean loss of {pairs} pairs", "free", "shift once", "hocket"], rows)
 
     one_pair = [float(losses([STEADY], Planned, seed).mean()) for seed in range(5)]
-    calm = losses([STEADY] * 200, Planned)
+    calm = losses([STEADY] * 10 * pairs, Planned)
     stalled = (replace(JOB, checkpoint=Checkpoint(6000, 60_300)), JOB)
-    shaken = losses([stalled, *[STEADY] * 199], Planned)
+    shaken = losses([stalled, *[STEADY] * (10 * pairs - 1)], Planned)
     return {
         "loss": round(max(one_pair), 4),
         "loss_mean": round(mean(one_pair), 4),
@@ -151,7 +152,9 @@ def measure() -> dict[str, object]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sweep", action="store_true", help="try fixed paddings and slips")
-    print(json.dumps(sweep() if parser.parse_args().sweep else measure()))
+    add_tiny(parser)
+    options = parser.parse_args()
+    print(json.dumps(sweep() if options.sweep else measure(1 if options.tiny else 20)))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ Every job has a burst of 180 ms at 0.1 Gbit/s unless its case says otherwise, an
 send 0.1 Gbit/s to the spines. The model's burst times were worked out by hand.
 """
 
+import argparse
 import json
 import statistics
 import sysconfig
@@ -15,6 +16,7 @@ from typing import NamedTuple
 
 import psutil
 
+from bench.tiny import add_tiny
 from hocket.gate.channel import CHANNEL_BYTES, CHANNEL_VARIABLE, Timing, pack_timing
 from hocket.lab import wiring
 from hocket.lab.emulated.record import Record, read_records
@@ -113,8 +115,12 @@ def burst_ms(cluster: Cluster, jobs: list[Job]) -> list[float]:
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES, metavar="CASE")
+    add_tiny(parser, cases=["two taking turns"])
     errors = {}
-    for name, (cluster, jobs) in CASES.items():
+    for name in parser.parse_args().cases:
+        cluster, jobs = CASES[name]
         pairs = list(zip(burst_ms(cluster, jobs), (job.model_ms for job in jobs), strict=True))
         print(f"{name:26}", *(f"{got:6.1f} ms (model {model})" for got, model in pairs), flush=True)
         errors[name] = round(max(abs(got / model - 1) for got, model in pairs), 4)

@@ -20,6 +20,7 @@ from typing import Any
 
 from bench import faults
 from bench.hangs import measure_hangs
+from bench.tiny import add_tiny
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.site.power import Power
@@ -60,11 +61,11 @@ def jobs_lost(folder: Path, users: Sequence[str], accelerators: int, at_once: in
         return sum(user.wait(job).state != "succeeded" for user, job in jobs)
 
 
-def fencing(folder: Path, seed: int) -> dict[str, object]:
+def fencing(folder: Path, seed: int, tiny: bool) -> dict[str, object]:
     silent_s = Power(("any",)).silent_s
     campaigns = [
         Campaign(names, seed + n, jobs_per_s=3.0, gangs=2, fence_after_s=silent_s)
-        for n, names in enumerate(SCHEDULES)
+        for n, names in enumerate([["dead-server"]] if tiny else SCHEDULES)
     ]
     result = faults.run([campaigns], folder)
     histories = [read_history(folder / str(n) / "records") for n in range(len(campaigns))]
@@ -87,19 +88,20 @@ def fencing(folder: Path, seed: int) -> dict[str, object]:
     }
 
 
-def bad_server(folder: Path, _: int) -> dict[str, object]:
+def bad_server(folder: Path, _: int, tiny: bool) -> dict[str, object]:
+    streams = ["three_users"] if tiny else list(STREAMS)
     with ThreadPoolExecutor(len(STREAMS)) as threads:
-        counts = list(threads.map(lambda name: jobs_lost(folder / name, *STREAMS[name]), STREAMS))
+        counts = list(threads.map(lambda name: jobs_lost(folder / name, *STREAMS[name]), streams))
     return {
         "jobs_lost_to_bad_server": max(counts),
-        "jobs_lost_by_stream": dict(zip(STREAMS, counts, strict=True)),
+        "jobs_lost_by_stream": dict(zip(streams, counts, strict=True)),
     }
 
 
-PARTS: dict[str, Callable[[Path, int], dict[str, Any]]] = {
+PARTS: dict[str, Callable[[Path, int, bool], dict[str, Any]]] = {
     "fencing": fencing,
     "bad-server": bad_server,
-    "hang": lambda folder, _: measure_hangs(folder),
+    "hang": lambda folder, _, tiny: measure_hangs(folder, tiny),
 }
 
 
@@ -107,13 +109,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=random.SystemRandom().randrange(10**6))
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS)
+    add_tiny(parser, seed=0)
     options = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="hocket-failures-"))
     print(f"Seed {options.seed}. Follow it in {folder}", file=sys.stderr)
     with ThreadPoolExecutor(2) as threads:
-        parts = threads.map(lambda name: PARTS[name](folder / name, options.seed), options.parts)
+        parts = threads.map(
+            lambda name: PARTS[name](folder / name, options.seed, options.tiny), options.parts
+        )
         result = {name: figure for part in parts for name, figure in part.items()}
-    missed = [name for name, most in TARGETS.items() if result.get(name, 0) > most]
+    targets = {"wrong_fences": 0} if options.tiny else TARGETS
+    missed = [name for name, most in targets.items() if result.get(name, 0) > most]
     failed = bool(missed or result.get("violations") or result.get("unfinished"))
     if not failed:
         shutil.rmtree(folder)

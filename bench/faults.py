@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from bench.tiny import add_tiny
 from tests.agent.rig import has_cgroups
 from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
@@ -89,6 +90,7 @@ def main() -> int:
     add("--only", nargs="+", choices=SCHEDULES, help="play just these, on one cluster")
     add("--replicas", type=int, default=3, help="with --only")
     add("--keep", action="store_true", help="keep the records even if all is well")
+    add_tiny(parser, only=["1"], seed=0)
     options = parser.parse_args()
     rounds = plan(options.seed, options.clusters, options.minutes)
     if options.only:

@@ -28,6 +28,7 @@ from torch import distributed, nn
 from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import allreduce_hook
 from torch.nn.parallel import DistributedDataParallel
 
+from bench.tiny import add_tiny
 from hocket.gate import channel, pytorch
 from tests.gate.ranks import agreement, run_ranks
 
@@ -137,6 +138,7 @@ def main() -> None:
     parser.add_argument("--models", nargs="*", choices=MODELS, default=list(MODELS))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=50)
+    add_tiny(parser, models=["resnet50_batch32"], rounds=1, steps=5)
     options = parser.parse_args()
     distributed.init_process_group("nccl", store=distributed.HashStore(), rank=0, world_size=1)
     results = {}

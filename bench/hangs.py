@@ -4,6 +4,7 @@ One process of each job is frozen, so the others wait for it in their burst. The
 their warning, as a stuck one often is, and so sit out their whole grace.
 """
 
+import argparse
 import json
 import os
 import random
@@ -14,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from bench.tiny import add_tiny
 from hocket.client import JobSpec
 from hocket.lab.emulated.record import read_records
 from hocket.lab.lab import Lab, lab_cluster
@@ -30,10 +32,11 @@ JOBS = {
 }
 
 
-def measure_hangs(folder: Path) -> dict[str, object]:
+def measure_hangs(folder: Path, tiny: bool) -> dict[str, object]:
+    jobs = ["one_server"] if tiny else list(JOBS)
     with Lab(lab_cluster(4, 2), folder / "site") as lab, ThreadPoolExecutor(len(JOBS)) as pool:
-        times_s = list(pool.map(partial(_hang_s, lab, folder / "records"), JOBS))
-    return {"hang_s": max(times_s), "hang_s_by_job": dict(zip(JOBS, times_s, strict=True))}
+        times_s = list(pool.map(partial(_hang_s, lab, folder / "records"), jobs))
+    return {"hang_s": max(times_s), "hang_s_by_job": dict(zip(jobs, times_s, strict=True))}
 
 
 def _hang_s(lab: Lab, records: Path, name: str) -> float:
@@ -66,6 +69,13 @@ def _await_loops(records: Path, job: str, attempt: int, loops: int) -> None:
         time.sleep(0.2)
 
 
-if __name__ == "__main__":
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_tiny(parser)
+    tiny = parser.parse_args().tiny
     with tempfile.TemporaryDirectory() as scratch:
-        print(json.dumps(measure_hangs(Path(scratch))))
+        print(json.dumps(measure_hangs(Path(scratch), tiny)))
+
+
+if __name__ == "__main__":
+    main()

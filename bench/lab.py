@@ -25,6 +25,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from bench.tiny import add_tiny
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Loops, Slowdown, Trial, at_least
 from hocket.model.cluster import Cluster
@@ -175,12 +176,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--loops", type=int, default=500, help="of the slowest job, in each run")
+    add_tiny(parser, loops=5)
     options = parser.parse_args()
     jobs = draw_jobs(options.seed)
     ways: list[tuple[Policy, bool]] = [("hocket", True), ("hocket", False), ("best-fit", False)]
     runs = side_by_side(*(partial(run, *way, jobs, options.loops) for way in ways))
     print_jobs(runs)
-    if runs[0].neighbours != runs[1].neighbours:
+    if runs[0].neighbours != runs[1].neighbours and not options.tiny:
         sys.exit("The timed and the free jobs were placed differently, so they cannot be compared.")
     result = figures(runs, options.seed)
     print(json.dumps({"seed": options.seed} | {key: round(x, 4) for key, x in result.items()}))

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 
 from bench.runs import workload_for
+from bench.tiny import add_tiny
 from hocket.cli.output import print_table
 from hocket.model.planning import Policy, Replan, TimingSwitched
 from hocket.planner.planner import Planner
@@ -55,6 +56,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workload", default="tallow-full", help="a preset or a folder")
     parser.add_argument("--seed", type=int, default=0)
+    add_tiny(parser)
     options = parser.parse_args()
     runs: dict[str, tuple[str, Policy]] = {
         "reference": (options.workload, "hocket"),
@@ -65,7 +67,9 @@ def main() -> None:
     }
     with ProcessPoolExecutor(1, max_tasks_per_child=1) as pool:
         measured = {
-            name: pool.submit(measure, workload, policy, options.seed).result()
+            name: pool.submit(
+                measure, "tiny" if options.tiny else workload, policy, options.seed
+            ).result()
             for name, (workload, policy) in runs.items()
         }
     reference, *large = (measured[name] for name in list(runs)[:3])

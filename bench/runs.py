@@ -9,6 +9,7 @@ from pathlib import Path
 from statistics import median
 from typing import NamedTuple, get_args
 
+from bench.tiny import add_tiny
 from hocket.sim import DEFAULT_STRIDE, SimulatedPolicy
 from hocket.sim.comparison import Standing
 from hocket.sim.conclusion import RIVALS
@@ -44,6 +45,7 @@ def parser(
     options.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     options.add_argument("--no-stops", action="store_true", help="no job can checkpoint")
     options.add_argument("--checkpoint-s", type=float, help="every job's time to save, and to load")
+    add_tiny(options, workloads=["tiny"], seeds=1, processes=2)
     if policies:
         choices = get_args(SimulatedPolicy)
         options.add_argument("--policies", nargs="+", default=policies, choices=choices)

@@ -3,6 +3,7 @@
 With `--stops`, half of the jobs can save a checkpoint, and planners try to stop any job.
 """
 
+import argparse
 import json
 import logging
 import os
@@ -12,8 +13,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-import typer
-
+from bench.tiny import add_tiny
 from tests.scheduler.simulation.world import simulate
 
 
@@ -25,15 +25,25 @@ def run_seed(seed: int, stops: bool) -> Counter[str]:
         return Counter(violations=1)
 
 
-def main(seeds: int = 5000, first: int = 0, stops: bool = False, log: bool = False) -> None:
-    logging.basicConfig(level=logging.INFO if log else logging.CRITICAL, format="%(message)s")
-    totals = Counter(seeds=seeds, violations=0)
-    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for counts in pool.map(partial(run_seed, stops=stops), range(first, first + seeds)):
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, default=5000)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--stops", action="store_true")
+    parser.add_argument("--log", action="store_true")
+    add_tiny(parser, seeds=2)
+    options = parser.parse_args()
+    logging.basicConfig(
+        level=logging.INFO if options.log else logging.CRITICAL, format="%(message)s"
+    )
+    seeds = range(options.first, options.first + options.seeds)
+    totals = Counter(seeds=len(seeds), violations=0)
+    with ProcessPoolExecutor(min(len(seeds), len(os.sched_getaffinity(0)))) as pool:
+        for counts in pool.map(partial(run_seed, stops=options.stops), seeds):
             totals.update(counts)
     print(json.dumps(totals))
     sys.exit(1 if totals["violations"] else 0)
 
 
 if __name__ == "__main__":
-    typer.run(main)
+    main()

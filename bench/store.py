@@ -1,5 +1,6 @@
 """How long the store takes to come back, by its size. Every run checks that nothing was lost."""
 
+import argparse
 import asyncio
 import json
 import os
@@ -9,11 +10,9 @@ import time
 from collections.abc import Awaitable
 from pathlib import Path
 
+from bench.tiny import add_tiny
 from hocket.scheduler.store.client import Put
 from tests.scheduler.store.members import Members, running_members
-
-SIZES_MB = (1, 100, 400)
-RUNS = 3
 
 
 async def seconds(action: Awaitable[None]) -> float:
@@ -27,13 +26,13 @@ async def come_back(members: Members, *victims: int) -> None:
     await members.until_voting(*members.all)
 
 
-async def measure(size_mb: int) -> dict[str, list[float]]:
+async def measure(size_mb: int, runs: int) -> dict[str, list[float]]:
     times_s: dict[str, list[float]] = {"pause_s": [], "rejoin_s": [], "cold_start_s": []}
     with tempfile.TemporaryDirectory() as folder:
         async with running_members(Path(folder)) as members:
             for chunk in range(size_mb):
                 await members.insist(Put(b"ballast/%d" % chunk, os.urandom(10**6)))
-            for run in range(RUNS):
+            for run in range(runs):
                 stalls_s = []
                 for paused in members.all:  # one of them leads, and one is the client's
                     members.signal(paused, signal.SIGSTOP)
@@ -50,7 +49,13 @@ async def measure(size_mb: int) -> dict[str, list[float]]:
 
 
 def main() -> None:
-    print(json.dumps({f"{size}_mb": asyncio.run(measure(size)) for size in SIZES_MB}))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sizes", nargs="+", type=int, default=(1, 100, 400), help="in MB")
+    parser.add_argument("--runs", type=int, choices=(1, 2, 3), default=3)
+    add_tiny(parser, sizes=[1], runs=1)
+    options = parser.parse_args()
+    times_s = {f"{size}_mb": asyncio.run(measure(size, options.runs)) for size in options.sizes}
+    print(json.dumps(times_s))
 
 
 if __name__ == "__main__":

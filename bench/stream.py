@@ -17,6 +17,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from bench.lab import open_trial, side_by_side
+from bench.tiny import add_tiny
 from hocket.lab.lab import lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Trial
 from hocket.model.planning import Policy
@@ -29,17 +30,16 @@ CLUSTER = lab_cluster(racks=7, servers_per_rack=6, spines=2, link_gbps=GBPS)
 SIZES = {8: 10, 16: 7, 32: 26, 40: 6, 64: 30, 80: 9}
 RATE_SCALE = GBPS / 300
 TIME_SCALE = 1 / 60
-WARM_UP_MIN = 2
 POLICIES: tuple[Policy, ...] = ("hocket", "best-fit", "switches")
 
 
-def draw_workload(seed: int, minutes: float) -> Workload:
+def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload:
     preset = replace(
         PRESETS["narrow-blind"],
         racks=CLUSTER.racks,
         servers_per_rack=CLUSTER.servers // CLUSTER.racks,
         sizes=SIZES,
-        warm_up_h=WARM_UP_MIN,
+        warm_up_h=warm_up_minutes,
         measured_h=minutes,
         load=1.1,
         backlog=10,
@@ -119,8 +119,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--minutes", type=float, default=13, help="measured, after a warm-up")
+    parser.add_argument("--warm-up", type=float, default=2, help="in minutes")
+    add_tiny(parser, minutes=0.4, warm_up=0.1)
     options = parser.parse_args()
-    workload = draw_workload(options.seed, options.minutes)
+    workload = draw_workload(options.seed, options.warm_up, options.minutes)
 
     def figures(policy: Policy) -> dict[str, float]:
         measured = run(policy, workload)

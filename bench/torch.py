@@ -24,6 +24,7 @@ from importlib.util import find_spec
 from pathlib import Path
 from statistics import fmean, median, quantiles
 
+from bench.tiny import add_tiny
 from hocket.client import Client, JobSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import api, routes
@@ -163,10 +164,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, default=400, help="of the slower job, in each arm")
     parser.add_argument("--burst-share", type=float, default=0.45, help="of a loop with no rival")
+    add_tiny(parser, steps=20)
     options = parser.parse_args()
     if not find_spec("torch"):
         sys.exit("This needs PyTorch: see docs/pytorch.md.")
-    if len(os.sched_getaffinity(0)) < CLUSTER.servers:
+    if len(os.sched_getaffinity(0)) < CLUSTER.servers and not options.tiny:
         sys.exit(f"This needs {CLUSTER.servers} cores: one for each server.")
     batch_ratio = random.Random(options.seed).uniform(1.06, 1.12)
     lab = Lab(CLUSTER, Path(tempfile.mkdtemp(prefix="hocket-bench-")))

@@ -12,6 +12,7 @@ from typing import get_args
 
 from bench.ecmp import seeing, steering, turns
 from bench.lab import side_by_side
+from bench.tiny import add_tiny
 
 PARTS = ("seeing", "steering", "timing", "troubles")
 WORST_OF = ("jitter", "overload", "heedless", "clock")
@@ -22,7 +23,7 @@ Figures = dict[str, float]
 def runs_for(parts: list[str], seed: int, loops: int) -> dict[str, Callable[[], Figures]]:
     runs: dict[str, Callable[[], Figures]] = {}
     if "seeing" in parts:
-        runs["seeing"] = partial(seeing.run, seed)
+        runs["seeing"] = partial(seeing.run, seed, loops)
     if "steering" in parts:
         runs["hashed"] = partial(steering.run, "hashed", seed, loops)
         runs["probed"] = partial(steering.run, "probed", seed, loops)
@@ -49,6 +50,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--loops", type=int, default=150, help="of the slowest job, in each half")
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS)
+    add_tiny(parser, loops=5, parts=["seeing", "steering", "timing"])
     options = parser.parse_args()
     runs = runs_for(options.parts, options.seed, options.loops)
     results = dict(zip(runs, side_by_side(*runs.values()), strict=True))

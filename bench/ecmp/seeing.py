@@ -56,7 +56,7 @@ def reported_spines(outflows: Iterable[Outflows]) -> dict[Flow, int]:
     }
 
 
-def run(seed: int) -> dict[str, float]:
+def run(seed: int, most_loops: int) -> dict[str, float]:
     jobs = draw_jobs(seed)
     with open_lab(CLUSTER, "hocket") as lab:
         assert lab.fabric
@@ -66,7 +66,8 @@ def run(seed: int) -> dict[str, float]:
         agents = [agent.process for agent in lab.agents if agent.process]
         for agent in agents:
             agent.cpu_percent()
-        trial.run(timing=True, until=at_least(LOOPS_TO_LEARN - LOOPS_TO_RECOGNISE))
+        loops = min(most_loops, LOOPS_TO_LEARN - LOOPS_TO_RECOGNISE)
+        trial.run(timing=True, until=at_least(loops))
         reported = reported_spines(one for job in jobs for one in trial.flows(job).outflows)
         paths = [reported.get(flow) == spine for flow, spine in counters.spines().items()]
         return {

@@ -20,6 +20,7 @@ from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, say, use_all_files
 from bench.scale.soak import soak
 from bench.scale.verdict import violations
+from bench.tiny import add_tiny
 from hocket.lab.teardown import claim_folder
 from hocket.site.create import local_replicas
 
@@ -74,7 +75,7 @@ async def measure(part: str, options: argparse.Namespace) -> Figures:
         site = make_site(folder, options.servers, local_replicas(options.replicas))
         replicas = Replicas(site, range(options.replicas), folder, warden)
         replicas.start()
-        rig = Rig(site, options.servers, folder, warden, options.seed)
+        rig = Rig(site, options.servers, folder, warden, options.seed, options.load)
         figures = await rig.fill()
         say(f"{part} begins with {figures}")
         figures |= await PARTS[part](rig, replicas)
@@ -92,7 +93,9 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=list(PARTS)[:-2])
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
+    parser.add_argument("--load", type=float, default=1.0, help="times the usual rates and queues")
     parser.add_argument("--keep", type=Path, help="a new folder, to keep the sites and logs in")
+    add_tiny(parser, servers=100, load=0.02, seed=0)
     options = parser.parse_args()
     use_all_files()
     gc.disable()  # a pause here would be counted against the scheduler

@@ -20,6 +20,7 @@ BYSTANDERS_PER_S = 100
 
 async def queue_up(rig: Rig, count: int) -> None:
     """The first of these take what is free, so that the cluster ends up more than 90% full."""
+    count = round(count * rig.load)
     while (missing := count - (await rig.view()).jobs["queued"]) > 0:
         await in_bulk(lambda _: rig.users.submit(*rig.traffic.job()), range(missing))
         await rig.until_quiet()

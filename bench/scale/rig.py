@@ -59,9 +59,12 @@ def percentile(values: Iterable[float], share: float) -> float:
 
 
 class Rig:
-    def __init__(self, site: Site, servers: int, folder: Path, warden: Warden, seed: int) -> None:
+    def __init__(
+        self, site: Site, servers: int, folder: Path, warden: Warden, seed: int, load: float = 1.0
+    ) -> None:
         self.site = site
         self.servers = servers
+        self.load = load  # times the usual rate of submissions, and length of the queue
         self.traffic = Traffic(seed)
         self.users = Users(site)
         self.witness = Witness(folder)
@@ -150,7 +153,7 @@ class Rig:
             self.paced(READS_PER_S, for_s, look),
             self.paced(OVERVIEWS_PER_S, for_s, lambda at_s: users.call(routes.CLUSTER)),
         )
-        calls = await self.paced(per_s, for_s, submit)
+        calls = await self.paced(self.load * per_s, for_s, submit)
         await looking
         return calls
 

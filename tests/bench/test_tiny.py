@@ -1,0 +1,48 @@
+"""Every benchmark runs to its end at its tiny setting. No figure is judged."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.installed import needs
+
+ROOT = Path(__file__).parents[2]
+SOURCES = {
+    **{path.stem: path for path in ROOT.glob("bench/*.py") if "__main__" in path.read_text()},
+    **{path.parent.name: path for path in ROOT.glob("bench/*/__main__.py")},
+}
+SLOW = {"ecmp", "failures", "faults", "hangs", "lab", "scale", "store", "stream", "torch"}
+IN_NAMESPACES = {"ecmp", "fabric", "failures", "faults", "hangs", "lab", "stream", "torch"}
+PACKAGES = {"torch": ["torch"], "gpu": ["torch", "torchvision"]}
+
+
+def case(name: str) -> object:
+    slow = [pytest.mark.slow, pytest.mark.timeout(1200)] if name in SLOW else []
+    return pytest.param(name, marks=[needs(*PACKAGES.get(name, ())), *slow])
+
+
+def test_the_readme_lists_every_benchmark() -> None:
+    listed = re.findall(r"^\| `(\w+)` \|", (ROOT / "bench/README.md").read_text(), re.M)
+    assert sorted(listed) == sorted(SOURCES)
+
+
+def test_every_benchmark_has_a_tiny_setting() -> None:
+    """Also those that cannot run here, or that `make test` leaves out."""
+    has_one = re.compile(r"add_tiny\(|--tiny|from bench\.runs import [^\n]*\bparser\b")
+    assert [name for name, path in SOURCES.items() if not has_one.search(path.read_text())] == []
+
+
+@pytest.mark.parametrize("name", [case(name) for name in sorted(SOURCES)])
+def test_a_tiny_run_ends_with_its_figures(name: str, request: pytest.FixtureRequest) -> None:
+    if name in IN_NAMESPACES:
+        request.getfixturevalue("nftables" if name == "ecmp" else "namespaces")
+    command = [sys.executable, "-m", f"bench.{name}", "--tiny"]
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    figures = json.loads(done.stdout.splitlines()[-1])
+    assert isinstance(figures, dict)
+    assert figures
