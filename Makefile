@@ -68,8 +68,9 @@ format: setup
 	$(BIN)/ruff format
 	$(BIN)/ruff check --fix
 
+# Every Python gets the same versions, so that mypy sees the same types on each.
 lock:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet uv
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \
-		--extra dev --output-file requirements.lock pyproject.toml
+		--fork-strategy fewest --extra dev --output-file requirements.lock pyproject.toml

@@ -1,4 +1,4 @@
-from hocket.cli.main import main
+from hocket.entry_points import hocket
 
 if __name__ == "__main__":
-    main()
+    hocket()

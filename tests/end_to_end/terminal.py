@@ -21,6 +21,8 @@ class Terminal:
     def __init__(self, folder: Path, prefix: Sequence[str] = ()) -> None:
         self.site = folder / "site"
         self._records = folder / "records"
+        self.folder = folder
+        self.prefix = prefix
         self._command = [*prefix, HOCKET]
         self._place: dict[str, Any] = {
             "cwd": folder,

@@ -62,6 +62,9 @@ def _run(
             yield Finding(finding.level, finding.what, finding.check or name)
     except (HocketError, OSError) as error:
         yield Finding(failure, str(error), name)
+    except ModuleNotFoundError as error:
+        what = f"not checked, since this install has no {error.name}; the `all` extra has it"
+        yield Finding("warning", what, name)
 
 
 def _etcd() -> Iterator[Finding]:

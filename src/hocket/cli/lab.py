@@ -47,6 +47,7 @@ def up(
     """
     from hocket.lab.lab import Lab, lab_cluster
     from hocket.lab.power import enable_fencing
+    from hocket.scheduler.store.programs import find_or_fetch_programs
     from hocket.site.cluster_file import load_cluster
 
     link_gbps = link_mbps / 1000
@@ -55,6 +56,7 @@ def up(
         if cluster is None
         else load_cluster(cluster)
     )
+    find_or_fetch_programs(note)
     let_go = _fork() if detach else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     note(f"Starting a lab of {shape.servers} servers in {shape.racks} racks...")
@@ -88,7 +90,12 @@ def demo(
     from hocket.lab.demo import run_demo
     from hocket.lab.picture import draw
     from hocket.lab.trial import Slowdown
+    from hocket.planner.warm import warm_up
+    from hocket.scheduler.store.programs import find_or_fetch_programs
 
+    find_or_fetch_programs(note)
+    note("Loading the planner. The first time, compiling it takes about a minute.")
+    warm_up()  # once, and not in every replica at the same time
     free, timed, neighbours = run_demo(seconds, loopback, note)
     rows = []
     for job in sorted(free):

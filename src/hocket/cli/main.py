@@ -4,9 +4,11 @@ import sys
 from collections.abc import Sequence
 from importlib import import_module
 from keyword import iskeyword
+from typing import Annotated
 
 import typer
 
+from hocket import __version__
 from hocket.model.errors import HocketError
 
 # By help panel, then by module: the functions, or the Typer groups, that are commands.
@@ -53,7 +55,17 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
 ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours
 
 
-def hocket() -> None:
+def _print_version(asked: bool) -> None:
+    if asked:
+        typer.echo(f"hocket {__version__}")
+        raise typer.Exit
+
+
+def hocket(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
     """Place training jobs, and time their bursts so that they take turns on the network."""
 
 

@@ -3,11 +3,11 @@
 import re
 from collections import defaultdict
 from collections.abc import Collection
-from importlib.metadata import version
 from typing import Any
 
 from msgspec import json
 
+from hocket import __version__
 from hocket.model import api
 from hocket.model.routes import HTTP_STATUS, Route
 
@@ -23,7 +23,7 @@ def document(routes: Collection[Route[Any, Any]]) -> Schema:
         paths[route.path][route.method.lower()] = _operation(route, reference_of, schemas)
     return {
         "openapi": "3.1.0",
-        "info": {"title": "Hocket", "version": version("hocket"), "description": api.__doc__},
+        "info": {"title": "Hocket", "version": __version__, "description": api.__doc__},
         "paths": paths,
         "security": [{"certificate": []}, {"token": []}],
         "components": {

@@ -8,13 +8,14 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
 
 from hocket.model.errors import HocketError
 
-OWN_FOLDER = Path(sys.prefix) / "libexec" / "hocket"
 HOW_TO_INSTALL = (
     "install etcd 3.4.21 or later, but not 3.5.0 to 3.5.4, so that etcd and etcdctl (from 3.6, "
     "etcdutl too) are in one folder on the PATH; on Debian 12 or Ubuntu 24.04, "
@@ -45,7 +46,7 @@ def is_safe(version: tuple[int, ...]) -> bool:
 @functools.cache
 def find_programs() -> Programs:
     problems = []
-    for folder in (*os.get_exec_path(), str(OWN_FOLDER)):
+    for folder in (*os.get_exec_path(), *map(str, _own_folders())):
         if etcd := shutil.which("etcd", path=folder):
             programs = Programs(Path(etcd).absolute(), _version(etcd))
             if not is_safe(programs.version):
@@ -57,13 +58,33 @@ def find_programs() -> Programs:
     raise HocketError("; ".join([*(problems or ["there is no etcd"]), HOW_TO_INSTALL]))
 
 
+def _own_folders() -> list[Path]:
+    """Where a fetched etcd goes: beside Hocket if that may be written, or else under the home."""
+    folders = [Path(sys.prefix, "libexec", "hocket")]
+    with suppress(RuntimeError):  # an account need not have a home
+        folders.append(Path.home() / ".local" / "libexec" / "hocket")
+    return folders
+
+
 def _version(etcd: str) -> tuple[int, ...]:
     printed = subprocess.run([etcd, "--version"], capture_output=True, env=ENVIRONMENT).stdout
     found = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", printed)
     return tuple(map(int, found.groups())) if found else ()
 
 
-def fetch_programs() -> None:
+def find_or_fetch_programs(tell: Callable[[str], None]) -> Programs:
+    with suppress(HocketError):
+        return find_programs()
+    folder = _own_folders()[0 if os.access(sys.prefix, os.W_OK) else -1]
+    tell(f"Fetching your distribution's etcd into {folder}.")
+    try:
+        _fetch_programs(folder)
+    except (OSError, subprocess.CalledProcessError):
+        tell("Could not fetch etcd with apt-get.")
+    return find_programs()
+
+
+def _fetch_programs(folder: Path) -> None:
     """Unpack the distribution's packages, with package lists of our own, which need no root."""
     with tempfile.TemporaryDirectory() as scratch:
         (Path(scratch) / "partial").mkdir()
@@ -73,21 +94,14 @@ def fetch_programs() -> None:
         run([*apt, "download", "etcd-server", "etcd-client"])
         for package in Path(scratch).glob("*.deb"):
             run(["dpkg", "--extract", package, "unpacked"])
-        OWN_FOLDER.mkdir(parents=True, exist_ok=True)
+        folder.mkdir(parents=True, exist_ok=True)
         for program in Path(scratch).glob("unpacked/usr/bin/etcd*"):
-            shutil.copy(program, OWN_FOLDER)
+            shutil.copy(program, folder)
 
 
 def main() -> None:
     try:
-        find_programs()
-    except HocketError:
-        try:
-            fetch_programs()
-        except (OSError, subprocess.CalledProcessError):
-            print("Could not fetch etcd with apt-get.", file=sys.stderr)
-    try:
-        print(f"Using {find_programs().etcd}")
+        print(f"Using {find_or_fetch_programs(print).etcd}")
     except HocketError as error:
         print(f"The simulator works, but a cluster cannot run yet: {error}", file=sys.stderr)
 

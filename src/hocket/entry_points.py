@@ -1,0 +1,42 @@
+"""The programs that an install puts on the PATH. This module needs only the standard library.
+
+Hocket's dependencies come in extras, so a command may lack one. It then says which extra has it.
+"""
+
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+# Every other command needs only `cli`.
+COMMANDS_BY_EXTRA = {
+    "agent": {"agent"},
+    "scheduler": {"scheduler", "store", "init", "issue", "revoke"},
+    "all": {"demo", "up", "down", "import", "workload", "simulate", "compare", "score"},
+}
+
+
+def hocket() -> None:
+    needs = (extra for extra, names in COMMANDS_BY_EXTRA.items() if names & set(sys.argv[1:2]))
+    with _needing(next(needs, "cli")):
+        from hocket.cli.main import main
+
+        main()
+
+
+def emulate() -> None:
+    with _needing("cli"):
+        from hocket.lab.emulated.job import main
+
+        main()
+
+
+@contextmanager
+def _needing(extra: str) -> Iterator[None]:
+    try:
+        yield
+    except ModuleNotFoundError as error:
+        package = (error.name or "hocket").partition(".")[0]
+        if package == "hocket":
+            raise
+        advice = f"pip install 'hocket[{extra}]'"
+        sys.exit(f"hocket: this needs the `{extra}` extra, and {package} is missing: {advice}")
