@@ -26,8 +26,9 @@ server connected: by then such an agent has corrected itself, or is silent.
 
 Four times the longest pause, and 40 s at least. The 40 s is what the target of 90 s leaves, after 10 s
 to confirm, 10 s of grace and a real job's start-up. The four is a judgement, and was not fitted to any
-record of real pauses. The longest pause is kept in the gate's file. Kept in the agent, it would be lost
-in a restart, after which the job's next evaluation would pass for a hang.
+record of real pauses. The longest pause is kept in the launch table. Kept in the agent, it would be lost
+in a restart, after which the job's next evaluation would pass for a hang. The time since the last loop
+is kept there too. At first it was not, and an agent that kept restarting made 20 s into 200.
 
 No rule can tell a job's *first* long pause from a hang. So a restart must be asked for, and
 `--hung-after` lets the user say how long is too long.

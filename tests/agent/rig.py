@@ -169,12 +169,13 @@ class AgentProcess:
         self.runtime = data.with_name("run")
         self.cgroups = has_cgroups()
         self.prefix: list[str] = []
+        self.program = "from hocket.cli.main import main; main()"
         self.marks = agent_marks(data)
         self.process: subprocess.Popen[bytes] | None = None
 
     @property
     def command(self) -> list[str]:
-        hocket = [*self.prefix, sys.executable, "-c", "from hocket.cli.main import main; main()"]
+        hocket = [*self.prefix, sys.executable, "-c", self.program]
         options = [f"--site={self.site.folder}", f"--server={self.server}", f"--data={self.data}"]
         options += [f"--runtime={self.runtime}", *["--no-cgroups"] * (not self.cgroups)]
         return [*hocket, "agent", *options]

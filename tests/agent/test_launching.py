@@ -81,3 +81,23 @@ def test_the_inventory_has_what_began_and_not_what_was_only_recorded(
     shutil.rmtree(agent.runtime)
     agent.start(scheduler)
     assert scheduler.status.launch_table not in (table, "")
+
+
+def test_a_disk_that_is_emptied_during_a_launch_costs_no_job(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    emptying_agent = f"""
+import shutil
+from hocket.agent import runner
+from hocket.cli.main import main
+def spawn_keeper(*arguments, spawn=runner.spawn_keeper):
+    shutil.rmtree({str(unstarted.data / "work")!r})
+    return spawn(*arguments)
+runner.spawn_keeper = spawn_keeper
+main()
+"""
+    unstarted.program = emptying_agent
+    unstarted.start(scheduler)
+    scheduler.desire(launch("1", "pwd"))
+    assert scheduler.exit_of("1").code == 0
+    assert scheduler.log("1") == f"{unstarted.data}/work/1.1\n"

@@ -59,25 +59,22 @@ def test_the_oldest_logs_are_pruned_unless_in_use(
     assert [folder.exists() for folder in folders] == [True, True, False, False, True]
 
 
-def test_only_new_sound_loops_of_the_newest_plan_are_reported(tmp_path: Path) -> None:
+def test_only_new_sound_loops_of_the_newest_plan_are_reported() -> None:
     loop = Loop(
         0, 2, 5000, compute_ms=9e3, hold_ms=1, burst_ms=40, drift_ms=0, skips=1, sent_bytes=8
     )
-    with (tmp_path / "channel").open("w+b", buffering=0) as channel:
-        memory = bytearray(CHANNEL_BYTES)
-        for each in (
-            loop,
-            loop._replace(number=255, version=1),
-            loop._replace(number=257, compute_ms=50),
-            loop._replace(number=258, compute_ms=60, burst_ms=30),
-            loop._replace(number=259, burst_ms=math.nan),
-        ):
-            write_loop(ring_of(memory), each)
-        channel.write(memory)
-        reader = LoopReader(channel.fileno())
-        report = summarise(RankId("1", 1), reader.new_loops()).report
-        assert (report.loops, report.compute_ms, report.compute_sd_ms) == (2, 55, 5)
-        assert (report.burst_ms, report.fastest_burst_ms, report.skips) == (35, 30, 2)
-        assert reader.new_loops() == []
-        channel.truncate(100)
-        assert reader.new_loops() == []
+    memory = bytearray(CHANNEL_BYTES)
+    for each in (
+        loop,
+        loop._replace(number=255, version=1),
+        loop._replace(number=257, compute_ms=50),
+        loop._replace(number=258, compute_ms=60, burst_ms=30),
+        loop._replace(number=259, burst_ms=math.nan),
+    ):
+        write_loop(ring_of(memory), each)
+    reader = LoopReader()
+    report = summarise(RankId("1", 1), reader.new_loops(bytes(memory))).report
+    assert (report.loops, report.compute_ms, report.compute_sd_ms) == (2, 55, 5)
+    assert (report.burst_ms, report.fastest_burst_ms, report.skips) == (35, 30, 2)
+    assert reader.new_loops(bytes(memory)) == []
+    assert reader.new_loops(bytes(memory[:100])) == []

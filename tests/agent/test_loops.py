@@ -8,14 +8,16 @@ from hocket.gate.channel import CHANNEL_BYTES, Loop, ring_of, write_loop
 def test_a_server_reports_each_loop_once_as_its_slowest_process_made_it() -> None:
     with os.fdopen(os.memfd_create("channel")) as file:
         os.ftruncate(file.fileno(), CHANNEL_BYTES)
-        channel, reader = mmap.mmap(file.fileno(), CHANNEL_BYTES), LoopReader(file.fileno())
+        channel, reader = mmap.mmap(file.fileno(), CHANNEL_BYTES), LoopReader()
 
         def tell(local_rank: int, number: int, compute_ms: float) -> None:
             loop = Loop(number, 1, 0, compute_ms, 0, 400 - compute_ms, 0, 0, 7 * (local_rank == 0))
             write_loop(ring_of(channel, local_rank), loop)
 
         def read() -> list[tuple[float, ...]]:
-            return [(it.number, it.compute_ms, it.sent_bytes) for it in reader.new_loops()]
+            return [
+                (it.number, it.compute_ms, it.sent_bytes) for it in reader.new_loops(channel[:])
+            ]
 
         tell(0, 1, 200)
         tell(3, 1, 300)

@@ -2,10 +2,12 @@
 
 import os
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
 from hocket.agent.events import RankId, RankStalled
+from hocket.agent.launch_table import Entry, LaunchTable, StallNote, write_entry
 from hocket.agent.loops import Progress
 from hocket.agent.stalls import Stalls
 from hocket.gate.channel import CHANNEL_BYTES, Loop, ring_of, write_loop
@@ -13,25 +15,35 @@ from tests.agent.launches import launch
 
 
 class Server:
-    """One rank with a real channel, under an agent that looks every 2 s."""
+    """One rank with a real launch table, under an agent that looks every 2 s."""
 
-    def __init__(self, channel: int) -> None:
+    def __init__(self, table: LaunchTable) -> None:
         self.launch = launch()
         self.traffic: Progress | None = None
-        self._channel = channel
+        self._table, self._entry = table, Entry("1", 1, [0], 7, None)
+        self._memory = bytearray(CHANNEL_BYTES)
         self._loops = 0
         self._now_s = 0.0
         self.restart_agent()
 
     def restart_agent(self) -> None:
-        self._stalls = Stalls(lambda _: self._channel, lambda _: self.traffic)
+        write_entry(self._table.descriptor, self._entry)
+        self._stalls = Stalls(self, lambda _: self.traffic, self._now_s)
+
+    def gate_file(self, name: RankId) -> bytes:
+        return bytes(self._memory)
+
+    def stall_note(self, name: RankId) -> StallNote | None:
+        return self._table.stall_note(self._entry)
+
+    def keep_stall_note(self, name: RankId, note: StallNote) -> None:
+        self._table.keep_stall_note(self._entry, note)
 
     def loop(self, times: int = 20) -> list[float]:
-        memory = bytearray(os.pread(self._channel, CHANNEL_BYTES, 0))
         for _ in range(times):
             self._loops += 1
-            write_loop(ring_of(memory), Loop(self._loops, 1, 0.0, 90.0, 0.0, 10.0, 0.0, 0, 0.0))
-        os.pwrite(self._channel, memory, 0)
+            loop = Loop(self._loops, 1, 0.0, 90.0, 0.0, 10.0, 0.0, 0, 0.0)
+            write_loop(ring_of(self._memory), loop)
         return self.wait(2)
 
     def wait(self, seconds: int) -> list[float]:
@@ -48,11 +60,10 @@ class Server:
 
 
 @pytest.fixture
-def server() -> Iterator[Server]:
-    channel = os.memfd_create("channel")
-    os.ftruncate(channel, CHANNEL_BYTES)
-    yield Server(channel)
-    os.close(channel)
+def server(tmp_path: Path) -> Iterator[Server]:
+    table = LaunchTable(tmp_path / "table", "site")
+    yield Server(table)
+    os.close(table.descriptor)
 
 
 def test_a_steady_loop_stalls_after_40_s_and_may_go_on(server: Server) -> None:
@@ -75,7 +86,35 @@ def test_the_longest_pause_sets_the_limit_for_the_next_agent_too(server: Server)
     assert server.loop() + server.wait(28) + server.loop() == []
     server.restart_agent()
     assert server.wait(120) == []
-    assert server.wait(4) == [120]
+    assert server.wait(2) == [120]
+
+
+def test_a_new_agent_counts_on_from_where_the_last_one_was(server: Server) -> None:
+    assert server.loop() == []
+    for _ in range(4):
+        assert server.wait(10) == []
+        server.look_away(60)
+        server.restart_agent()
+    assert server.wait(2) == [40]
+    server.restart_agent()
+    assert server.wait(10) + server.loop() == [0]
+
+
+def test_a_new_agent_counts_on_for_a_job_with_no_gate(server: Server) -> None:
+    server.traffic = Progress(500, is_habit=True)
+    assert server.wait(32) == []
+    server.restart_agent()
+    server.traffic = None
+    assert server.wait(2) == []
+    server.traffic = Progress(0, is_habit=False)
+    assert server.wait(10) == [40]
+
+
+def test_a_new_agent_that_is_cut_off_gives_the_full_time_again(server: Server) -> None:
+    assert server.loop() + server.wait(38) == []
+    server.restart_agent()
+    server.look_away(60)
+    assert server.wait(40) == []
 
 
 def test_time_in_which_the_agent_was_away_does_not_count(server: Server) -> None:

@@ -106,6 +106,7 @@ class Agent:
         )
         self._health_check = health_check
         self._tasks = asyncio.TaskGroup()
+        self._ending = False
         self._stalls = stalls
         self._clock_error = ClockError()
         self._connection: Connection | None = None
@@ -121,7 +122,10 @@ class Agent:
         async with self._tasks:
             if self._health_check:
                 self._tasks.create_task(self._health_check.remind(self._handle))
-            await self._stay_connected()
+            try:
+                await self._stay_connected()
+            finally:
+                self._ending = True
 
     async def _stay_connected(self) -> NoReturn:
         replicas = itertools.cycle(self._replicas)
@@ -211,6 +215,8 @@ class Agent:
             connection.send(await self._runner.read_log(request))
 
     def _handle(self, event: Event) -> None:
+        if self._ending:  # nothing can be begun any more, and the next agent will find out
+            return
         for instruction in self.state.handle(event):
             match instruction:
                 case Audit():

@@ -19,8 +19,9 @@ from time import monotonic, time
 import msgspec
 
 from hocket.agent.events import Audit, RankId
-from hocket.agent.keeper import Orders
+from hocket.agent.keeper import Orders, owner_of
 from hocket.agent.keepers import format_record, parse_record
+from hocket.agent.workdir import make_work_folder
 from hocket.model.messages import Exit
 
 KEPT_LOGS = 2000
@@ -42,22 +43,17 @@ class Disk:
         return self.folder / "work" / _name(rank)
 
     def create(self) -> None:
-        """A job's account can reach its own working folder, and nothing else."""
         self.folder.mkdir(0o700, parents=True, exist_ok=True)
         for name in "held", "logs", "work":
             (self.folder / name).mkdir(0o700, exist_ok=True)
-        for passage in self.folder, self.folder / "work":
-            passage.chmod(passage.stat().st_mode | 0o011)
 
     def prepare(self, rank: RankId, orders: Orders) -> None:
         """Makes a rank's folders, and returns once its record is durable."""
         self.create()
         shutil.rmtree(self.log_folder(rank), ignore_errors=True)  # an earlier site's
         self.log_folder(rank).mkdir(0o700)
-        if (workdir := self.work_folder(rank)) == Path(orders["workdir"]):
-            workdir.mkdir(0o700, exist_ok=True)
-            if account := orders["account"]:
-                os.chown(workdir, account["uid"], account["gid"])
+        if orders["makes_workdir"]:
+            make_work_folder(Path(orders["workdir"]), owner_of(orders))
         record_file = Path(orders["record_file"])
         record_file.write_bytes(format_record(orders))
         _sync(record_file)
@@ -106,12 +102,14 @@ class AuditFile:
 
     def __init__(self, path: Path, server: int) -> None:
         self._server = server
-        self._file = RotatingFileHandler(path, maxBytes=AUDIT_BYTES, backupCount=1)
+        self.handler: logging.Handler = RotatingFileHandler(
+            path, maxBytes=AUDIT_BYTES, backupCount=1
+        )
 
     def append(self, audit: Audit) -> None:
         stamp = {"server": self._server, "at_s": time(), "monotonic_s": monotonic()}
         line = msgspec.json.encode(stamp | msgspec.structs.asdict(audit)).decode()
-        self._file.emit(logging.makeLogRecord({"msg": line}))
+        self.handler.emit(logging.makeLogRecord({"msg": line}))
 
 
 def _name(rank: RankId) -> str:

@@ -25,6 +25,7 @@ class Survivor(Struct, frozen=True):
     slots: tuple[int, ...]
     version: int = 0  # of the plan that its gates have
     exit: Exit | None = None
+    stalled_s: float = 0.0  # as the last agent reported it
 
 
 class Disconnected(Struct, frozen=True):

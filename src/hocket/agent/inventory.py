@@ -16,7 +16,7 @@ from hocket.agent.events import RankId
 from hocket.agent.keeper import entry_of
 from hocket.agent.keepers import KeeperHandle, end_processes, find_keepers
 from hocket.agent.launch_table import Entry, LaunchTable, write_entry
-from hocket.agent.marks import any_marked, kill_marked, remove_channels
+from hocket.agent.marks import any_marked, kill_marked
 from hocket.agent.orders import Host
 from hocket.model.messages import Exit
 
@@ -39,7 +39,7 @@ async def take_inventory(host: Host) -> dict[RankId, Found]:
     while not host.table.is_settled():  # noqa: ASYNC110 (nothing announces it)
         await asyncio.sleep(LOOK_AGAIN_S)
     ranks: dict[RankId, Found] = {}
-    for found in _testimonies(host):
+    for found in await asyncio.to_thread(_testimonies, host):
         known = ranks.setdefault(RankId(found.entry.job, found.entry.attempt), found)
         if known.entry.mark == found.entry.mark:
             known.exit = known.exit or found.exit
@@ -51,10 +51,9 @@ async def take_inventory(host: Host) -> dict[RankId, Found]:
     for entry in running:  # it may be older than the table
         write_entry(host.table.descriptor, entry)
     in_use = {entry.mark for entry in running}
-    remove_channels(host.marks, spared=in_use)
     for mark, cgroup in host.existing_cgroups():
         if mark not in in_use:
-            cgroup.remove()
+            await asyncio.to_thread(cgroup.remove)
     return ranks
 
 

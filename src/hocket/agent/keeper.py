@@ -36,6 +36,7 @@ from hocket.agent.launch_table import Entry, write_entry
 from hocket.agent.logs import copy_to_log
 from hocket.agent.marks import bear_mark, remove_channel
 from hocket.agent.shm import mount_privately
+from hocket.agent.workdir import enter_work_folder
 from hocket.site.kinship import adopt_orphans
 
 RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS = range(6)
@@ -62,6 +63,7 @@ class Orders(TypedDict):
     slots: list[int]
     command: list[str]
     workdir: str
+    makes_workdir: bool  # the job named none, so it gets one on the agent's disk
     has_launcher: bool  # then the command starts in `/`, and enters the working folder later
     cgroup: str | None
     private_shm: bool
@@ -86,6 +88,10 @@ class Outcome(TypedDict):
 
 def entry_of(orders: Orders, mark: int) -> Entry:
     return Entry(orders["job"], orders["attempt"], orders["slots"], mark, orders.get("cgroup"))
+
+
+def owner_of(orders: Orders) -> tuple[int, int] | None:
+    return (account["uid"], account["gid"]) if (account := orders["account"]) else None
 
 
 class Keeper:
@@ -217,13 +223,17 @@ def _become_job(orders: Orders, variables: dict[str, str], output: int, complain
         # In the keeper's session, the job could join the keeper's group. But any earlier, with a
         # file open as CHANNEL, a new agent would take this process for a keeper.
         os.setsid()
+        attempting = f"make {orders['workdir']!r}"
+        if orders["makes_workdir"]:
+            enter_work_folder(Path(orders["workdir"]), owner_of(orders))
         attempting = "become the job's account"
         if account := orders["account"]:
             os.setgroups(account["groups"])
             os.setgid(account["gid"])
             os.setuid(account["uid"])
         attempting = f"enter {orders['workdir']!r}"
-        os.chdir(orders["workdir"])
+        if not orders["makes_workdir"]:
+            os.chdir(orders["workdir"])
         if orders["has_launcher"]:
             os.chdir("/")
         attempting = f"run {command[0]!r}"

@@ -8,6 +8,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -156,18 +157,23 @@ def find_keepers(is_wanted: Callable[[int], bool]) -> Iterator[KeeperHandle]:
 
 
 def _keeper_mark(pid: int) -> int:
-    """0 for any other process, a keeper's fresh fork and another user's imitation included."""
+    """0 for any other process, a keeper's fresh fork and another user's imitation included.
+
+    The owner is checked first, because a process can keep readers of its command line waiting.
+    """
+    is_ours = b"\nUid:\t%d\t" % os.getuid() in Path(f"/proc/{pid}/status").read_bytes()
+    if not is_ours or os.getsid(pid) != pid:
+        return 0
     arguments = Path(f"/proc/{pid}/cmdline").read_bytes().decode("latin-1").split("\0")
     if arguments[1:-2] != _ARGUMENTS or not arguments[-2].isdecimal() or len(arguments[-2]) > 20:
         return 0
-    is_ours = b"\nUid:\t%d\t" % os.getuid() in Path(f"/proc/{pid}/status").read_bytes()
-    return int(arguments[-2]) if is_ours and os.getsid(pid) == pid else 0
+    return int(arguments[-2])
 
 
 async def end_processes(entry: Entry) -> None:
     """Of a rank that has no keeper. Returns once they are all gone, however long that takes."""
-    cgroup = Cgroup(entry.cgroup) if entry.cgroup else None
+    kill = Cgroup(entry.cgroup).destroy if entry.cgroup else partial(kill_marked, {entry.mark})
     pause_s = KILL_AGAIN_S
-    while not (cgroup.destroy() if cgroup else await asyncio.to_thread(kill_marked, {entry.mark})):
+    while not await asyncio.to_thread(kill):
         await asyncio.sleep(pause_s)
         pause_s = min(2 * pause_s, 2.0)

@@ -11,13 +11,17 @@ that the server last registered with. Standard library only, for the keeper.
 
 import fcntl
 import json
+import math
 import os
+import struct
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
 _CELL_BYTES = 4096  # a page, so that a kill cannot leave half of one. The first is the header.
+_NOTE = struct.Struct("2q3d")  # at the end of a cell: a mark, and the `StallNote` of that rank
+_TEXT_BYTES = _CELL_BYTES - _NOTE.size
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -29,6 +33,15 @@ class Entry(NamedTuple):
     slots: list[int]
     mark: int
     cgroup: str | None
+
+
+class StallNote(NamedTuple):
+    """What an agent has seen of a rank's progress, kept for the next agent."""
+
+    token: int  # changes whenever the rank gets on
+    quiet_s: float  # since it last did
+    longest_pause_s: float
+    stalled_s: float
 
 
 class _Header(NamedTuple):
@@ -87,6 +100,14 @@ class LaunchTable:
         if _read_cell(self.descriptor, _cell_of(entry)) == list(entry):
             self.reserve(entry)
 
+    def stall_note(self, entry: Entry) -> StallNote | None:
+        record = os.pread(self.descriptor, _NOTE.size, _note_at(entry))
+        mark, *fields = _NOTE.unpack(record.ljust(_NOTE.size, b"\0"))
+        return StallNote(*fields) if mark == entry.mark else None
+
+    def keep_stall_note(self, entry: Entry, note: StallNote) -> None:
+        os.pwrite(self.descriptor, _NOTE.pack(entry.mark, *note), _note_at(entry))
+
     def abandoned_entries(self) -> list[Entry]:
         tables = filter(_read_header, self._abandoned())
         return [entry for table in tables for entry in _read_entries(table)]
@@ -107,21 +128,26 @@ def _cell_of(entry: Entry) -> int:
     return 1 + min(entry.slots)
 
 
+def _note_at(entry: Entry) -> int:
+    return _cell_of(entry) * _CELL_BYTES + _TEXT_BYTES
+
+
 def _read_header(table: int) -> _Header | None:
     header = _Header(*fields) if (fields := _read_cell(table, 0)) else None
     return header if header and header.boot == _BOOT_ID.read_text() else None
 
 
 def _read_entries(table: int) -> list[Entry]:
-    cells = (_read_cell(table, cell) for cell in range(1, os.fstat(table).st_size // _CELL_BYTES))
+    count = math.ceil(os.fstat(table).st_size / _CELL_BYTES)
+    cells = (_read_cell(table, cell) for cell in range(1, count))
     return [Entry(*fields) for fields in cells if fields]
 
 
 def _read_cell(table: int, cell: int) -> Any:
-    return json.loads(os.pread(table, _CELL_BYTES, cell * _CELL_BYTES).rstrip(b"\0") or "null")
+    return json.loads(os.pread(table, _TEXT_BYTES, cell * _CELL_BYTES).rstrip(b"\0") or "null")
 
 
 def _write_cell(table: int, cell: int, fields: Entry | _Header | None) -> None:
     text = json.dumps(fields).encode()
-    assert len(text) <= _CELL_BYTES
-    os.pwrite(table, text.ljust(_CELL_BYTES, b"\0"), cell * _CELL_BYTES)
+    assert len(text) <= _TEXT_BYTES
+    os.pwrite(table, text.ljust(_TEXT_BYTES, b"\0"), cell * _CELL_BYTES)

@@ -1,13 +1,11 @@
 """The agent's end of a gate channel: plans go in, and measured loops come out.
 
-The job can write anything there, or cut the file short, so it is read with care and not mapped.
+These work on a copy of the file. The job can write anything there, or cut it short.
 """
 
-import os
 import struct
 import zlib
-from collections.abc import Hashable, Sequence
-from contextlib import suppress
+from collections.abc import Sequence
 from statistics import fmean
 from typing import NamedTuple
 
@@ -15,17 +13,13 @@ from msgspec.structs import astuple
 
 from hocket.agent.events import RankId
 from hocket.gate.channel import (
-    CHANNEL_BYTES,
     LOOP_BYTES,
     RING_BYTES,
     RING_OFFSET,
     RINGS,
-    TIMING_BYTES,
     Loop,
     Timing,
-    pack_timing,
     unpack_loop,
-    unpack_timing,
 )
 from hocket.model.job import Report
 from hocket.model.messages import MAX_LOOPS, Launch, Measurement
@@ -35,11 +29,10 @@ LOOPS_TO_A_HABIT = 10
 _LARGEST = 1e15
 _MOST_BEHIND = 2  # loops; a process further behind has stopped passing through its gate
 _EMPTY_RING = bytes(RING_BYTES)
-_LONGEST_PAUSE = struct.Struct("d")  # kept behind the gates' part, where the next agent finds it
 
 
 class Progress(NamedTuple):
-    token: Hashable  # changes whenever the rank gets on
+    token: int  # changes whenever the rank gets on
     is_habit: bool  # it has looped often enough to be expected to go on
 
 
@@ -49,48 +42,25 @@ def timing_of(launch: Launch) -> Timing:
     return Timing(launch.version)
 
 
-def write_timing(channel: int, timing: Timing) -> None:
-    with suppress(OSError):  # only a job that has destroyed its channel can cause one
-        os.pwrite(channel, pack_timing(timing), 0)
-
-
-def read_version(channel: int) -> int:
-    timing = unpack_timing(os.pread(channel, TIMING_BYTES, 0))
-    return timing.version if timing else 0
-
-
-def gate_progress(channel: int) -> Progress | None:
+def gate_progress(channel: bytes) -> Progress | None:
     """None until a gate has told of a loop, or if the job has damaged the file."""
-    rings = os.pread(channel, RINGS * RING_BYTES, RING_OFFSET)
+    rings = channel[RING_OFFSET : RING_OFFSET + RINGS * RING_BYTES]
     if len(rings) < RINGS * RING_BYTES or rings == bytes(len(rings)):
         return None
     numbers = memoryview(rings).cast("d")[:: LOOP_BYTES // struct.calcsize("d")]
     return Progress(zlib.crc32(rings), max(numbers) >= LOOPS_TO_A_HABIT)
 
 
-def read_longest_pause(channel: int) -> float:
-    record = os.pread(channel, _LONGEST_PAUSE.size, CHANNEL_BYTES)
-    (pause_s,) = _LONGEST_PAUSE.unpack(record.ljust(_LONGEST_PAUSE.size, b"\0"))
-    return float(pause_s) if 0 <= pause_s < _LARGEST else 0.0
-
-
-def write_longest_pause(channel: int, pause_s: float) -> None:
-    with suppress(OSError):
-        os.pwrite(channel, _LONGEST_PAUSE.pack(pause_s), CHANNEL_BYTES)
-
-
 class LoopReader:
     """A server's loops, each as its slowest process made it."""
 
-    def __init__(self, channel: int) -> None:
-        self._channel = channel
+    def __init__(self) -> None:
         self._seen: dict[int, bytes] = {}  # by ring, for those in use
         self._latest: dict[int, int] = {}  # by ring, the number of its latest loop
         self._incomplete: dict[int, Loop] = {}
 
-    def new_loops(self) -> list[Loop]:
+    def new_loops(self, channel: bytes) -> list[Loop]:
         """Oldest first. A loop waits until every process that keeps up has told of it."""
-        channel = os.pread(self._channel, CHANNEL_BYTES, 0)
         for ring in range(RINGS):
             start = RING_OFFSET + ring * RING_BYTES
             for loop in self._read_ring(ring, channel[start : start + RING_BYTES]):

@@ -10,7 +10,7 @@ that share a machine never take each other's processes; the lower bits name the 
 import os
 import resource
 import signal
-from collections.abc import Container
+from collections.abc import Callable, Container
 from contextlib import suppress
 from pathlib import Path
 
@@ -55,9 +55,9 @@ def remove_channel(mark: int) -> None:
         channel_path(mark).unlink()
 
 
-def remove_channels(marks: range, spared: Container[int] = ()) -> None:
+def remove_channels(marks: range, is_spared: Callable[[int], bool] = lambda _: False) -> None:
     for path in SHARED_MEMORY.glob(name_glob(marks)):
-        if (mark := mark_in(path.name)) not in spared:
+        if not is_spared(mark := mark_in(path.name)):
             remove_channel(mark)
 
 

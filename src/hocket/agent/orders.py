@@ -66,6 +66,7 @@ class Host:
             slots=list(launch.slots),
             command=command,
             workdir=workdir,
+            makes_workdir=not spec.workdir,
             has_launcher=bool(self.launcher),
             cgroup=self.cgroup_of(rank, mark),
             private_shm=self.private_shm,

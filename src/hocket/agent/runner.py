@@ -1,7 +1,7 @@
 """The runner of real processes: one task for each rank, from its start until it is forgotten.
 
-Whatever may block (the disk, the account database, a scan of /proc) runs in a thread, so that a
-slow disk delays its own job and never the agent's connection.
+Whatever may block runs in a thread: the disk, the account database, cgroups, a scan of /proc, and
+any file that a job can reach. So it delays that job, and never the agent's connection.
 """
 
 import asyncio
@@ -9,12 +9,14 @@ import logging
 import os
 import secrets
 import signal
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 from hocket.agent.cgroups import Cgroup
+from hocket.agent.channels import Channel
 from hocket.agent.events import (
     ApplyPlan,
     Event,
@@ -32,10 +34,10 @@ from hocket.agent.events import (
 from hocket.agent.inventory import take_inventory, unaccounted_for
 from hocket.agent.keeper import SAVE, STOP
 from hocket.agent.keepers import KeeperHandle, end_processes, make_exit, spawn_keeper
-from hocket.agent.launch_table import Entry
+from hocket.agent.launch_table import Entry, StallNote
 from hocket.agent.logs import read_log
-from hocket.agent.loops import LoopReader, read_version, summarise, timing_of, write_timing
-from hocket.agent.marks import remove_channel
+from hocket.agent.loops import LoopReader, summarise, timing_of
+from hocket.agent.marks import remove_channel, remove_channels
 from hocket.agent.orders import Host
 from hocket.agent.readiness import Readiness
 from hocket.agent.routes import Routes
@@ -52,6 +54,7 @@ from hocket.model.messages import (
 PRUNE_EVERY_S = 300.0
 PUT_OFF_S = 2.0
 ACCOUNT_AGAIN_S = 1.0
+LOG_READERS = 4  # threads, apart from those that starts need
 
 KEEPER_DIED = Exit("lost", detail="its keeper process died")
 
@@ -63,12 +66,23 @@ class _Rank:
     name: RankId
     entry: Entry
     keeper: KeeperHandle | None = None
-    loops: LoopReader | None = None
+    channel: Channel | None = None  # whenever it has a keeper
+    loops: LoopReader = field(default_factory=LoopReader)
+    ended: bool = False
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class ProcessRunner:
-    def __init__(self, host: Host, routes: Routes, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self,
+        host: Host,
+        routes: Routes,
+        audited: Callable[[], Awaitable[None]],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        """`audited` waits until the audit file has all that was accepted so far."""
+        self._audited = audited
+        self._log_readers = ThreadPoolExecutor(LOG_READERS)
         self._host = host
         self.has_cgroups = host.cgroups is not None
         self._routes = routes
@@ -84,13 +98,19 @@ class ProcessRunner:
         adopted = {found.entry.mark for found in inventory.values()}
         if not await self._account(adopted):
             self._tasks.create_task(self._account_until_done(adopted))
-        survivors = []
         for name, found in inventory.items():
-            version = read_version(found.keeper.channel) if found.keeper else 0
-            survivors.append(Survivor(name, tuple(found.entry.slots), version, found.exit))
-            self._ranks[name] = rank = _Rank(name, found.entry, found.keeper)
+            channel = Channel(found.keeper.channel) if found.keeper else None
+            self._ranks[name] = _Rank(
+                name, found.entry, found.keeper, channel, ended=bool(found.exit)
+            )
+        survivors = await asyncio.gather(
+            *(self._survivor(name, found.exit) for name, found in inventory.items())
+        )
+        for name, found in inventory.items():
+            rank = self._ranks[name]
             self._tasks.create_task(self._retire(rank) if found.exit else self._watch(rank))
             log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
+        self._tasks.create_task(asyncio.to_thread(remove_channels, self._host.marks, self._is_live))
         self._tasks.create_task(self._prune_logs())
         self._tasks.create_task(self._readiness.run())
         return survivors
@@ -101,22 +121,22 @@ class ProcessRunner:
                 self._tasks.create_task(self._start(self._rank_of(launch), launch))
             case ApplyPlan(launch):
                 rank = self._ranks[RankId(launch.job, launch.attempt)]
-                self._apply_plan(rank, launch)
+                if rank.channel and not rank.ended:
+                    self._routes.follow(launch)
+                    self._tasks.create_task(self._give_plan(rank.channel, launch))
                 log.info("Gave %s version %d of its plan.", rank.name, launch.version)
             case StopRank(name, why, save):
                 log.info("Stopping %s, because %s.", name, why)
-                if keeper := self._ranks[name].keeper:  # else it is being killed already
-                    keeper.send(SAVE if save else STOP)
-                    keeper.send(signal.SIGCONT)
+                self._tasks.create_task(self._stop(self._ranks[name], save))
             case ForgetRank(name) if name in self._ranks:
                 self._host.table.forget(self._ranks[name].entry)
                 self._ranks.pop(name).forgotten.set()
 
-    def make_cgroup(self, launch: Launch) -> Cgroup | None:
+    async def make_cgroup(self, launch: Launch) -> Cgroup | None:
         """That in which the rank will run once it is started."""
         if not (folder := self._rank_of(launch).entry.cgroup):
             return None
-        Cgroup(folder).create()
+        await asyncio.to_thread(Cgroup(folder).create)
         return Cgroup(folder)
 
     def pids(self, name: RankId) -> set[int]:
@@ -126,20 +146,42 @@ class ProcessRunner:
             return Cgroup(rank.entry.cgroup).pids()
         return rank.keeper.descendants() if rank and rank.keeper else set()
 
-    def channel_of(self, name: RankId) -> int | None:
+    def gate_file(self, name: RankId) -> bytes | None:
         rank = self._ranks.get(name)
-        return rank.keeper.channel if rank and rank.keeper else None
+        return rank.channel.contents() if rank and rank.channel else None
+
+    def stall_note(self, name: RankId) -> StallNote | None:
+        rank = self._ranks.get(name)
+        return self._host.table.stall_note(rank.entry) if rank else None
+
+    def keep_stall_note(self, name: RankId, note: StallNote) -> None:
+        if not (rank := self._ranks[name]).ended:  # else its slots may be another's
+            self._host.table.keep_stall_note(rank.entry, note)
 
     def measure(self, name: RankId) -> Measurement | None:
-        rank = self._ranks.get(name)
-        loops = rank.loops.new_loops() if rank and rank.loops else []
+        contents = self.gate_file(name)
+        loops = self._ranks[name].loops.new_loops(contents) if contents else []
         return summarise(name, loops) if loops else None
 
     async def read_log(self, request: ReadLog) -> LogChunk:
         folder = self._host.disk.log_folder(RankId(request.job, request.attempt))
         limit_bytes = max(0, min(request.limit_bytes, MAX_LOG_CHUNK_BYTES))
-        chunk = await asyncio.to_thread(read_log, folder, request.offset, limit_bytes)
-        return LogChunk(request.request, *chunk, not await asyncio.to_thread(folder.exists))
+
+        def read() -> LogChunk:
+            chunk = read_log(folder, request.offset, limit_bytes)
+            return LogChunk(request.request, *chunk, not folder.exists())
+
+        return await asyncio.wrap_future(self._log_readers.submit(read))
+
+    async def _survivor(self, name: RankId, exit: Exit | None) -> Survivor:
+        rank, note = self._ranks[name], self.stall_note(name)
+        version = await rank.channel.version() if rank.channel else 0
+        return Survivor(
+            name, tuple(rank.entry.slots), version, exit, note.stalled_s if note else 0.0
+        )
+
+    def _is_live(self, mark: int) -> bool:
+        return any(rank.entry.mark == mark and not rank.ended for rank in [*self._ranks.values()])
 
     async def _account(self, adopted: set[int]) -> bool:
         what = await asyncio.to_thread(unaccounted_for, self._host, adopted)
@@ -168,15 +210,19 @@ class ProcessRunner:
             pass
         return mark
 
-    def _apply_plan(self, rank: _Rank, launch: Launch) -> None:
-        if rank.keeper is None:
-            return
-        write_timing(rank.keeper.channel, timing_of(launch))
-        self._routes.follow(launch)
-        rank.loops = rank.loops or LoopReader(rank.keeper.channel)
+    async def _give_plan(self, channel: Channel, launch: Launch) -> None:
+        await self._audited()
+        channel.give(timing_of(launch))
+
+    async def _stop(self, rank: _Rank, save: bool) -> None:
+        await self._audited()
+        if rank.keeper and not rank.ended:  # with no keeper, it is being killed already
+            rank.keeper.send(SAVE if save else STOP)
+            rank.keeper.send(signal.SIGCONT)
 
     async def _start(self, rank: _Rank, launch: Launch) -> None:
         log.info("Starting %s of user %s on slots %s.", rank.name, launch.user, list(launch.slots))
+        await self._audited()
         try:
             rank.keeper = await asyncio.to_thread(self._spawn, rank, launch)
         except OSError as error:
@@ -186,7 +232,8 @@ class ProcessRunner:
             await end_processes(rank.entry)
             await self._end(rank, make_exit("spawn_failed", str(error)))
             return
-        self._apply_plan(rank, launch)
+        rank.channel = Channel(rank.keeper.channel)
+        self._routes.follow(launch)
         await _readable(rank.keeper.bell)
         self._tell(RankStarted(rank.name))
         await self._watch(rank)
@@ -204,7 +251,7 @@ class ProcessRunner:
         log.error("Cannot start %s yet: %s.", rank.name, error)
         self._readiness.start_failed(error)
         if rank.entry.cgroup:
-            Cgroup(rank.entry.cgroup).remove()
+            await asyncio.to_thread(Cgroup(rank.entry.cgroup).remove)
         await asyncio.to_thread(self._host.disk.forget, rank.name, rank.entry.mark)
         await asyncio.sleep(PUT_OFF_S)
         del self._ranks[rank.name]
@@ -218,8 +265,9 @@ class ProcessRunner:
 
     async def _end(self, rank: _Rank, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", rank.name, exit.detail or "it ended well")
+        rank.ended = True
         self._routes.drop(rank.name)
-        remove_channel(rank.entry.mark)
+        await asyncio.to_thread(remove_channel, rank.entry.mark)
         self._readiness.update()  # before its slots are offered again
         self._tell(RankGone(rank.name, exit))
         await self._retire(rank)
@@ -229,7 +277,9 @@ class ProcessRunner:
         if keeper := rank.keeper:
             keeper.send(signal.SIGKILL)
             await _readable(keeper.process)
-            keeper.close()
+            await asyncio.to_thread(keeper.close)
+        if rank.channel:
+            rank.channel.close()
         await asyncio.to_thread(self._host.disk.forget, rank.name, rank.entry.mark)
 
     async def _prune_logs(self) -> NoReturn:

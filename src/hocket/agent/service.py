@@ -7,13 +7,14 @@ import logging
 import os
 import signal
 import ssl
+import time
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from hocket.agent.accounts import Accounts
 from hocket.agent.agent import Agent
+from hocket.agent.background import BackgroundHandler
 from hocket.agent.cgroups import Cgroup, own_cgroup
 from hocket.agent.disk import AuditFile, Disk
 from hocket.agent.health_check import HealthCheck
@@ -60,10 +61,11 @@ async def serve(settings: Settings) -> None:
     host = _host(settings, tls)
     host.disk.create()
     audit = AuditFile(settings.audit_file, settings.server)
+    audit.handler = audit_lines = BackgroundHandler([audit.handler])
     async with asyncio.TaskGroup() as tasks:
         routes = Routes(settings.route_hook)
         tasks.create_task(routes.run())
-        processes = ProcessRunner(host, routes, tasks)
+        processes = ProcessRunner(host, routes, audit_lines.written, tasks)
         network = Namespace(settings.enter_network)
         runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, tasks)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
@@ -77,19 +79,25 @@ async def serve(settings: Settings) -> None:
             host.table.id,
             network=runner,
             health_check=settings.health_check,
-            stalls=Stalls(processes.channel_of, runner.progress),
+            stalls=Stalls(processes, runner.progress, time.monotonic()),
         )
-        agent.state.note_begun(host.disk.logged_ranks())
+        agent.state.note_begun(await asyncio.to_thread(host.disk.logged_ranks))
         await agent.run()
 
 
 async def serve_until_signalled(settings: Settings) -> None:
+    root = logging.getLogger()
+    lines = BackgroundHandler(root.handlers)
+    root.handlers = [lines]
     serving = asyncio.create_task(serve(settings))
     for number in signal.SIGTERM, signal.SIGINT:
         asyncio.get_running_loop().add_signal_handler(number, serving.cancel)
-    with suppress(asyncio.CancelledError):
+    try:
         await serving
-    log.info("Ended on a signal. The jobs run on, and the next agent will adopt them.")
+    except asyncio.CancelledError:
+        log.info("Ended on a signal. The jobs run on, and the next agent will adopt them.")
+    finally:
+        await lines.written()
 
 
 def _host(settings: Settings, tls: ssl.SSLContext) -> Host:

@@ -3,13 +3,17 @@
 A stall is seen on the spot and reported, and is never inferred from reports that do not come. Time
 counts only while the agent is running and connected. So a rank that waits for a network that is
 down is not blamed, and has its full time again once the network is back.
+
+What has been seen is noted in the launch table, so the next agent counts on from there.
 """
 
 import logging
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Iterable
+from typing import Protocol
 
 from hocket.agent.events import RankId, RankStalled
-from hocket.agent.loops import Progress, gate_progress, read_longest_pause, write_longest_pause
+from hocket.agent.launch_table import StallNote
+from hocket.agent.loops import Progress, gate_progress
 from hocket.model.messages import PING_EVERY_S, Launch
 
 TIMES_LONGEST_PAUSE = 4
@@ -18,16 +22,33 @@ ABSENCE_S = 10.0  # between two looks; it takes less to move to another replica
 log = logging.getLogger(__name__)
 
 
+class Ranks(Protocol):
+    def gate_file(self, name: RankId) -> bytes | None:
+        """Its contents. None if the rank does not run, or the file cannot be read."""
+
+    def stall_note(self, name: RankId) -> StallNote | None: ...
+
+    def keep_stall_note(self, name: RankId, note: StallNote) -> None: ...
+
+
 class Watch:
     """Of one rank. It has no I/O and no clock."""
 
-    def __init__(self, least_s: float, longest_pause_s: float, now_s: float) -> None:
-        self.longest_pause_s = longest_pause_s  # 0 until the rank is known to loop
-        self.stalled_s = 0.0  # the time that it has outstayed; 0 while it gets on
+    def __init__(self, least_s: float, note: StallNote | None, since_s: float) -> None:
+        """`note` is an earlier agent's, and this one has run since `since_s`."""
+        self.longest_pause_s = note.longest_pause_s if note else 0.0  # 0 until it is known to loop
+        self.stalled_s = note.stalled_s if note else 0.0  # the time outstayed; 0 while it gets on
         self._least_s = least_s
-        self._token: Hashable = None
-        self._moved_s: float | None = None  # none until its first loop, so start-up is no pause
-        self._looked_s = now_s
+        self._token = note.token if note else None
+        self._moved_s = note and since_s - note.quiet_s  # none at first, so start-up is no pause
+        self._looked_s = since_s
+
+    def note(self, has_gate: bool) -> StallNote | None:
+        """The next agent counts traffic from 0."""
+        if self._token is None or self._moved_s is None:
+            return None
+        token, quiet_s = self._token if has_gate else 0, self._looked_s - self._moved_s
+        return StallNote(token, quiet_s, self.longest_pause_s, self.stalled_s)
 
     def look(self, progress: Progress | None, now_s: float) -> None:
         """With no `progress` nothing can be seen, which counts as an absence."""
@@ -49,13 +70,12 @@ class Watch:
 
 class Stalls:
     def __init__(
-        self,
-        channel_of: Callable[[RankId], int | None],
-        traffic_of: Callable[[RankId], Progress | None],
+        self, ranks: Ranks, traffic_of: Callable[[RankId], Progress | None], now_s: float
     ) -> None:
         """A rank's gate shows its progress. If it has none, its traffic may."""
-        self._channel_of = channel_of
+        self._ranks = ranks
         self._traffic_of = traffic_of
+        self._began_s = now_s
         self._watches: dict[RankId, Watch] = {}
 
     def look(self, launches: Iterable[Launch], now_s: float) -> list[RankStalled]:
@@ -63,15 +83,18 @@ class Stalls:
         watches, self._watches, news = self._watches, {}, []
         for launch in launches:
             name = RankId(launch.job, launch.attempt)
-            if (channel := self._channel_of(name)) is None:
-                continue
+            contents = self._ranks.gate_file(name)
+            by_gate = None if contents is None else gate_progress(contents)
+            progress = None if contents is None else by_gate or self._traffic_of(name)
+            if not (progress or name in watches or now_s > self._began_s + ABSENCE_S):
+                continue  # a new agent takes a moment to begin measuring
             watch = self._watches[name] = watches.get(name) or Watch(
-                launch.spec.hung_after_s, read_longest_pause(channel), now_s
+                launch.spec.hung_after_s, self._ranks.stall_note(name), self._began_s
             )
-            stalled_s, longest_pause_s = watch.stalled_s, watch.longest_pause_s
-            watch.look(gate_progress(channel) or self._traffic_of(name), now_s)
-            if watch.longest_pause_s != longest_pause_s:
-                write_longest_pause(channel, watch.longest_pause_s)
+            stalled_s = watch.stalled_s
+            watch.look(progress, now_s)
+            if progress and (note := watch.note(has_gate=bool(by_gate))):
+                self._ranks.keep_stall_note(name, note)
             if watch.stalled_s != stalled_s:
                 log.info("Saw that %s %s.", name, "has stalled" if watch.stalled_s else "goes on")
                 news.append(RankStalled(name, watch.stalled_s))

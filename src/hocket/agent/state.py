@@ -94,7 +94,9 @@ class AgentState:
     def adopt(self, survivors: Iterable[Survivor]) -> None:
         """Before the first event."""
         for found in survivors:
-            self._ranks[found.rank] = _Rank(found.slots, found.version, found.exit, planned=False)
+            self._ranks[found.rank] = _Rank(
+                found.slots, found.version, found.exit, planned=False, stalled_s=found.stalled_s
+            )
 
     def note_begun(self, names: Iterable[RankId]) -> None:
         """Those of released jobs are remembered, in case their backup is restored again."""

@@ -1,8 +1,11 @@
 import asyncio
+import socket
+from contextlib import ExitStack
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
-from hocket.agent.network.counters import PortCounters
+from hocket.agent.network import netlink
+from hocket.agent.network.counters import SOCKETS_A_TURN, PortCounters, TcpCounters
 from hocket.agent.network.meter import Meter
 from hocket.agent.network.packets import Ends
 from hocket.agent.network.paths import FIRST_PROBES, REPEATED_PROBES, Paths, is_news, outflows
@@ -59,7 +62,9 @@ def test_an_rdma_job_gets_a_loop_from_its_port_and_no_flows(tmp_path: Path) -> N
     counter.parent.mkdir(parents=True)
     counter.write_text("5000000000\n")
     job = launch(peers=(Peer(0, "here", 1), Peer(1, "there", 1)))
-    meter = Meter(job, {}, Mock(survey=lambda _: {}), PortCounters(tmp_path), None, None)
+    meter = Meter(
+        job, {}, Mock(survey=AsyncMock(return_value={})), PortCounters(tmp_path), None, None
+    )
 
     async def train() -> Report:
         measuring = asyncio.create_task(meter.run())
@@ -71,3 +76,19 @@ def test_an_rdma_job_gets_a_loop_from_its_port_and_no_flows(tmp_path: Path) -> N
 
     assert asyncio.run(asyncio.wait_for(train(), 120)).sent_bytes == 4_000_000
     assert meter.outflows is None
+
+
+def test_a_survey_of_many_sockets_lets_other_work_run() -> None:
+    async def is_interrupted(counters: TcpCounters) -> bool:
+        survey = asyncio.create_task(counters.survey({socket.inet_aton("127.0.0.1")}))
+        await asyncio.sleep(0)
+        was_done = survey.done()
+        assert len(await survey) >= 2 * SOCKETS_A_TURN
+        return not was_done
+
+    with ExitStack() as stack, socket.create_server(("127.0.0.1", 0), backlog=1024) as listener:
+        for _ in range(SOCKETS_A_TURN):
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+        kind = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
+        channels = (stack.enter_context(socket.socket(*kind)) for _ in range(2))
+        assert asyncio.run(is_interrupted(TcpCounters(*channels)))

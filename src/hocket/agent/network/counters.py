@@ -1,5 +1,6 @@
 """The kernel's counts of bytes sent: by each TCP connection, and by the server's RDMA ports."""
 
+import asyncio
 import socket
 import struct
 from collections.abc import Container
@@ -11,6 +12,8 @@ from hocket.agent.network import netlink
 from hocket.agent.network.packets import Ends
 
 RDMA_DEVICES = Path("/sys/class/infiniband")
+MOST_CONNECTIONS = 65_536  # that are measured
+SOCKETS_A_TURN = 200  # of the event loop
 
 _GET_TCP_SOCKETS = 18  # the older request, which lists IPv4 and IPv6 sockets in one pass
 _ESTABLISHED = 1 << 1
@@ -31,17 +34,21 @@ class Connection(NamedTuple):
 class TcpCounters:
     """Bytes count once they are acknowledged, so they show what the network let through."""
 
-    def __init__(self, sock_diag: socket.socket) -> None:
-        self._channel = sock_diag
+    def __init__(self, sock_diag: socket.socket, for_surveys: socket.socket) -> None:
+        self._channel, self._for_surveys = sock_diag, for_surveys
 
-    def survey(self, destinations: Container[bytes]) -> dict[Connection, int]:
-        """This walks the kernel's whole table of sockets, which takes half a millisecond."""
+    async def survey(self, destinations: Container[bytes]) -> dict[Connection, int]:
+        """This walks the kernel's whole table of sockets, which jobs can make very long."""
         everything = _request(socket.AF_INET, bytes(48))
-        sent = {}
-        for answer in netlink.ask(self._channel, _GET_TCP_SOCKETS, everything, netlink.DUMP):
+        answers = netlink.answers(self._for_surveys, _GET_TCP_SOCKETS, everything, netlink.DUMP)
+        sent: dict[Connection, int] = {}
+        for count, answer in enumerate(answers, 1):
             family, identity = answer[0], answer[_IDENTITY]
-            if (ends := _ends(family, identity)) and ends.destination in destinations:
+            ends = _ends(family, identity)
+            if ends and ends.destination in destinations and len(sent) < MOST_CONNECTIONS:
                 sent[Connection(ends, _request(family, identity))] = _bytes_acked(answer)
+            if count % SOCKETS_A_TURN == 0:
+                await asyncio.sleep(0)
         return sent
 
     def read(self, connection: Connection) -> int:

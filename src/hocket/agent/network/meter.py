@@ -50,7 +50,8 @@ class Meter:
         self._servers = {address: peer.server for address, peer in peers.items()}
         self._far = {address for address, peer in peers.items() if peer.rack != self._here.rack}
         self._tcp, self._ports, self._prober, self._conntrack = tcp, ports, prober, conntrack
-        self._tcp_before, self._rdma_before = tcp.survey(self._servers), ports.survey()
+        self._tcp_before: dict[Connection, int] = {}
+        self._rdma_before = ports.survey()
         self._paths = Paths()
         self._rhythm = Rhythm(time.monotonic())
         self._sampled: dict[Counter, int] = {}  # with their latest counts
@@ -58,6 +59,7 @@ class Meter:
         self._sent_bytes = 0
 
     async def run(self) -> None:
+        self._tcp_before = await self._tcp.survey(self._servers)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_looking())
             tasks.create_task(self._keep_sampling())
@@ -84,7 +86,7 @@ class Meter:
 
     async def _look(self) -> bool:
         """Whether the job has begun to send."""
-        tcp = _since(self._tcp_before, self._tcp.survey(self._servers))
+        tcp = _since(self._tcp_before, await self._tcp.survey(self._servers))
         rdma = _since(self._rdma_before, self._ports.survey())
         self._sent_bytes = max(sum(tcp.values()), sum(rdma.values()))
         if self._sent_bytes < LEAST_BYTES:

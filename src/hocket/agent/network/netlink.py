@@ -18,17 +18,21 @@ _MOST_BYTES = 32_768
 
 def ask(channel: socket.socket, kind: int, body: bytes, flags: int = 0) -> list[bytes]:
     """The bodies of the answers. The kernel has them ready by the time that they are read."""
+    return list(answers(channel, kind, body, flags))
+
+
+def answers(channel: socket.socket, kind: int, body: bytes, flags: int = 0) -> Iterator[bytes]:
+    """Like `ask`, for a long list. The channel can do nothing else until all have been read."""
     channel.send(_HEADER.pack(_HEADER.size + len(body), kind, _REQUEST | flags, 0, 0) + body)
-    answers: list[bytes] = []
     while True:
         for answer_kind, answer in receive(channel):
             if answer_kind == _ERROR and (code := -struct.unpack_from("=i", answer)[0]):
                 raise OSError(code, os.strerror(code))
             if answer_kind in (_ERROR, _DONE):
-                return answers
-            answers.append(answer)
+                return
+            yield answer
         if not flags:
-            return answers
+            return
 
 
 def receive(channel: socket.socket) -> Iterator[tuple[int, bytes]]:

@@ -143,9 +143,10 @@ class NetworkRunner:
                 ports = await steering.roce_ports()
             pairs = (f"{socket.inet_ntoa(address)}={port}" for address, port in ports.items())
             variables[ROCE_VARIABLE] = ",".join(pairs)
+            cgroup = await self._inner.make_cgroup(launch)
             async with self._changing_rules:
                 self._using_rules.add(name)
-                await self._rules.install(destinations, self._inner.make_cgroup(launch))
+                await self._rules.install(destinations, cgroup)
             log.info("Steering %s over its planned spines.", name)
         except OSError as error:
             why = str(error) or "it took too long"
@@ -196,8 +197,11 @@ class NetworkRunner:
             log.warning("Cannot find the spines of %s: %s.", name, error)
         conntrack = self._steering.conntrack if self._steering else None
         try:
-            with await self._namespace.open(*_SOCK_DIAG) as sock_diag:
-                counters = TcpCounters(sock_diag), PortCounters()
+            with (
+                await self._namespace.open(*_SOCK_DIAG) as sock_diag,
+                await self._namespace.open(*_SOCK_DIAG) as for_surveys,
+            ):
+                counters = TcpCounters(sock_diag, for_surveys), PortCounters()
                 meter = self._watched[name].meter = Meter(
                     launch, peers, *counters, prober, conntrack
                 )
