@@ -56,12 +56,16 @@ def import_(
         float, _option(_FABRIC, "Each server's speed.", 1, 1e6)
     ] = _USUAL.server_gbps,
     routing: Annotated[Routing, _option(_FABRIC, "How flows find a spine.")] = _USUAL.routing,
-    grid_share: Annotated[
-        float, _option(_JOBS, "Of recipes, those with pipeline stages.", 0, 1)
-    ] = _USUAL.grid_share,
-    all_to_all_share: Annotated[
-        float, _option(_JOBS, "Of recipes, those that send all-to-all.", 0, 1)
-    ] = _USUAL.all_to_all_share,
+    flows_per_pair: Annotated[
+        int, _option(_FABRIC, "Flows between two servers: rails times queue pairs.", 1, 64)
+    ] = _USUAL.flows_per_pair,
+    flows_seen: Annotated[
+        bool, _option(_FABRIC, "Whether hosts see where flows go. On RoCE they do not.")
+    ] = _USUAL.flows_seen,
+    unusual_share: Annotated[
+        float,
+        _option(_JOBS, "Of recipes, those with layouts that are no framework's default.", 0, 1),
+    ] = _USUAL.unusual_share,
     stoppable_share: Annotated[
         float, _option(_JOBS, "Of jobs, those that checkpoint when signalled.", 0, 1)
     ] = _USUAL.stoppable_share,
@@ -77,8 +81,6 @@ def import_(
     columns = dict(pair.partition("=")[::2] for pair in column or ())
     if unknown := set(columns).difference(CSV_COLUMNS):
         raise typer.BadParameter(f"{min(unknown)} is no field; there are {', '.join(CSV_COLUMNS)}")
-    if grid_share + all_to_all_share > 1:
-        raise typer.BadParameter("the shares of grids and all-to-alls add up to more than 1")
     assumed = Assumptions(
         from_day=from_day,
         days=days,
@@ -91,8 +93,9 @@ def import_(
         oversubscription=oversubscription,
         server_gbps=server_gbps,
         routing=routing,
-        grid_share=grid_share,
-        all_to_all_share=all_to_all_share,
+        flows_per_pair=flows_per_pair,
+        flows_seen=flows_seen,
+        unusual_share=unusual_share,
         stoppable_share=stoppable_share,
         seed=seed,
     )

@@ -6,8 +6,10 @@ from random import Random
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
+from hocket.model.job import Pattern
 from hocket.sim import habits
 from hocket.sim.habits import Traffic
+from hocket.sim.layouts import draw_layout
 from hocket.sim.presets import Preset
 from hocket.sim.workload import Change, Checkpoint, Declared, JobSpec, Overlap, Workload
 
@@ -15,6 +17,7 @@ HOUR_S = 3600
 DAY_S = 24 * HOUR_S
 SPREAD_IN_RECIPE = 0.02
 LONGEST_OVER_MEDIAN = 12
+LONG_H = (12, 72)
 LARGEST_IN_SWEEP = 64
 TENANTS = [f"team{number:02}" for number in range(30)]
 
@@ -28,6 +31,8 @@ def generate(preset: Preset, seed: int = 0) -> Workload:
         oversubscription=preset.oversubscription,
         routing=preset.routing,
         hash_known=preset.hash_known,
+        flows_per_pair=preset.flows_per_pair,
+        flows_seen=preset.flows_seen,
     )
     from_s, to_s = preset.warm_up_h * HOUR_S, (preset.warm_up_h + preset.measured_h) * HOUR_S
     random = Random(seed)
@@ -80,9 +85,10 @@ class _Users:
         servers = self._cluster.servers_for(accelerators)
         popular = self._chance(preset.recipe_share)
         traffic = habits.popular(random, self._models) if popular else self._fresh_traffic()
-        pattern, stages = habits.layout(traffic.pattern, servers, 4 if servers >= 16 else 2)
         iteration_ms = self._near(traffic.iteration_ms)
         meant_s = preset.median_h * HOUR_S * min(random.lognormvariate(0, 1), LONGEST_OVER_MEDIAN)
+        if preset.long_share and self._chance(preset.long_share):
+            meant_s = random.uniform(*LONG_H) * HOUR_S
         length_s = random.uniform(20, 600) if self._chance(preset.dying_share) else meant_s
         limit_s = math.ceil(meant_s * random.uniform(*preset.limit_factor) / HOUR_S) * HOUR_S
         job = JobSpec(
@@ -93,8 +99,6 @@ class _Users:
             iteration_ms=iteration_ms,
             comm_fraction=traffic.comm_fraction,
             gbps=traffic.gbps,
-            pattern=pattern,
-            stages=stages,
             jitter=round(random.uniform(*preset.jitter), 3),
             time_limit_s=None if self._chance(preset.no_limit_share) else limit_s,
             declared=self._declared(traffic),
@@ -102,13 +106,19 @@ class _Users:
             priority=int(self._chance(preset.urgent_share)),
             tenant=habits.popular(random, TENANTS),
         )
+        job = habits.shaped(job, traffic.shape, servers)
         if preset.overlap_share:
             job = _overlapped(job, preset.overlap_share)
         return self._restless(job) if preset.restless else job
 
     def _fresh_traffic(self) -> Traffic:
-        preset = self._preset
-        return Traffic.draw(self._random, preset.gbps, preset.grid_share, preset.all_to_all_share)
+        preset, random = self._preset, self._random
+        traffic = Traffic.draw(random, preset.gbps)
+        if preset.meshes:
+            return traffic._replace(shape=draw_layout(random, preset.unusual_share))
+        patterns: list[Pattern] = ["ring", "grid", "all_to_all"]
+        shares = [preset.grid_share, preset.all_to_all_share]
+        return traffic._replace(shape=random.choices(patterns, [1 - sum(shares), *shares])[0])
 
     def _declared(self, truth: Traffic) -> Declared | None:
         luck = self._random.random()

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Pattern
+from hocket.sim.layouts import Layout
 from hocket.sim.workload import JobSpec
 
 T = TypeVar("T")
@@ -29,19 +30,14 @@ class Traffic(NamedTuple):
     iteration_ms: float
     comm_fraction: float
     gbps: float
-    pattern: Pattern
+    shape: Pattern | Layout = "ring"
 
     @classmethod
-    def draw(
-        cls, random: Random, gbps: tuple[float, float], grid_share: float, all_to_all_share: float
-    ) -> "Traffic":
-        patterns: list[Pattern] = ["ring", "grid", "all_to_all"]
-        shares = [grid_share, all_to_all_share]
+    def draw(cls, random: Random, gbps: tuple[float, float]) -> "Traffic":
         return cls(
             iteration_ms=math.exp(random.uniform(*map(math.log, LOOP_MS))),
             comm_fraction=round(random.uniform(*COMM_FRACTION), 2),
             gbps=round(random.uniform(*gbps)),
-            pattern=random.choices(patterns, [1 - sum(shares), *shares])[0],
         )
 
 
@@ -50,14 +46,13 @@ def popular(random: Random, options: Sequence[T]) -> T:
     return random.choices(options, [1 / (rank + 1) for rank in range(len(options))])[0]
 
 
-def layout(pattern: Pattern, servers: int, most_stages: int) -> tuple[Pattern, int]:
-    """The pattern and stages on so many servers. A job too small or too odd for it is a ring."""
-    if servers < 4 or pattern == "ring":
-        return "ring", 1
-    if pattern == "all_to_all":
-        return pattern, 1
-    stages = math.gcd(most_stages, servers)
-    return ("grid", stages // 2 if stages == servers else stages) if stages > 1 else ("ring", 1)
+def shaped(job: JobSpec, shape: Pattern | Layout, servers: int) -> JobSpec:
+    """A job too small or too odd for its pattern stays a ring."""
+    if isinstance(shape, Layout):
+        return replace(job, mesh=shape.mesh(servers))
+    stages = math.gcd(4 if servers >= 16 else 2, servers) if shape == "grid" else 1
+    fits = servers >= 4 and (shape != "grid" or stages > 1)
+    return replace(job, pattern=shape, stages=stages) if fits else job
 
 
 def with_recipes(jobs: Sequence[JobSpec], random: Random) -> list[JobSpec]:

@@ -24,6 +24,8 @@ class Preset(Struct, frozen=True):
     oversubscription: float = 4.0
     routing: Routing = "hashed"
     hash_known: bool = False
+    flows_per_pair: int = 1
+    flows_seen: bool = True
 
     warm_up_h: float = 12.0
     measured_h: float = 24.0
@@ -33,12 +35,15 @@ class Preset(Struct, frozen=True):
     sweep_share: float = 0.0  # of modest submissions, each of which brings 8 to 32 copies
 
     median_h: float = 4.0
+    long_share: float = 0.0  # run for up to days instead
     dying_share: float = 0.0  # end within minutes, whatever their time limit said
     limit_factor: tuple[float, float] = (2.0, 4.0)
     no_limit_share: float = 0.5
     urgent_share: float = 0.0
 
     recipe_share: float = 0.5  # jobs that copy one of a dozen popular recipes
+    meshes: bool = False  # jobs have parallel layouts, in place of the three patterns
+    unusual_share: float = 0.1  # of those: no framework's defaults give them
     grid_share: float = 0.15  # of the jobs on four servers or more
     all_to_all_share: float = 0.15
     gbps: tuple[float, float] = (240.0, 300.0)
@@ -67,6 +72,7 @@ def told_everything(preset: Preset) -> Preset:
 
 _TALLOW = Preset(sizes=USUAL_SIZES_AND_GIANTS)
 _BLIND = replace(_TALLOW, grid_share=0.1, all_to_all_share=0.3)
+_MESH = replace(_TALLOW, meshes=True)
 _NARROW = Preset(
     racks=40,
     servers_per_rack=6,
@@ -88,6 +94,10 @@ _TINY = replace(_NARROW, racks=12, warm_up_h=0.5, measured_h=1.5, load=1.2, medi
 REFERENCE = {
     "tallow-blind": _BLIND,
     "tallow-probed": replace(_BLIND, routing="probed"),
+    "tallow-mesh": _MESH,
+    "tallow-mesh-probed": replace(_MESH, routing="probed"),
+    "tallow-mesh-flows": replace(_MESH, spines=50, flows_per_pair=8),
+    "tallow-mesh-roce": replace(_MESH, spines=50, flows_per_pair=8, flows_seen=False),
     "tallow-12000": replace(_BLIND, racks=480, warm_up_h=6, measured_h=6),
     "tallow-full": told_everything(_TALLOW),
     "tallow-pinned": told_everything(replace(_TALLOW, routing="pinned")),

@@ -11,15 +11,16 @@ class Assumptions(Struct, frozen=True):
     scale: float = 1.0  # accelerators for each that the log counts
     time_limits: bool = True  # false: leave out those that the log has
 
-    cluster: Cluster | None = None  # the site's own, in place of the next six
+    cluster: Cluster | None = None  # the site's own, in place of the next eight
     load: float = 1.05  # work offered over capacity, which sets the number of racks
     servers_per_rack: int = 25
     spines: int = 8
     oversubscription: float = 4.0
     server_gbps: float = 400.0
     routing: Routing = "hashed"
+    flows_per_pair: int = 1
+    flows_seen: bool = True
 
-    grid_share: float = 0.3  # of the recipes
-    all_to_all_share: float = 0.15
+    unusual_share: float = 0.1  # of the recipes: no framework's defaults give their layout
     stoppable_share: float = 0.7  # of the jobs
     seed: int = 0

@@ -13,6 +13,7 @@ from hocket.sim import habits
 from hocket.sim.habits import Traffic
 from hocket.sim.importing.assumptions import Assumptions
 from hocket.sim.importing.formats import Log, LoggedJob
+from hocket.sim.layouts import draw_layout
 from hocket.sim.score import Wait
 from hocket.sim.workload import JobSpec, Workload
 
@@ -21,7 +22,6 @@ WARM_UP_SHARE = 1 / 7
 USUAL_WIDTH = 8  # accelerators in a server
 RATE = (0.35, 0.8)  # of a server's speed
 POPULAR_SHARE = 0.7  # of the recipes: they train one of a few popular models
-STAGES = (2, 4, 8)
 
 
 class Imported(NamedTuple):
@@ -126,6 +126,8 @@ def _cluster_for(jobs: Sequence[LoggedJob], to_s: float, assumed: Assumptions) -
         server_gbps=assumed.server_gbps,
         routing=assumed.routing,
         hash_known=False,
+        flows_per_pair=assumed.flows_per_pair,
+        flows_seen=assumed.flows_seen,
     )
 
 
@@ -134,23 +136,21 @@ def _with_traffic(
 ) -> Iterator[JobSpec]:
     """Jobs send alike if they share an owner and a name or, unnamed, a size and a time limit."""
 
-    def fresh() -> tuple[Traffic, int]:
+    def fresh() -> Traffic:
         gbps = RATE[0] * cluster.server_gbps, RATE[1] * cluster.server_gbps
-        traffic = Traffic.draw(random, gbps, assumed.grid_share, assumed.all_to_all_share)
-        return traffic, random.choice(STAGES)
+        return Traffic.draw(random, gbps)._replace(shape=draw_layout(random, assumed.unusual_share))
 
     models = [fresh() for _ in range(habits.POPULAR_MODELS)]
-    known: dict[object, tuple[Traffic, int]] = {}
+    known: dict[object, Traffic] = {}
     for number, job in enumerate(jobs):
         owner = job.user or job.tenant
         kind = owner, job.recipe or (job.accelerators, job.time_limit_s)
         if kind not in known:
             common = random.random() < POPULAR_SHARE
             known[kind] = habits.popular(random, models) if common else fresh()
-        traffic, most_stages = known[kind]
+        traffic = known[kind]
         servers, loop_ms = cluster.servers_for(int(job.accelerators)), round(traffic.iteration_ms)
-        pattern, stages = habits.layout(traffic.pattern, servers, most_stages)
-        yield JobSpec(
+        spec = JobSpec(
             name=f"job{number:05}",
             submit_s=job.submit_s,
             accelerators=int(job.accelerators),
@@ -158,14 +158,13 @@ def _with_traffic(
             iteration_ms=loop_ms,
             comm_fraction=traffic.comm_fraction,
             gbps=traffic.gbps,
-            pattern=pattern,
-            stages=stages,
             time_limit_s=job.time_limit_s if assumed.time_limits else None,
             declared=None,
             pattern_declared=False,
             recipe=f"{owner}/{job.recipe}" if job.recipe else None,
             tenant=job.tenant or job.user or "default",
         )
+        yield habits.shaped(spec, traffic.shape, servers)
 
 
 def _jobs_note(workload: Workload, from_day: float) -> str:
@@ -184,7 +183,8 @@ def _fabric_note(cluster: Cluster, load: float, assumed: Assumptions) -> str:
     return (
         f"assumed: {count(cluster.racks, 'rack')} of {assumed.servers_per_rack} servers at"
         f" {cluster.server_gbps:g} Gbit/s, {assumed.oversubscription:g} to 1 over {cluster.spines}"
-        f" spines, {cluster.routing}, {offered}. Give your own with --cluster"
+        f" spines, {cluster.routing}, {count(cluster.flows_per_pair, 'flow')} between two servers,"
+        f" {offered}. Give your own with --cluster"
     )
 
 
@@ -196,8 +196,9 @@ def _habit_notes(
     rates = "{:g} to {:g} Gbit/s".format(*(share * cluster.server_gbps for share in RATE))
     named = sum(bool(job.recipe) for job in jobs)
     return {
-        "traffic": f"assumed: {loops}, {bursts} at {rates}; {assumed.grid_share:.0%} of recipes"
-        f" are grids and {assumed.all_to_all_share:.0%} all-to-all. The scheduler is not told",
+        "traffic": f"assumed: {loops}, {bursts} at {rates}; each recipe has a parallel"
+        " layout of replicas, shards, experts or pipeline stages, in"
+        f" {assumed.unusual_share:.0%} of them an unusual one. The scheduler is not told",
         "recipes": f"assumed: jobs send alike if they share an owner and a name ({named:,} have"
         f" one), or else a size and a time limit; {habits.MISLEADING_SHARE:.0%} of recipes mislead",
         "checkpoints": f"assumed: {assumed.stoppable_share:.0%} of jobs can be stopped, saving in"

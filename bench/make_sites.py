@@ -1,0 +1,128 @@
+"""Writes a suite of varied sites for `bench/run sites`: generated ones, and weeks of public logs.
+
+There are two suites. Tune on the first. The one made with `--held-out` has other seeds, other weeks
+and more unusual layouts, and is only for judging. bench/README.md says where the logs come from.
+"""
+
+import argparse
+import math
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from hocket.sim.importing.assumptions import Assumptions
+from hocket.sim.importing.formats import Log, read_log
+from hocket.sim.importing.importer import DAY_S, import_log
+from hocket.sim.sites import FEWEST_RACKS, RACK_SIZES, SERVERS, UNUSUAL_SHARE, Site, random_site
+from hocket.sim.workload import JobSpec, Workload, save_workload
+
+GENERATED = 14
+WARM_UP_DAYS, MEASURED_DAYS = 2, 7
+JOBS = (250, 6000)
+HELD_OUT_SEED, HELD_OUT_UNUSUAL_SHARE = 1000, 0.5
+MOST_DRAWS = 1000
+
+
+class Source(NamedTuple):
+    files: str  # a pattern
+    sites: int
+    scales: tuple[float, ...]  # accelerators for each that the log counts
+    largest: tuple[float, ...]  # in the log's units; larger jobs are cut down to it
+    tenant_share: float = 1.0  # each site keeps a sample of them, so that a short log gives many
+
+
+SOURCES = {
+    "itp": Source("itp-*", 8, (1, 2, 4, 8), (64,), 0.6),
+    "the": Source(
+        "theta-*", 9, (1 / 4, 1 / 2, 1), (1024, 1024, 2048, 4096)
+    ),  # its smallest jobs have 128 nodes
+    "gpu": Source(
+        "thetagpu-*", 5, (8, 32, 64, 128, 256), (4, 8, 24)
+    ),  # it counts servers, of which it has 24,
+}
+
+
+def suite(logs: Path | None, held_out: bool) -> Iterator[tuple[str, Workload]]:
+    unusual = HELD_OUT_UNUSUAL_SHARE if held_out else UNUSUAL_SHARE
+    for number in range(GENERATED):
+        yield f"gen-{number:02}", random_site(held_out * HELD_OUT_SEED + number, unusual)
+    for prefix, source in SOURCES.items():
+        read = [read_log(path) for path in sorted(logs.glob(source.files))] if logs else []
+        for number in range(source.sites if read else 0):
+            seed = held_out * HELD_OUT_SEED + number
+            random, log = Random(f"{prefix} {seed}"), read[number % len(read)]
+            yield (
+                f"{prefix}-{number:02}",
+                _week(log, source, Site.draw(random, seed, unusual), held_out, random),
+            )
+
+
+def _week(log: Log, source: Source, site: Site, held_out: bool, random: Random) -> Workload:
+    """From the log's first half, or its second. It is drawn again until it suits the site."""
+    days = WARM_UP_DAYS + MEASURED_DAYS
+    first_s = log.jobs[len(log.jobs) // 100].submit_s  # a log may begin with a few strays
+    half_s = (log.jobs[-1].submit_s - first_s) / 2
+    largest = random.choice(source.largest)
+    jobs = [  # without their waits, or the logged site's backlog would come too
+        job._replace(wait_s=None, accelerators=min(job.accelerators, largest)) for job in log.jobs
+    ]
+    tenants = sorted({job.tenant for job in jobs})
+    for _ in range(MOST_DRAWS):
+        kept = set(random.sample(tenants, math.ceil(source.tenant_share * len(tenants))))
+        logged = [job for job in jobs if job.tenant in kept]
+        from_s = first_s + held_out * half_s + random.uniform(0, half_s - days * DAY_S)
+        if sum(0 <= job.submit_s - from_s <= days * DAY_S for job in logged) < JOBS[0]:
+            continue
+        assumed = Assumptions(
+            **{name: value for name, value in site._asdict().items() if name != "no_limit_share"},
+            from_day=max(0, from_s - logged[0].submit_s) / DAY_S,
+            days=days,
+            scale=random.choice(source.scales),
+            seed=random.randrange(10**6),
+        )
+        workload = import_log(log._replace(jobs=logged), assumed).workload
+        workload = replace(workload, from_s=WARM_UP_DAYS * DAY_S)
+        if _suits(workload, site):
+            return replace(workload, jobs=tuple(_limited(j, site, random) for j in workload.jobs))
+        site = site._replace(servers_per_rack=random.choice(RACK_SIZES))
+    raise SystemExit(f"no week of {source.files} suits {site}")
+
+
+def _suits(workload: Workload, site: Site) -> bool:
+    cluster, from_s, to_s = workload.cluster, workload.from_s, workload.to_s
+    work_s = sum(
+        job.accelerators
+        * max(0, min(job.submit_s + job.worth_ms / 1000, to_s) - max(job.submit_s, from_s))
+        for job in workload.jobs
+    )
+    return (
+        len(workload.jobs) <= JOBS[1]
+        and cluster.racks >= FEWEST_RACKS
+        and cluster.servers <= SERVERS[1]
+        and math.isclose(work_s / (cluster.accelerators * (to_s - from_s)), site.load, rel_tol=0.05)
+    )
+
+
+def _limited(job: JobSpec, site: Site, random: Random) -> JobSpec:
+    """The log's own limit, or else a loose one in whole hours, on the site's share of jobs."""
+    loose_s = 3600 * math.ceil(job.worth_ms / 3.6e6 * random.uniform(1.2, 4))
+    limited = random.random() >= site.no_limit_share
+    return replace(job, time_limit_s=(job.time_limit_s or loose_s) if limited else None)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path, help="gets a workload folder for each site")
+    parser.add_argument("--logs", type=Path, help="a folder with itp-*, theta-* and thetagpu-*")
+    parser.add_argument("--held-out", action="store_true")
+    options = parser.parse_args()
+    for name, workload in suite(options.logs, options.held_out):
+        save_workload(workload, options.out / name)
+        print(f"{name}: {len(workload.jobs):,} jobs on {workload.cluster.servers} servers")
+
+
+if __name__ == "__main__":
+    main()
