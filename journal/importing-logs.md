@@ -50,3 +50,21 @@ a real job does. A burst at full rate from the start of the span sends gradients
 So we model what DDP does: buckets that become ready through the span, each sent at the full rate. It
 needed one more phase in the loop, and a job without `overlap` is a single bucket and runs as before. It is
 checked against cases worked out by hand, and not against real accelerators.
+
+## Odd rows
+
+An independent check put one stray quote into a CSV of 3,000 rows, and 2,000 vanished without a word:
+the reader took the rest of the file for one cell. One odd row ended an sacct import altogether.
+
+Refusing such a file is safe, but a real month of `sacct` output often has an odd row. Reading each line
+alone would lose the cells that rightly hold a line break. So a quoted cell may run over several lines,
+but never over one that is a job by itself, and a row that cannot be read is counted and named. A log with
+as many of those as jobs is refused, since then its format was misjudged. On four public logs of 22,606 to
+25,935 rows, none was unreadable, and the rows read matched the files' own counts.
+
+## A cluster that is not full
+
+With work for 44% of a cluster, every policy had a goodput of 44.1%, so `hocket compare` called them equal
+and chose its "best baseline" by chance. Yet Hocket held 36,222 accelerator-hours against 35,726 for
+`switches`. Comparing occupancy alone would favour a policy that gets less done. So below a limit of 90%
+the rival is the baseline with the best efficiency, and both are charged for the work that it did.
