@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo browser network-tools fence-agents test test-slow lint format lock
+.PHONY: setup demo browser network-tools fence-agents test test-slow lint format lock stored-backup
 
 setup: .venv/ready .venv/compiled
 
@@ -69,6 +69,10 @@ format: setup
 	$(BIN)/ruff check --fix
 
 # Every Python gets the same versions, so that mypy sees the same types on each.
+# The backup that the tests must be able to restore. Never for a format that has been released.
+stored-backup: .venv/ready
+	$(BIN)/python -m tests.scheduler.stored_backup
+
 lock:
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet uv

@@ -16,6 +16,7 @@ import uvloop
 
 from hocket.lab.processes import is_alive
 from hocket.lab.warden import Warden
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.records import Ledger
@@ -53,7 +54,7 @@ async def push(site: Site, port: int, folder: Path) -> None:
         def connection_made(self, transport: asyncio.BaseTransport) -> None:
             identity = transport.get_extra_info("credential").identity
             assert isinstance(transport, asyncio.Transport)
-            transport.write(frame(desired(state, identity.number)))
+            transport.write(frame(desired(state, identity.number), AGENT_PROTOCOL))
 
     staff = Staff(site, 0, {"agents": Entrance(bind(HOST, port), Telling)})
     telling = staff.run(len(state.servers), started=lambda: asyncio.sleep(0))

@@ -17,6 +17,7 @@ from hocket.agent.cgroups import Cgroup, own_cgroup
 from hocket.agent.marks import kill_marked, name_glob, remove_channels
 from hocket.agent.orders import agent_marks
 from hocket.model.cluster import Cluster
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
 from hocket.model.messages import (
     FROM_AGENT,
@@ -129,9 +130,9 @@ class Scheduler:
                     time.sleep(POLL_S)
                     continue
                 if told != self.desired:
-                    connection.sendall(frame(told := self.desired))
+                    connection.sendall(frame(told := self.desired, AGENT_PROTOCOL))
                 while self._outbox:
-                    connection.sendall(frame(self._outbox.pop(0)))
+                    connection.sendall(frame(self._outbox.pop(0), AGENT_PROTOCOL))
                 with suppress(TimeoutError):
                     if not (data := connection.recv(1 << 16)):
                         return

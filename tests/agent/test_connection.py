@@ -2,17 +2,19 @@
 
 import json
 import shlex
+import subprocess
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from hocket.agent.clock import ClockError
+from hocket.model.formats import Format
 from hocket.model.messages import Peer
 from hocket.model.plan import Pin, Plan
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
-from tests.waiting import eventually
+from tests.waiting import DEADLINE_S, eventually
 
 
 def audits(agent: AgentProcess) -> list[tuple[str, int]]:
@@ -70,3 +72,30 @@ def test_the_route_hook_hears_each_change_until_it_takes_it(
     eventually(lambda: heard.read_text().splitlines()[2:] == ["5 b none", "6 c 0"])
     scheduler.desire(replace(job, stop=True))
     eventually(lambda: heard.read_text().splitlines()[4:] == ["6 c none"])
+
+
+def test_it_obeys_no_replica_of_another_release(
+    unstarted: AgentProcess,
+    scheduler: Scheduler,
+    monkeypatch: pytest.MonkeyPatch,
+    capfd: pytest.CaptureFixture[str],
+) -> None:
+    monkeypatch.setattr("tests.agent.rig.AGENT_PROTOCOL", Format(99, ""))
+    unstarted.spawn()
+    eventually(lambda: "replica's message has format version 99" in capfd.readouterr().err)
+    assert scheduler.status is None
+
+
+@pytest.mark.parametrize("folder", ["data", "runtime"])
+def test_it_does_not_start_on_the_files_of_another_release(
+    agent: AgentProcess, folder: str
+) -> None:
+    agent.kill()
+    (mark,) = getattr(agent, folder).glob("format-*")
+    mark.rename(mark.with_name("format-99"))
+    (record := agent.data / "held" / "5").write_text("what this release cannot read")
+    command = [*agent.command, "--single-user"]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=DEADLINE_S)
+    (complaint,) = ended.stderr.splitlines()
+    assert ended.returncode == 1 and f"{mark.parent} has format version 99" in complaint
+    assert record.exists()

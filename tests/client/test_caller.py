@@ -14,6 +14,7 @@ import pytest
 from hocket.client import Client, JobSpec, OutcomeUnknown, Refused, Unavailable
 from hocket.model import api, routes
 from hocket.model.cluster import Cluster
+from hocket.model.formats import FormatMismatch
 from hocket.site.config import Site
 from hocket.site.create import create_site, local_replicas
 from hocket.site.tls import server_context
@@ -157,3 +158,12 @@ def test_nothing_is_sent_to_another_site(site: Site, serve: Serve, tmp_path: Pat
     with client, pytest.raises(Unavailable):
         client.submit(SPEC)
     assert not script.bodies
+
+
+def test_an_answer_of_another_release_gets_a_sentence(site: Site, serve: Serve) -> None:
+    serve(Script("accept"))
+    with (
+        Client.for_site(site.folder) as client,
+        pytest.raises(FormatMismatch, match="same release"),
+    ):
+        client.cluster()

@@ -12,6 +12,7 @@ import pytest
 
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
 from hocket.model.messages import (
     MAX_TO_AGENT_BYTES,
@@ -155,14 +156,16 @@ def test_a_captured_server_speaks_only_for_itself_until_it_is_revoked(lab: Lab, 
         desired = next(desires)
         assert (desired.server, desired.launches) == (1, ())
         lie = RankStatus(job, 1, Exit("exited", 0))
-        connection.sendall(frame(Status("forged", desired.incarnation, "x", 1, (lie,))))
+        connection.sendall(
+            frame(Status("forged", desired.incarnation, "x", 1, (lie,)), AGENT_PROTOCOL)
+        )
         assert next(desires).incarnation == "forged"
         with lab.client("alice") as client:
             assert client.status(job).state == "running"
 
         revoke(lab.site, [captured])
         with pytest.raises(OSError):
-            eventually(lambda: connection.sendall(frame(Ping(0.0))))
+            eventually(lambda: connection.sendall(frame(Ping(0.0), AGENT_PROTOCOL)))
     with contextlib.suppress(ConnectionError), connect(lab, captured, port) as connection:
         assert not list(heard(connection))
 

@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import cache
 from typing import Any, NamedTuple
 
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
 from hocket.model.messages import FROM_AGENT, TO_AGENT, Desired, FromAgent, Telemetry, ToAgent
 from hocket.site.config import Site
@@ -87,7 +88,7 @@ class Tap:
         up, down = (Passage(server, replica, way, None) for way in (False, True))
         with suppress(OSError):
             if self._replays[server]:
-                to_agent.write(frame(self._replays[server].popleft()))
+                to_agent.write(frame(self._replays[server].popleft(), AGENT_PROTOCOL))
                 await asyncio.sleep(4 * LOOK_AGAIN_S)
             elif await self._admit(up, to_agent):
                 from_replica, to_replica = await asyncio.open_connection(

@@ -18,6 +18,7 @@ from aiohttp import web
 
 from hocket.client import Client
 from hocket.model.cluster import Cluster
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
 from hocket.model.messages import (
     MAX_TO_AGENT_BYTES,
@@ -173,7 +174,7 @@ class FakeAgent:
         self._replaces = self._incarnation
 
     def send(self, message: FromAgent) -> None:
-        self._connection.sendall(frame(message))
+        self._connection.sendall(frame(message, AGENT_PROTOCOL))
 
     def hang_up(self) -> None:
         self._connection.close()

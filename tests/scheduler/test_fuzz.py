@@ -14,6 +14,7 @@ from hypothesis import strategies as st
 
 from hocket.agent.state import AgentState
 from hocket.model import api, messages, routes
+from hocket.model.formats import AGENT_PROTOCOL, STATE
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.job import Profile, Report
 from hocket.model.plan import Plan
@@ -130,9 +131,14 @@ def test_the_agent_protocol(served: Served) -> None:
     @settings(repeatable, max_examples=300)
     @given(st.sampled_from(MESSAGES), st.binary(max_size=40), st.data())
     def attack(message: messages.FromAgent, noise: bytes, data: st.DataObject) -> None:
-        sent = frame(mutate(data, msgspec.to_builtins(message, builtin_types=[bytes])))
+        noise = bytes([AGENT_PROTOCOL.version]) + noise
+        sent = frame(
+            mutate(data, msgspec.to_builtins(message, builtin_types=[bytes])), AGENT_PROTOCOL
+        )
         with served.connect(Identity.server(3), port) as connection, suppress(ConnectionError):
-            connection.sendall(frame(message) + sent + len(noise).to_bytes(4) + noise + b"\xff" * 4)
+            connection.sendall(
+                frame(message, AGENT_PROTOCOL) + sent + len(noise).to_bytes(4) + noise + b"\xff" * 4
+            )
             while connection.recv(1 << 16):
                 pass
 
@@ -149,7 +155,7 @@ def test_the_peer_port_survives_what_is_not_its_protocol(served: Served) -> None
     @given(values)
     def attack(value: object) -> None:
         with served.connect(Identity.replica(0), port) as connection, suppress(ConnectionError):
-            connection.sendall(frame(value))
+            connection.sendall(frame(value, STATE))
             assert not connection.recv(1)
 
     attack()
@@ -166,7 +172,9 @@ def test_an_agent_takes_whatever_decodes(data: st.DataObject) -> None:
     honest = [messages.Desired(1, 1, 0, agent.incarnation, (launch,)), messages.Pong(0.0, 0.0, 1)]
     with suppress(FrameError):
         for message in honest * 2:
-            sent = frame(mutate(data, msgspec.to_builtins(message))) + frame(message)
+            sent = frame(mutate(data, msgspec.to_builtins(message)), AGENT_PROTOCOL) + frame(
+                message, AGENT_PROTOCOL
+            )
             for heard in reader.feed(sent):
                 if not isinstance(heard, messages.ReadLog | messages.CheckRack):
                     agent.handle(heard)

@@ -5,6 +5,7 @@ import ssl
 from collections.abc import Callable
 from typing import cast
 
+from hocket.model.formats import AGENT_PROTOCOL, FormatMismatch
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.messages import MAX_TO_AGENT_BYTES, TO_AGENT, FromAgent, ToAgent
 
@@ -38,7 +39,7 @@ class Connection(asyncio.Protocol):
     def send(self, *messages: FromAgent) -> None:
         if self._transport is None or self.closed.done():
             return
-        self._transport.write(b"".join(map(frame, messages)))
+        self._transport.write(b"".join(frame(message, AGENT_PROTOCOL) for message in messages))
         if self._transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
             self.close("it reads nothing")
 
@@ -67,3 +68,5 @@ class Connection(asyncio.Protocol):
                 self._receive(self, message)
         except FrameError as error:
             self.close(f"it sent nonsense: {error}")
+        except FormatMismatch as error:
+            self.close(str(error))

@@ -1,5 +1,6 @@
 """The agent's data folder. No promise rests on it, since it may come back old or empty.
 
+format-N            an empty file, whose name has the version of all this
 held/MARK           a rank's record, from before it starts until it is forgotten
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
@@ -22,6 +23,7 @@ from hocket.agent.events import Audit, RankId
 from hocket.agent.keeper import Orders, owner_of
 from hocket.agent.keepers import format_record, parse_record
 from hocket.agent.workdir import make_work_folder
+from hocket.model.formats import AGENT_DISK
 from hocket.model.messages import Exit
 
 KEPT_LOGS = 2000
@@ -44,6 +46,7 @@ class Disk:
 
     def create(self) -> None:
         self.folder.mkdir(0o700, parents=True, exist_ok=True)
+        mark_format(self.folder)
         for name in "held", "logs", "work":
             (self.folder / name).mkdir(0o700, exist_ok=True)
 
@@ -110,6 +113,19 @@ class AuditFile:
         stamp = {"server": self._server, "at_s": time(), "monotonic_s": monotonic()}
         line = msgspec.json.encode(stamp | msgspec.structs.asdict(audit)).decode()
         self.handler.emit(logging.makeLogRecord({"msg": line}))
+
+
+def mark_format(folder: Path) -> None:
+    """The file is empty, so that neither a crash nor a full disk can leave half of it."""
+    with suppress(FileExistsError):
+        (folder / f"format-{AGENT_DISK.version}").touch(0o600, exist_ok=False)
+
+
+def check_format(folder: Path) -> None:
+    """Before anything in it is read, since a record that makes no sense is deleted."""
+    for file in folder.glob("format-*"):
+        found = file.name.removeprefix("format-")
+        AGENT_DISK.check(f"the folder {folder}", int(found) if found.isdecimal() else None)
 
 
 def _name(rank: RankId) -> str:

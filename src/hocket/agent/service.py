@@ -16,7 +16,7 @@ from hocket.agent.accounts import Accounts
 from hocket.agent.agent import Agent
 from hocket.agent.background import BackgroundHandler
 from hocket.agent.cgroups import Cgroup, own_cgroup
-from hocket.agent.disk import AuditFile, Disk
+from hocket.agent.disk import AuditFile, Disk, check_format, mark_format
 from hocket.agent.health_check import HealthCheck
 from hocket.agent.launch_table import LaunchTable
 from hocket.agent.launcher import find_launcher
@@ -58,6 +58,8 @@ class Settings:
 async def serve(settings: Settings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
     tls = client_context(site, identity)
+    check_format(settings.data_folder)
+    check_format(settings.runtime_folder)
     host = _host(settings, tls)
     host.disk.create()
     audit = AuditFile(settings.audit_file, settings.server)
@@ -122,6 +124,7 @@ def _launch_table(settings: Settings, marks: range, tls: ssl.SSLContext) -> Laun
         folder.mkdir(0o700, parents=True, exist_ok=True)
         if folder.lstat().st_uid != os.geteuid() or folder.stat().st_mode & 0o022:
             raise HocketError(f"other accounts can write to {folder}; name another with --runtime")
+        mark_format(folder)
         _lock_server(folder / f"{site_digest[:16]}-{settings.server}.lock", settings.server)
         return LaunchTable(folder / f"{marks.start:x}.launches", f"{site_digest} {settings.server}")
     except BlockingIOError:

@@ -19,6 +19,7 @@ from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
 from hocket.client.replica import Replica
 from hocket.model import routes
 from hocket.model.api import MAX_BODY_BYTES, Problem
+from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import Gives, Route, Takes
 
 FIRST_PATIENCE_S = 2.5  # outlasts a failover, and is what a paused replica costs; it doubles
@@ -49,7 +50,7 @@ class Caller:
             answer = replica.ask(route.method, target, body, patience_s, key)
             if isinstance(answer, bytes):
                 self._prefer(replica)
-                return msgspec.json.decode(answer, type=route.gives)
+                return _decode(route, answer)
             problems[replica.address] = answer
             in_doubt |= answer.code == "unknown" and route.method != "GET"
             if answer.code not in WORTH_ANOTHER_TRY and not in_doubt:
@@ -106,6 +107,15 @@ def _encode(
     if len(body) > MAX_BODY_BYTES:
         raise Refused("too_large", f"the request is over the limit of {MAX_BODY_BYTES} bytes")
     return path, body
+
+
+def _decode(route: Route[Takes, Gives], answer: bytes) -> Gives:
+    try:
+        return msgspec.json.decode(answer, type=route.gives)
+    except msgspec.DecodeError as error:
+        raise FormatMismatch(
+            f"the request succeeded, but its answer cannot be read ({error}); {API.advice}"
+        ) from None
 
 
 def _tell(problems: dict[str, Problem]) -> str:

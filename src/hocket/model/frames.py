@@ -1,11 +1,14 @@
-"""Messages on a byte stream: four bytes of length, big end first, then that much MessagePack."""
+"""Messages on a byte stream: four bytes of length, big end first, then that much MessagePack.
+
+Between machines and in the store, the MessagePack is led by its format's version: see `formats`.
+"""
 
 from collections.abc import Iterator
-from typing import Generic, TypeVar
+from typing import Generic
 
 from msgspec import DecodeError, msgpack
 
-Message = TypeVar("Message")
+from hocket.model.formats import Decoder, Format, Message
 
 _HEADER_BYTES = 4
 _encoder = msgpack.Encoder()
@@ -15,19 +18,21 @@ class FrameError(Exception):
     """The other end sent something oversized or malformed, so the connection must be closed."""
 
 
-def frame(message: object) -> bytes:
-    body = _encoder.encode(message)
+def frame(message: object, format_: Format | None = None) -> bytes:
+    body = (format_ or _encoder).encode(message)
     return len(body).to_bytes(_HEADER_BYTES) + body
 
 
 class FrameReader(Generic[Message]):
-    def __init__(self, decoder: "msgpack.Decoder[Message]", limit_bytes: int) -> None:
+    def __init__(
+        self, decoder: "Decoder[Message] | msgpack.Decoder[Message]", limit_bytes: int
+    ) -> None:
         self._decoder = decoder
         self._limit_bytes = limit_bytes
         self._buffer = bytearray()
 
     def feed(self, data: bytes) -> Iterator[Message]:
-        """The messages that these bytes complete."""
+        """The messages that these bytes complete. Raises `FrameError` or `FormatMismatch`."""
         self._buffer += data
         while len(self._buffer) >= _HEADER_BYTES:
             length = int.from_bytes(self._buffer[:_HEADER_BYTES])

@@ -24,8 +24,9 @@ A rank here is one server's part of a job, however many processes that is.
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, msgpack
+from msgspec import Meta, Struct
 
+from hocket.model.formats import AGENT_PROTOCOL, Decoder
 from hocket.model.job import Outflows, Report
 from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec, Line, Name
@@ -206,5 +207,5 @@ class LogChunk(Struct, frozen=True, tag=True):
 ToAgent = Desired | Pong | NewEpoch | ReadLog | CheckRack
 FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk
 
-TO_AGENT: "msgpack.Decoder[ToAgent]" = msgpack.Decoder(ToAgent)
-FROM_AGENT: "msgpack.Decoder[FromAgent]" = msgpack.Decoder(FromAgent)
+TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)
+FROM_AGENT = Decoder[FromAgent](AGENT_PROTOCOL, "the agent's message", FromAgent)

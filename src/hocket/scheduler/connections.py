@@ -8,7 +8,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Generic, cast
 
-from hocket.model.frames import FrameError, FrameReader, Message, frame
+from hocket.model.formats import AGENT_PROTOCOL, STATE, Format, FormatMismatch, Message
+from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.messages import FROM_AGENT, MAX_FROM_AGENT_BYTES, FromAgent
 from hocket.scheduler.peers import FROM_PEER, MAX_PEER_BYTES, PeerMessage
 from hocket.scheduler.replica import Replica
@@ -24,7 +25,10 @@ MOST_UNSENT_TO_AGENT_BYTES = 4 * 1024 * 1024
 
 
 class _Framed(asyncio.Protocol, Generic[Message]):
-    def __init__(self, reader: FrameReader[Message], most_unsent_bytes: int) -> None:
+    def __init__(
+        self, format_: Format, reader: FrameReader[Message], most_unsent_bytes: int
+    ) -> None:
+        self._format = format_
         self._reader = reader
         self._most_unsent_bytes = most_unsent_bytes
         self._transport: asyncio.Transport
@@ -54,7 +58,7 @@ class _Framed(asyncio.Protocol, Generic[Message]):
             for message in self._reader.feed(data):
                 if not self.closed:
                     self.received(message)
-        except FrameError as error:
+        except (FrameError, FormatMismatch) as error:
             logger.warning("Closing the connection with %s, because: %s.", self._identity, error)
             self.close()
 
@@ -65,7 +69,7 @@ class _Framed(asyncio.Protocol, Generic[Message]):
             logger.warning("Closing the connection with %s, which reads nothing.", self._identity)
             self.close()
         else:
-            self._transport.write(frame(message))
+            self._transport.write(frame(message, self._format))
 
     def close(self) -> None:
         if not self.closed:
@@ -75,7 +79,8 @@ class _Framed(asyncio.Protocol, Generic[Message]):
 
 class AgentConnection(_Framed[FromAgent]):
     def __init__(self, replica: Replica, door: Door) -> None:
-        super().__init__(FrameReader(FROM_AGENT, MAX_FROM_AGENT_BYTES), MOST_UNSENT_TO_AGENT_BYTES)
+        reader = FrameReader(FROM_AGENT, MAX_FROM_AGENT_BYTES)
+        super().__init__(AGENT_PROTOCOL, reader, MOST_UNSENT_TO_AGENT_BYTES)
         self._replica = replica
         self._door = door
         self._credential: Credential
@@ -105,7 +110,7 @@ class AgentConnection(_Framed[FromAgent]):
 
 class _PeerConnection(_Framed[PeerMessage]):
     def __init__(self, mesh: "Mesh") -> None:
-        super().__init__(FrameReader(FROM_PEER, MAX_PEER_BYTES), MAX_PEER_BYTES)
+        super().__init__(STATE, FrameReader(FROM_PEER, MAX_PEER_BYTES), MAX_PEER_BYTES)
         self._mesh = mesh
         self._peer = -1
         self._heard_s = now_s()

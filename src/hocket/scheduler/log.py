@@ -18,10 +18,12 @@ from typing import Protocol
 
 from msgspec import Raw, Struct, msgpack
 
+from hocket.model.formats import STATE, Decoder
 from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.snapshot import Loader
 from hocket.scheduler.core.state import State
 from hocket.scheduler.store.client import (
+    LOG_PREFIX,
     Absent,
     Delete,
     Equals,
@@ -41,7 +43,7 @@ _MANIFEST = b"hocket/snapshot"
 _DRAFT = b"hocket/draft"  # the position of the snapshot that was begun last
 _END = 10**19
 
-_ENTRY = msgpack.Decoder(Entry)
+_ENTRY = Decoder[Entry](STATE, "the store's log", Entry)
 
 
 class Manifest(Struct, frozen=True):
@@ -66,7 +68,7 @@ class Keys(Protocol):
 
 def encode_entry(epoch: int, position: int, leader: int, at_s: float, batch: list[Raw]) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
-    return msgpack.encode((epoch, position, leader, at_s, batch))
+    return STATE.encode((epoch, position, leader, at_s, batch))
 
 
 def decode_entry(data: bytes) -> Entry:
@@ -74,7 +76,7 @@ def decode_entry(data: bytes) -> Entry:
 
 
 def _entry_key(position: int) -> bytes:
-    return b"hocket/log/%020d" % position
+    return LOG_PREFIX + b"%020d" % position
 
 
 def _chunk_key(position: int, chunk: int) -> bytes:

@@ -6,8 +6,9 @@ import math
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-from msgspec import Raw, Struct, msgpack
+from msgspec import Raw, Struct
 
+from hocket.model.formats import STATE, Decoder
 from hocket.model.messages import Flows, LogChunk, Measurement, ReadLog
 from hocket.model.planning import Explanation
 from hocket.scheduler.rack_checks import RackFindings
@@ -71,7 +72,7 @@ PeerMessage = (
     | FetchLog
     | LogChunk
 )
-FROM_PEER: "msgpack.Decoder[PeerMessage]" = msgpack.Decoder(PeerMessage)
+FROM_PEER = Decoder[PeerMessage](STATE, "the other replica's message", PeerMessage)
 
 
 class Peers:

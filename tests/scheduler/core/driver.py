@@ -2,10 +2,9 @@
 
 import itertools
 
-from msgspec import msgpack
-
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.cluster import Cluster
+from hocket.model.formats import STATE
 from hocket.model.messages import Exit, RankStatus, Status
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import Decision, Start
@@ -33,6 +32,7 @@ class Driver:
         self.state = State()
         self.now_s = START_S
         self.epoch = 1
+        self.entries: list[bytes] = []
         self._keys = itertools.count()
         self._turns: dict[tuple[str, int], Turns | None] = {}  # by job and version
         self.do(commands.Found(Cluster.regular(2, 2)))
@@ -42,7 +42,8 @@ class Driver:
     def do(self, *some: Command) -> Result:
         position = self.state.ledger.position + 1
         entry = Entry(self.epoch, position, 0, self.now_s, tuple(Proposal(1, c) for c in some))
-        changes = apply(self.state, decode_entry(msgpack.encode(entry)))
+        self.entries.append(STATE.encode(entry))
+        changes = apply(self.state, decode_entry(self.entries[-1]))
         validate(self.state)
         for job in self.state.jobs.values():
             first = self._turns.setdefault((job.id, job.version), job.plan.turns)

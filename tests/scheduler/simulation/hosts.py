@@ -3,13 +3,13 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.agent import events
 from hocket.agent.events import RankId, Survivor
 from hocket.agent.state import AgentState
 from hocket.model import messages
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
 from hocket.scheduler.core.commands import Reported
 from hocket.scheduler.replica import Replica
@@ -34,14 +34,14 @@ class Link:
         self._up(self._open)
 
     def tell_replica(self, message: FromAgent) -> None:
-        copy = messages.FROM_AGENT.decode(msgpack.encode(message))
+        copy = messages.FROM_AGENT.decode(AGENT_PROTOCOL.encode(message))
         self._in_session(lambda sessions, session: sessions.receive(session, copy))
 
     def hang_up(self) -> None:
         self._in_session(Sessions.close)
 
     def send(self, message: ToAgent) -> None:
-        copy = messages.TO_AGENT.decode(msgpack.encode(message))
+        copy = messages.TO_AGENT.decode(AGENT_PROTOCOL.encode(message))
         self._down(lambda: self._host.receive(self, copy))
 
     def close(self) -> None:

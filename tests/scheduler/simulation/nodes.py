@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
-from msgspec import msgpack
-
 from hocket.model.cluster import Cluster
+from hocket.model.formats import STATE
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Replan, RoomKept, Stop
 from hocket.scheduler.log import Log
@@ -73,7 +72,7 @@ class Node:
         return START_S + self.loop.time() + self.clock_error_s
 
     def _send(self, me: int, peer: int, message: PeerMessage) -> None:
-        network, data = self._network, msgpack.encode(message)
+        network, data = self._network, STATE.encode(message)
         to = network.nodes[peer]
         lost = network.timeline.chance(network.unreliability)
         if self.alive and network.carries(self.name, to.name) and not lost:

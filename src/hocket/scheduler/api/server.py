@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -14,6 +15,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from hocket.model import routes
 from hocket.model.api import MAX_BODY_BYTES, Problem
+from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
 from hocket.scheduler.api import jobs, openapi, site
@@ -185,8 +187,7 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
     except Refused as refusal:
         response = _problem(refusal.problem)
     except (web.HTTPNotFound, web.HTTPMethodNotAllowed) as error:
-        problem = Problem("not_found", f"there is no route for {request.method} {request.raw_path}")
-        response = _json(problem, error.status)
+        response = _json(Problem("not_found", _no_route(request)), error.status)
     try:
         async with asyncio.timeout(SENDING_S):
             await response.prepare(request)
@@ -195,6 +196,15 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.transport:
             request.transport.abort()
     return response
+
+
+def _no_route(request: web.Request) -> str:
+    try:
+        if asked := re.match(r"/v(\d{1,9})/", request.path, re.ASCII):
+            API.check("the request", int(asked[1]))
+    except FormatMismatch as mismatch:
+        return str(mismatch)
+    return f"there is no route for {request.method} {request.raw_path}"
 
 
 def _json(body: object, status: int = 200) -> web.Response:

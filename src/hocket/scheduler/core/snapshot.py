@@ -2,8 +2,9 @@
 
 from collections.abc import Iterator
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
+from hocket.model.formats import STATE, Decoder
 from hocket.model.frames import FrameReader, frame
 from hocket.scheduler.core.records import Job, Ledger, Server
 from hocket.scheduler.core.state import State
@@ -22,19 +23,19 @@ class _Jobs(Struct, tag=True):
     jobs: list[Job]
 
 
-_DECODER: "msgpack.Decoder[_Head | _Jobs]" = msgpack.Decoder(_Head | _Jobs)
+_DECODER = Decoder[_Head | _Jobs](STATE, "the store's snapshot", _Head | _Jobs)
 
 
 def encode(state: State) -> Iterator[bytes]:
     """Chunks of the state as of this call, however much later they are read."""
-    head = frame(_Head(state.ledger, state.servers, list(state.finished)))
+    head = frame(_Head(state.ledger, state.servers, list(state.finished)), STATE)
     return _chunks(head, list(state.jobs.values()))
 
 
 def _chunks(head: bytes, jobs: list[Job]) -> Iterator[bytes]:
     buffer = bytearray(head)
     for first in range(0, len(jobs) + 1, _JOBS_A_FRAME):
-        buffer += frame(_Jobs(jobs[first : first + _JOBS_A_FRAME]))
+        buffer += frame(_Jobs(jobs[first : first + _JOBS_A_FRAME]), STATE)
         while len(buffer) > CHUNK_BYTES:
             yield bytes(buffer[:CHUNK_BYTES])
             del buffer[:CHUNK_BYTES]

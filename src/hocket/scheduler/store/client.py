@@ -21,6 +21,7 @@ from hocket.scheduler.store.gateway import Gateway, NoAnswer, NotTaken, OutcomeU
 SHORTEST_DEADLINE_S = 0.5
 LONGEST_DEADLINE_S = 8.0
 RESTORED_KEY = b"hocket-restored"
+LOG_PREFIX = b"hocket/log/"
 
 log = logging.getLogger(__name__)
 

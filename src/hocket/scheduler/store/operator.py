@@ -11,7 +11,8 @@ from typing import Literal
 from msgspec import Struct
 
 from hocket.model.errors import HocketError
-from hocket.scheduler.store.client import Store, StoreReplaced
+from hocket.model.formats import STATE
+from hocket.scheduler.store.client import LOG_PREFIX, Store, StoreReplaced
 from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
 from hocket.scheduler.store.member import upkeep
 from hocket.scheduler.store.member.disk import sync
@@ -28,7 +29,7 @@ from hocket.scheduler.store.member.rules import (
     majority,
     most_have_data,
 )
-from hocket.scheduler.store.member.seed import unpack
+from hocket.scheduler.store.member.seed import read_first
 from hocket.scheduler.store.programs import find_programs
 from hocket.site.config import Site
 from hocket.site.tls import store_context
@@ -122,7 +123,8 @@ class Operator:
 
     async def restore(self, backup: Path, without: frozenset[int]) -> None:
         backup = await asyncio.to_thread(backup.resolve, strict=True)
-        await _check_backup(backup)
+        if entry := await _read_backup(backup):
+            STATE.check_message(f"nothing was done, because {backup}", entry)
         await self._check_clocks()
         await self._carry_out(Order("restore", without, str(backup)), int(time.time()))
 
@@ -140,7 +142,7 @@ class Operator:
             draft = Path(private) / "backup"
             save = "snapshot", "save", draft, f"--endpoints={endpoint}", "--command-timeout=600s"
             await run_tool(find_programs().etcdctl, *save, *tls, cwd=draft.parent)
-            await _check_backup(draft)
+            await _read_backup(draft)
             draft.chmod(0o600)
             sync(draft)
             draft.rename(target)
@@ -214,9 +216,10 @@ class Operator:
         raise HocketError("it has not been done; see `hocket store status` and the replicas' logs")
 
 
-async def _check_backup(backup: Path) -> None:
+async def _read_backup(backup: Path) -> bytes:
+    """Checks that it is whole, and returns the first entry of its log, if it has one."""
     with tempfile.TemporaryDirectory() as scratch:
         try:
-            await unpack(backup, Path(scratch), {})
+            return await read_first(Path(scratch), backup, LOG_PREFIX)
         except HocketError as error:
             raise HocketError(f"{backup} is not a whole backup ({error})") from None

@@ -74,24 +74,25 @@ class Etcd:
             await asyncio.sleep(0.02)
 
 
-async def run_tool(program: Path, *arguments: object, cwd: Path) -> None:
-    """Run etcdctl or etcdutl to its end."""
+async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:
+    """Run etcdctl or etcdutl to its end, and return what it printed."""
     tool = await asyncio.create_subprocess_exec(
         program,
         *map(str, arguments),
         cwd=cwd,
         env=ENVIRONMENT,
-        stdout=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
     )
     try:
-        _, complaint = await tool.communicate()
+        printed, complaint = await tool.communicate()
     finally:
         if tool.returncode is None:
             tool.kill()
     if tool.returncode:
         last_line = complaint.decode(errors="replace").strip().rpartition("\n")[2]
         raise HocketError(f"{program.name} failed: {last_line}")
+    return printed
 
 
 def _read(process: Path, name: str) -> bytes:

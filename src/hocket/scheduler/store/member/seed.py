@@ -7,8 +7,9 @@ socket in a private folder, so that no client can see it or write to it.
 import asyncio
 import shutil
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from pathlib import Path
+from typing import TypeVar
 
 from hocket.model.errors import HocketError
 from hocket.scheduler.store.client import RESTORED_KEY
@@ -16,6 +17,8 @@ from hocket.scheduler.store.member import wal
 from hocket.scheduler.store.member.disk import DATA, SEED, last_words
 from hocket.scheduler.store.member.process import Etcd, run_tool
 from hocket.scheduler.store.programs import find_programs
+
+T = TypeVar("T")
 
 _SOCKET = "client:0"
 _LONE = {
@@ -31,6 +34,18 @@ _DEADLINE = "300s"
 
 async def make_seed(scratch: Path, source: Path | None, is_restore: bool) -> None:
     """From a member's folder, a backup file or nothing."""
+    await _with_lone_etcd(scratch, source, lambda folder: _save(folder, scratch / SEED, is_restore))
+
+
+async def read_first(scratch: Path, backup: Path, prefix: bytes) -> bytes:
+    """The value of a backup's first key with this prefix; empty if it has none."""
+    get = "get", prefix.decode(), "--prefix", "--limit=1", "--print-value-only"
+    return await _with_lone_etcd(scratch, backup, lambda folder: _etcdctl(folder, *get))
+
+
+async def _with_lone_etcd(
+    scratch: Path, source: Path | None, work: Callable[[Path], Coroutine[None, None, T]]
+) -> T:
     folder = scratch / "lone"
     folder.mkdir()
     from_member = source is not None and await asyncio.to_thread(source.is_dir)
@@ -39,17 +54,18 @@ async def make_seed(scratch: Path, source: Path | None, is_restore: bool) -> Non
     elif source:
         await unpack(source, folder, {})
     lone = Etcd.start(folder, _LONE | {"force-new-cluster": from_member})
-    saving = asyncio.create_task(_save(folder, scratch / SEED, is_restore))
+    working = asyncio.create_task(work(folder))
     try:
-        while not saving.done():
+        while not working.done():
             if not lone.is_alive():
                 raise HocketError(f"etcd could not read {source}: {last_words(folder)}")
-            await asyncio.wait([saving], timeout=0.1)
-        saving.result()
+            await asyncio.wait([working], timeout=0.1)
+        result = working.result()
     finally:
-        saving.cancel()
+        working.cancel()
         await lone.stop()
     await asyncio.to_thread(shutil.rmtree, folder)
+    return result
 
 
 async def unpack(snapshot: Path, folder: Path, membership: Mapping[str, object]) -> None:
@@ -64,16 +80,17 @@ def _copy_member(source: Path, target: Path) -> None:
 
 
 async def _save(folder: Path, seed: Path, is_restore: bool) -> None:
-    async def etcdctl(*arguments: object) -> None:
-        patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"
-        endpoint = f"--endpoints=unix://{_SOCKET}"
-        await run_tool(find_programs().etcdctl, endpoint, *patience, *arguments, cwd=folder)
+    if is_restore:
+        await _etcdctl(folder, "alarm", "disarm")
+        await _etcdctl(folder, "put", RESTORED_KEY.decode(), int(time.time()))
+        await asyncio.sleep(1)  # so that the stamp is earlier than all that follows
+    await _etcdctl(folder, "snapshot", "save", seed)
 
+
+async def _etcdctl(folder: Path, *arguments: object) -> bytes:
+    """etcd answers only once it has applied its whole log."""
     while not (folder / _SOCKET).exists():  # noqa: ASYNC110 (nothing else tells us)
         await asyncio.sleep(0.01)
-    # etcd answers only once it has applied its whole log.
-    if is_restore:
-        await etcdctl("alarm", "disarm")
-        await etcdctl("put", RESTORED_KEY.decode(), int(time.time()))
-        await asyncio.sleep(1)  # so that the stamp is earlier than all that follows
-    await etcdctl("snapshot", "save", seed)
+    patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"
+    endpoint = f"--endpoints=unix://{_SOCKET}"
+    return await run_tool(find_programs().etcdctl, endpoint, *patience, *arguments, cwd=folder)

@@ -1,0 +1,123 @@
+"""Stored backups stay readable, and data of another format is refused with a sentence."""
+
+import asyncio
+import lzma
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+
+from hocket.model.formats import AGENT_PROTOCOL, STATE, Format, FormatMismatch
+from hocket.model.frames import frame
+from hocket.model.messages import Ping
+from hocket.model.routes import JOBS
+from hocket.scheduler.core import snapshot
+from hocket.scheduler.core.commands import Entry
+from hocket.scheduler.core.state import State
+from hocket.scheduler.log import Log
+from hocket.scheduler.mirror import Mirror
+from hocket.scheduler.peers import Explain
+from hocket.scheduler.store.operator import operate
+from hocket.site.identity import Identity
+from tests.scheduler.invariants import loaded, validate
+from tests.scheduler.served import Served, request
+from tests.scheduler.store.members import running_members
+from tests.scheduler.stored_backup import FOLDER, TURNS
+from tests.waiting import DEADLINE_S, eventually
+
+ENTRY = Entry(epoch=1, position=1, leader=0, at_s=0.0)
+
+
+def later(format_: Format) -> Format:
+    return replace(format_, version=99)
+
+
+async def follow(log: Log) -> Mirror:
+    mirror = Mirror(log, lambda _: None)
+    async with asyncio.timeout(DEADLINE_S), asyncio.TaskGroup() as tasks:
+        serving = tasks.create_task(mirror.serve_barriers())
+        await mirror.barrier()
+        serving.cancel()
+    return mirror
+
+
+@pytest.mark.parametrize("version", range(1, STATE.version + 1))
+def test_a_stored_backup_can_be_restored(tmp_path: Path, version: int) -> None:
+    """If this fails, read the top of `stored_backup.py`."""
+    backup = tmp_path / "backup"
+    backup.write_bytes(lzma.decompress((FOLDER / f"format-{version}.db.xz").read_bytes()))
+
+    async def restore() -> Mirror:
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            await operator.restore(backup, frozenset())
+            return await follow(Log(members.new_client()))
+
+    mirror = asyncio.run(restore())
+    assert 0 < mirror.snapshot.position < mirror.position
+    validate(mirror.state)
+    jobs = [mirror.state.jobs[str(number)] for number in range(1, 9)]
+    assert [(job.user, job.spec.command, job.spec.accelerators, job.state) for job in jobs] == [
+        ("alice", ("true",), 8, "succeeded"),
+        ("bob", ("false",), 1, "cancelled"),
+        ("alice", ("train", "--fast"), 16, "running"),
+        ("alice", ("wait",), 32, "queued"),
+    ] * 2
+    for job, servers in (jobs[2], (0, 1)), (jobs[6], (2, 3)):
+        assert (job.placement.servers, job.plan.turns) == (servers, TURNS)
+        assert job.spec.env == {"SEED": "7"}
+    assert {(job.spec.restarts, job.spec.time_limit_s) for job in jobs[3::4]} == {(2, 3600.0)}
+    assert [server.address for server in mirror.state.servers] == [f"host{n}" for n in range(4)]
+
+
+@pytest.mark.parametrize(
+    ("entry", "words"),
+    [
+        (later(STATE).encode(ENTRY), "has format version 99, but this release"),
+        (msgpack.encode(ENTRY), "has no format version"),
+    ],
+    ids=["later", "unnumbered"],
+)
+def test_neither_a_log_nor_a_backup_of_another_format_is_used(
+    tmp_path: Path, entry: bytes, words: str
+) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            log = Log(members.store)
+            assert await log.append((0, 0), 1, entry)
+            with pytest.RaisesGroup(pytest.RaisesExc(FormatMismatch, match=f"log {words}")):
+                await follow(log)
+            await operator.back_up(tmp_path / "backup")
+            await members.write(1)
+            with pytest.raises(FormatMismatch, match=f"nothing was done.*backup {words}"):
+                await operator.restore(tmp_path / "backup", frozenset())
+            assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
+def test_a_snapshot_of_another_format_is_not_loaded(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(snapshot, "STATE", later(STATE))
+    with pytest.raises(FormatMismatch, match="snapshot has format version 99"):
+        loaded(snapshot.encode(State()))
+
+
+def test_callers_of_another_release_are_refused(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    with Served(tmp_path, 1) as served:
+        ports = served.site.replicas[0]
+        for who, port, sent in [
+            (Identity.server(0), ports.agent_port, frame(Ping(0.0), later(AGENT_PROTOCOL))),
+            (Identity.replica(0), ports.peer_port, frame(Explain(1, "1"), later(STATE))),
+        ]:
+            with served.connect(who, port) as connection, suppress(ConnectionError):
+                connection.sendall(sent)
+                while connection.recv(1 << 16):
+                    pass
+        eventually(lambda: "agent's message has format version 99" in caplog.text)
+        eventually(lambda: "replica's message has format version 99" in caplog.text)
+        path = JOBS.path.replace("/v1/", "/v99/")
+        status, body = request(served.http(Identity("user", "alice")), "GET", path)
+        assert status == 404 and b"the request has format version 99" in body
