@@ -11,6 +11,7 @@ from hocket.model.planning import FlowsMeasured, Stop
 from hocket.model.spec import JobSpec
 from hocket.scheduler import flows, rack_checks
 from hocket.scheduler.flows import MeasuredFlows
+from hocket.scheduler.peers import Greeting, Peers
 from tests.scheduler.core.driver import OK, Driver
 
 THERE, BACK = Outflows(0, (2,), (1.0,), (0,)), Outflows(2, (0,), (1.0,), (0,))
@@ -60,6 +61,25 @@ def test_another_replica_can_brief_its_planner_from_what_was_shared() -> None:
     other = MeasuredFlows(Mock(state=site.state), Mock())
     other.from_peer(peers.broadcast.call_args.args[0].flows)
     assert other.take_news() == other.take_all() == [FlowsMeasured(job, (THERE, BACK))]
+
+
+@patch("hocket.scheduler.peers.now_s", lambda: 0.0)
+def test_a_replica_is_sent_the_flows_once_each_time_that_it_begins_to_listen() -> None:
+    site, job, _, _ = running_gang()
+    send = Mock()
+    peers = Peers(0, 2, send)
+    measured = MeasuredFlows(Mock(state=site.state), peers)
+    measured.from_agent(0, Flows(job, 1, THERE))
+    measured.from_agent(2, Flows(job, 1, BACK))
+
+    def sent_after_greeting(ready: bool) -> set[Outflows]:
+        send.reset_mock()
+        peers.greeted(1, Greeting(0, (0,), (0,), {}, ready=ready))
+        measured.catch_up_peers()
+        return {one.outflows for call in send.call_args_list for one in call.args[1].flows}
+
+    sent = [sent_after_greeting(ready) for ready in (False, True, True, False, True)]
+    assert sent == [set(), {THERE, BACK}, set(), set(), {THERE, BACK}]
 
 
 @pytest.mark.parametrize(

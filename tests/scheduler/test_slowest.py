@@ -71,6 +71,14 @@ def test_a_silent_server_only_delays_the_others_reports() -> None:
     assert [each.report.compute_ms for each in merged] == [300]
 
 
+def test_a_server_that_reports_less_often_than_the_first_is_waited_for() -> None:
+    merger, merged = Merger(servers=2), []
+    for number in range(1, 6):
+        merged += merger.add(measured(0, number, [200]))
+    merged += merger.add(measured(1, 1, [300] * 5))
+    assert [each.report.compute_ms for each in merged] == [300] * 5
+
+
 def test_loops_that_the_first_server_never_reports_are_not_kept_for_ever() -> None:
     merger = Merger(servers=2)
     for first in range(1, 3 * MOST_LOOPS_KEPT, 100):

@@ -28,12 +28,11 @@ from hocket.agent.events import (
     Survivor,
 )
 from hocket.agent.health_check import HealthCheck
+from hocket.agent.reporting import Reporting
 from hocket.agent.stalls import Stalls
 from hocket.agent.state import AgentState
 from hocket.model.messages import (
-    FLOWS_REPEATED_S,
     PING_EVERY_S,
-    PINGS_A_FULL_REPORT,
     REPLICA_SILENT_S,
     CheckRack,
     Desired,
@@ -98,8 +97,7 @@ class Agent:
         self._runner = runner
         self._audit = audit
         self._network = network
-        self._flows_sent: Sequence[Flows] = ()
-        self._flows_sent_s = 0.0
+        self._reporting = Reporting()
         self._rack_check: asyncio.Task[None] | None = None
         self.state = AgentState(
             secrets.token_hex(8), address, first_port, launch_table, health_check is not None
@@ -112,7 +110,6 @@ class Agent:
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
         self._wasted_s: dict[tuple[str, int], float] = {}  # when each was last mute or stale
-        self._pings = itertools.count(random.randrange(PINGS_A_FULL_REPORT))
         self._retry_s = FIRST_RETRY_S
         self._patience_s = REPLICA_SILENT_S
 
@@ -163,26 +160,20 @@ class Agent:
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""
         answer_s = REPLICA_SILENT_S - PING_EVERY_S
+        self._reporting.connected()
         while not connection.closed.done():
             connection.heard = False
             self._look_for_stalls()
-            ranks = self.state.ranks_to_measure(next(self._pings) % PINGS_A_FULL_REPORT == 0)
-            loops = tuple(filter(None, map(self._runner.measure, ranks)))
+            loops = self._reporting.loops(self.state.launches, self._runner.measure)
+            seen = self._network.flows() if self._network else ()
+            flows = self._reporting.flows(seen, time.monotonic())
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
-            connection.send(ping, *([Telemetry(loops)] if loops else []), *self._flows_to_send())
+            connection.send(ping, *([Telemetry(loops)] if loops else []), *flows)
             await asyncio.wait([connection.closed], timeout=answer_s)
             if not connection.heard:
                 connection.close("it has gone silent")
             await asyncio.wait([connection.closed], timeout=PING_EVERY_S - answer_s)
         return connection.closed.result()
-
-    def _flows_to_send(self) -> Sequence[Flows]:
-        """They are repeated for any replica that has missed them."""
-        flows, now_s = self._network.flows() if self._network else (), time.monotonic()
-        if flows == self._flows_sent and now_s < self._flows_sent_s + FLOWS_REPEATED_S:
-            return ()
-        self._flows_sent, self._flows_sent_s = flows, now_s
-        return flows
 
     def _look_for_stalls(self) -> None:
         if self._stalls and self.state.registered:

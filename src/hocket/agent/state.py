@@ -115,14 +115,6 @@ class AgentState:
     def launches(self) -> tuple[Launch, ...]:
         return self._desired.launches if self._desired else ()
 
-    def ranks_to_measure(self, all_of_them: bool) -> list[RankId]:
-        """Most jobs are within one server, and no plan rests on their loops."""
-        return [
-            RankId(launch.job, launch.attempt)
-            for launch in self.launches
-            if all_of_them or len(launch.peers) > 1
-        ]
-
     def handle(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         self._health.hear(event)

@@ -32,8 +32,8 @@ from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec, Line, Name
 
 PING_EVERY_S = 2.0  # and telemetry with it
-PINGS_A_FULL_REPORT = 5  # in between, only jobs that span servers are measured
-FLOWS_REPEATED_S = 20.0  # changes are sent with the next ping
+PINGS_A_FULL_REPORT = 5  # `agent.reporting` says which jobs are measured in between
+FLOWS_REPEATED_S = 600.0  # in case they were lost; changes are sent with the next ping
 REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries another replica
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
 

@@ -1,16 +1,17 @@
 """The flows that agents measure. Every replica keeps a copy, none of which enters the log.
 
-So a new leader briefs its planner from its own copy. Agents repeat their flows now and then, which
-fills the copy of a replica that has just started. A job's flows go to the planner only once all its
-servers have reported, or have had time to, since half a picture would change plans for nothing.
+So a new leader briefs its planner from its own copy. Agents send their flows only when they change,
+so a replica that has just started, or has been out of touch, is sent them by the other replicas. A
+job's flows go to the planner only once all its servers have reported, or have had time to, since
+half a picture would change plans for nothing.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
-from hocket.model.messages import FLOWS_REPEATED_S, Flows
+from hocket.model.messages import Flows
 from hocket.model.planning import FlowsMeasured, JobAdopted
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import Changes
@@ -19,8 +20,9 @@ from hocket.scheduler.peers import FlowsSeen, Peers
 from hocket.scheduler.timeouts import now_s
 
 SHARED_AT_ONCE = 64
+RESENT_A_HEARTBEAT = 128
 MOST_SENT = 1e24
-AWAITED_S = 1.25 * FLOWS_REPEATED_S
+AWAITED_S = 25.0
 
 
 @dataclass(slots=True)
@@ -43,6 +45,7 @@ class MeasuredFlows:
         self._jobs: dict[str, _JobFlows] = {}
         self._untold: dict[str, _JobFlows] = {}
         self._unshared: list[Flows] = []
+        self._owed: dict[int, list[int]] = {}  # by listening peer, servers whose flows it may lack
 
     def of(self, job: str) -> tuple[Outflows, ...]:
         return tuple(self._jobs[job].by_source.values()) if job in self._jobs else ()
@@ -61,6 +64,25 @@ class MeasuredFlows:
         if self._unshared:
             self._peers.broadcast(FlowsSeen(self._unshared))
             self._unshared = []
+
+    def catch_up_peers(self) -> None:
+        """Sends a peer that has begun to listen the flows of this replica's agents, bit by bit."""
+        own = self._mirror.state.attached[self._peers.me]
+        self._owed = {
+            peer: self._owed[peer] if peer in self._owed else sorted(own)
+            for peer in sorted(self._peers.listening())
+        }
+        for peer, servers in self._owed.items():
+            some: list[Flows] = []
+            while servers and len(some) < RESENT_A_HEARTBEAT:
+                some += self._from(servers.pop())
+            if some:
+                self._peers.send(peer, FlowsSeen(some))
+
+    def _from(self, server: int) -> Iterator[Flows]:
+        for rank in self._mirror.state.servers[server].ranks:
+            if (job := self._jobs.get(rank.job)) and server in job.by_source:
+                yield Flows(rank.job, job.attempt, job.by_source[server])
 
     def take_news(self) -> list[FlowsMeasured]:
         news = []

@@ -24,6 +24,7 @@ class Greeting(Struct, frozen=True, tag=True):
     reaches: tuple[int, ...]  # those that hear it too
     clock_errors_ms: dict[int, float]  # the worst few of its agents'
     racks: RackFindings = RackFindings()
+    ready: bool = False  # it is up with the log, and so knows the jobs that reports are about
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -90,10 +91,12 @@ class Peers:
         for peer in self.others:
             self.send(peer, message)
 
-    def greet(self, position: int, clock_errors_ms: dict[int, float], racks: RackFindings) -> None:
+    def greet(
+        self, position: int, clock_errors_ms: dict[int, float], racks: RackFindings, ready: bool
+    ) -> None:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
-        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks))
+        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks, ready))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
@@ -103,6 +106,10 @@ class Peers:
         return replica == self.me or (
             self._hears(replica) and self.me in self.greetings[replica].hears
         )
+
+    def listening(self) -> set[int]:
+        """The others that would now hear a report, and know what it is about."""
+        return {peer for peer in self.others if self.reaches(peer) and self.greetings[peer].ready}
 
     def most_have_lost(self, replica: int) -> bool:
         """Whether this one is in a majority that cannot reach that one."""

@@ -11,11 +11,12 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from hocket.model.messages import MAX_LOOPS, Measurement
+from hocket.model.messages import MAX_LOOPS, PINGS_A_FULL_REPORT, Measurement
 from hocket.scheduler.stragglers import Stragglers
 from hocket.scheduler.witness import Witness
 
-MOST_WAITING = 2  # reports of the first server, for which the other servers have yet to speak
+# Reports of the first server, for which the others have yet to speak. They may report less often.
+MOST_WAITING = PINGS_A_FULL_REPORT + 1
 MOST_LOOPS_KEPT = 4 * MAX_LOOPS
 
 _Loop = tuple[float, float, int, int, float]  # compute, burst, servers, slowest rank, all computes

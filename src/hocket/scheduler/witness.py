@@ -4,11 +4,12 @@ A server that has sent its part looks idle while a slower link holds up the rest
 time for compute. So the job is taken to be as the server with the longest bursts sees it.
 """
 
-from hocket.model.messages import PING_EVERY_S, Measurement
+from hocket.model.messages import PING_EVERY_S, PINGS_A_FULL_REPORT, Measurement
 
 SMOOTHING = 0.2  # the weight of a server's latest report in its mean
 LONGER = 0.005  # of the loop; a server takes over if its bursts are longer by this much
 MOST_LOOPS_SILENT = 20  # or if the witness has missed these many
+REPORT_AWAITED_S = (PINGS_A_FULL_REPORT + 1) * PING_EVERY_S
 
 
 class Witness:
@@ -23,7 +24,7 @@ class Witness:
         self._burst_ms[rank] = before_ms + SMOOTHING * (report.burst_ms - before_ms)
         latest = self._latest or measurement
         longer_ms = self._burst_ms[rank] - self._burst_ms[latest.rank]
-        silent_ms = 1000 * (measurement.last_burst_s - latest.last_burst_s - 2 * PING_EVERY_S)
+        silent_ms = 1000 * (measurement.last_burst_s - latest.last_burst_s - REPORT_AWAITED_S)
         if (
             rank == latest.rank
             or longer_ms > LONGER * report.loop_ms
