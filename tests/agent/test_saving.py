@@ -1,5 +1,6 @@
 """Real processes that are told to save a checkpoint."""
 
+import shlex
 import sys
 from pathlib import Path
 from typing import Any
@@ -36,6 +37,34 @@ lightning.Trainer(
     enable_progress_bar=False, accumulate_grad_batches=2, callbacks=[SaveOnSignal(sys.argv[1])],
 ).fit(Model(), torch.utils.data.DataLoader(torch.ones(1000, 1)))"""
 DEAF = "trap '' TERM; echo ready; sleep 600"
+# It runs its argument as its save.
+SAVER = """import os, sys, time
+from pathlib import Path
+from hocket.gate.saving import SaveSignal
+time_to_save = SaveSignal()
+print("ready")
+while not time_to_save(): time.sleep(0.01)
+exec(sys.argv[1])"""
+WITH_LOADERS = """import sys, time, torch
+from hocket.gate.pytorch_saving import save_signal
+torch.distributed.init_process_group("gloo")
+time_to_save = save_signal()
+batches = iter(torch.utils.data.DataLoader(range(10**6), num_workers=2))
+next(batches), next(batches), time_to_save(), print("ready")
+while not time_to_save(): next(batches), time.sleep(0.01)
+time.sleep(1.5), [next(batches) for _ in range(10)]
+exec(sys.argv[1])
+torch.distributed.destroy_process_group()"""
+FULL_DISK = "Path('/dev/full').write_text('weights')"
+
+
+def saver(save: str) -> str:
+    return shlex.join([sys.executable, "-c", SAVER, save])
+
+
+def stop_script(scheduler: Scheduler, script: str, **options: Any) -> Exit:
+    tell_to_save(scheduler, launch(command=("bash", "-c", script), stoppable=True, **options))
+    return scheduler.exit_of("1")
 
 
 def tell_to_save(scheduler: Scheduler, *launches: Launch) -> None:
@@ -73,6 +102,123 @@ def test_a_stoppable_job_has_its_time_to_save_at_its_time_limit_too(scheduler: S
     scheduler.desire(launch("1", script, stoppable=True, grace_s=0, time_limit_s=1))
     assert scheduler.exit_of("1").cause == "time_limit"
     assert scheduler.log("1") == "saved\n"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "{} 2>&1 | tee /dev/null; echo went on",
+        "exec > >(tee /dev/null); {} && echo went on",
+        "{} & pid=$!; trap 'kill -9 $pid; exit' TERM; wait; echo went on",
+        "sleep 600 & (timeout 600 {} | cat); echo went on",
+        "while :; do {}; done",
+    ],
+)
+def test_a_script_neither_harms_the_save_nor_goes_on_after_it(
+    scheduler: Scheduler, script: str
+) -> None:
+    end = stop_script(scheduler, script.format(saver("time.sleep(0.3); print('saved')")))
+    assert (end.save, scheduler.log("1")) == ("in_time", "ready\nsaved\n")
+
+
+def test_a_scripts_traps_and_services_wait_for_the_save(scheduler: Scheduler) -> None:
+    service = saver("print('service ends'); sys.exit(143)").replace("ready", "serving")
+    trainer = saver("time.sleep(0.5); print('saved')")
+    script = f"trap 'sleep 0.2; echo tidied' EXIT; {service} & {trainer}; echo went on"
+    job = launch(command=("bash", "-c", script), stoppable=True, grace_s=0)
+    scheduler.desire(job)
+    eventually(lambda: "serving" in scheduler.log("1"))
+    tell_to_save(scheduler, job)
+    assert scheduler.exit_of("1").save == "in_time"
+    assert scheduler.log("1").splitlines()[2:] == ["saved", "service ends", "tidied"]
+
+
+@pytest.mark.parametrize("script", ["exec {}", "{} 2>&1 | tee /dev/null", "{} || true"])
+def test_a_save_that_raises_has_failed_whatever_its_script_makes_of_that(
+    scheduler: Scheduler, script: str
+) -> None:
+    end = stop_script(scheduler, script.format(saver(FULL_DISK)))
+    assert (end.save, end.fault) == ("failed", "it exited with code 1")
+    assert end.output.endswith("No space left on device")
+
+
+def test_a_service_that_leaves_cleanly_is_not_taken_for_the_trainer(scheduler: Scheduler) -> None:
+    assert stop_script(scheduler, f"{saver('')} & sleep 600", save_limit_s=1).save == "too_late"
+
+
+def test_a_job_gets_its_signal_only_once_it_has_a_handler(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    gate = tmp_path / "loaded"
+    loading = f"echo ready; until [ -e {gate} ]; do sleep 0.01; done; {saver('')}"
+    starting = launch("1", loading, stoppable=True)
+    without = launch("2", "echo ready; sleep 600", slots=(1,), stoppable=True, save_limit_s=0.5)
+    tell_to_save(scheduler, starting, without)
+    assert scheduler.exit_of("2").fault == "none of its processes handles SIGTERM"
+    gate.touch()
+    assert scheduler.exit_of("1").save == "in_time"
+
+
+def test_a_job_that_ends_before_it_could_be_signalled_has_succeeded(scheduler: Scheduler) -> None:
+    assert stop_script(scheduler, "echo ready; sleep 1").is_success
+
+
+def test_a_program_that_waits_for_its_signal_without_a_handler_gets_it(
+    scheduler: Scheduler,
+) -> None:
+    program = """import signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [15]); print("ready")
+while not signal.sigtimedwait([15], 0): time.sleep(0.01)"""
+    assert stop_script(scheduler, shlex.join([sys.executable, "-c", program])).save == "in_time"
+
+
+@pytest.mark.parametrize(
+    ("save", "verdict", "changed"),
+    [
+        ("Path('run/shard').write_text('new')", "in_time", True),
+        ("Path('run/other').touch(); sys.exit(143)", "in_time", True),
+        ("Path('run/empty').mkdir(); Path('log').touch()", "in_time", False),
+        (f"Path('run/shard').write_text('half'); {FULL_DISK}", "failed", False),
+    ],
+)
+def test_a_named_checkpoint_is_looked_at(
+    scheduler: Scheduler, tmp_path: Path, save: str, verdict: str, changed: bool
+) -> None:
+    script = f"mkdir run; echo old >run/shard; sleep 0.05; {saver(save)}"
+    end = stop_script(scheduler, script, checkpoint="run", workdir=str(tmp_path))
+    assert (end.save, end.checkpoint_changed) == (verdict, changed)
+
+
+def under_torchrun(scheduler: Scheduler, folder: Path, options: str, save: str) -> Exit:
+    """torchrun would kill its workers after a second, were it signalled."""
+    (folder / "train.py").write_text(WITH_LOADERS)
+    torchrun = f"{Path(sys.executable).parent}/torchrun {options}"
+    return stop_script(
+        scheduler,
+        f"{torchrun} {folder}/train.py {shlex.quote(save)} 2>&1 | tee /dev/null",
+        slots=(0, 1),
+        peers=(Peer(0, "127.0.0.1", local_replicas(1)[0].api_port),),
+        env={"TORCH_ELASTIC_SHUTDOWN_TIMEOUT": "1"},
+    )
+
+
+@needs("torch")
+def test_under_torchrun_a_slow_save_keeps_its_data_loaders(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    end = under_torchrun(scheduler, tmp_path, "", "print('saved')")
+    assert (end.save, scheduler.log("1").count("saved")) == ("in_time", 2), scheduler.log("1")
+
+
+@pytest.mark.slow
+@needs("torch")
+@pytest.mark.parametrize("options", ["", "--max-restarts 1"])
+def test_under_torchrun_a_failed_save_shows_the_trainers_own_error(
+    scheduler: Scheduler, tmp_path: Path, options: str
+) -> None:
+    save = "import os; os.environ['TORCHELASTIC_RESTART_COUNT'] != '0' or open('/no/such', 'w')"
+    end = under_torchrun(scheduler, tmp_path, options, save)
+    assert end.save == "failed" and "/no/such" in end.output, scheduler.log("1")
 
 
 @needs("torch", "lightning")

@@ -67,7 +67,7 @@ def test_an_emulated_job_is_moved_and_each_view_shows_the_stop(
     assert f"saved after {(tmp_path / 'at').read_text()} " in hocket.run(f"logs {job} --attempt 1")
     for view in "status", "why":
         shown = " ".join(hocket.run(f"{view} {job}").split())
-        assert f"because {servers[0]} is being drained. It left after" in shown
+        assert f"because {servers[0]} is being drained. It saved and left after" in shown
     assert sum(row["stops"] for row in hocket.json("usage")["rows"]) == before + 1
     assert "stops no jobs" in hocket.run("stops off")
     assert "have run for 5m" in hocket.run("stops on --min-run 5m")
@@ -77,7 +77,8 @@ def test_an_emulated_job_is_moved_and_each_view_shows_the_stop(
 
 def test_the_planner_stops_a_stoppable_job_for_an_urgent_one_and_no_other(hocket: Terminal) -> None:
     hocket.run("stops on --min-run 0s")
-    unmarked, stoppable = (hocket.script(PAIR + mark, "sleep 600") for mark in ("", " --stoppable"))
+    saves = "trap exit TERM; while :; do sleep 0.1; done"
+    unmarked, stoppable = (hocket.script(PAIR + mark, saves) for mark in ("", " --stoppable"))
     eventually(lambda: [job["state"] for job in hocket.json("jobs")] == ["running"] * 2)
     urgent = hocket.script(f"{PAIR} --priority 1", "true")
     hocket.run(f"wait {urgent}")

@@ -15,8 +15,8 @@ It holds all that an agent needs in open files, which a later agent opens again 
 
 Until it forks it also has TABLE, the launch table, and perhaps TMPFS, the job's own /dev/shm.
 
-It has two commands. STOP: warn the job, wait, then kill what is left. SAVE: the same with time to
-write a checkpoint, and the outcome says that the job was signalled. SIGTERM, which a shutdown
+It has two commands. STOP: warn the job, wait, then kill what is left. SAVE: first let its training
+processes write a checkpoint, and say in the outcome how that went. SIGTERM, which a shutdown
 sends, is like STOP, but the job then counts as lost however well it exits, and the keeper does not
 linger. It imports the standard library only, to start quickly and stay small.
 """
@@ -29,12 +29,14 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn, NotRequired, TypedDict
+from typing import NoReturn, TypedDict
 
 from hocket.agent.cgroups import Cgroup
+from hocket.agent.checkpoint_path import last_written
 from hocket.agent.launch_table import Entry, write_entry
 from hocket.agent.logs import copy_to_log
 from hocket.agent.marks import bear_mark, remove_channel
+from hocket.agent.saving import Save, last_lines, log_end
 from hocket.agent.shm import mount_privately
 from hocket.agent.workdir import enter_work_folder
 from hocket.site.kinship import adopt_orphans
@@ -77,13 +79,26 @@ class Orders(TypedDict):
     warning_signal: int
     grace_s: float
     save_limit_s: float | None  # none: the job is not stoppable
+    checkpoint: str | None  # an absolute path that a save must change
 
 
-class Outcome(TypedDict):
+class Saved(TypedDict, total=False):
+    """See `model.messages.Exit`."""
+
+    save: str
+    checkpoint_changed: bool
+    fault: str
+    output: str
+
+
+class Outcome(Saved):
     cause: str
     code: int | None
     detail: str
-    save: NotRequired[str]
+
+
+_SUCCESS = Outcome(cause="exited", code=0, detail="")
+_SHUT_DOWN = Outcome(cause="lost", code=None, detail="its keeper got SIGTERM, as in a shutdown")
 
 
 def entry_of(orders: Orders, mark: int) -> Entry:
@@ -100,6 +115,9 @@ class Keeper:
         self._cgroup = Cgroup(orders["cgroup"]) if orders["cgroup"] else None
         self._running: dict[int, str] = {}  # by process id, its RANK
         self._failure: Outcome | None = None  # the first
+        self._checkpoint = orders.get("checkpoint")
+        self._save: Save | None = None
+        self._deadline_s = 0.0  # once the job has been told to end
         self._complaints, self._complain = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
 
     def run(self) -> Outcome:
@@ -110,16 +128,22 @@ class Keeper:
         self._start(job_output)
         os.close(job_output)
         arguments = (output, Path(self._orders["log_folder"]))
-        copier = threading.Thread(target=copy_to_log, args=arguments, daemon=True)
-        copier.start()
+        self._copier = threading.Thread(target=copy_to_log, args=arguments, daemon=True)
+        self._copier.start()
         _ring()
-        save = self._let_save() if self._wait() else None
-        if save is None:
+        must_save, saved = self._wait(), Saved()
+        at_time_limit = None
+        if must_save:
+            at_time_limit, self._failure = self._failure, None
+            saved = self._let_save()
+        else:
+            self._deadline_s = time.monotonic() + self._orders["grace_s"]
             self._warn()
         self._kill()
-        copier.join(_FLUSH_S)
-        outcome = self._failure or Outcome(cause="exited", code=0, detail="")
-        return outcome if save is None else {**outcome, "save": save}
+        self._copier.join(_FLUSH_S)
+        if not (saved or self._failure):
+            return _SUCCESS
+        return {**(at_time_limit or self._failure or _SUCCESS), **saved}
 
     def _start(self, output: int) -> None:
         for variables in self._orders["processes"]:
@@ -145,31 +169,67 @@ class Keeper:
             if caught == SAVE:
                 return self._reap() and bool(self._running) and not self._failure
             if caught == signal.SIGTERM:
-                detail = "its keeper got SIGTERM, as in a shutdown"
-                self._failure = Outcome(cause="lost", code=None, detail=detail)
+                self._failure = _SHUT_DOWN
         return False
 
-    def _let_save(self) -> str:
-        """Signals our children and not theirs, since PyTorch fails when its data loaders die.
+    def _let_save(self) -> Saved:
+        """Empty if the job ends by itself before any of its processes can take the signal."""
+        orders, folder = self._orders, Path(self._orders["log_folder"])
+        self._deadline_s = time.monotonic() + (orders["save_limit_s"] or 0)
+        self._save = save = Save(orders["warning_signal"], self._running, bool(self._checkpoint))
+        signalled_at, before = log_end(folder), self._last_written()
+        while self._reap() and not self._is_late():
+            if not save.has_begun and (self._failure or not self._running):
+                break
+            save.advance(_children())
+            if save.has_begun and save.is_over:
+                break
+            self._pause()
+        if not save.has_begun and (self._failure or not self._running):
+            self._deadline_s = min(self._deadline_s, time.monotonic() + orders["grace_s"])
+            self._warn()
+            return {}
+        fault = save.fault() if save.is_over else ""
+        is_in_time = save.is_over and self._end_shells(save) and self._warn()
+        if is_in_time and not fault:
+            has_changed = before is not None and (self._last_written() or 0.0) > before
+            return Saved(save="in_time", checkpoint_changed=has_changed)
+        if not save.has_begun:
+            fault = f"none of its processes handles {signal.Signals(orders['warning_signal']).name}"
+        self._kill()
+        self._copier.join(_FLUSH_S)
+        output = last_lines(folder, signalled_at)
+        return Saved(save="failed" if is_in_time else "too_late", fault=fault, output=output)
 
-        A shell that dies of the signal leaves its children to us, and they get theirs in turn.
-        """
-        deadline_s = time.monotonic() + (self._orders["save_limit_s"] or 0)
-        warned: set[int] = set()
-        while self._reap():
-            if time.monotonic() >= deadline_s:
-                return "too_late"
-            warned |= self._signal_all(_children() - warned)
-            if _await_signal(_LOOK_AGAIN_S) in (STOP, signal.SIGTERM):
-                deadline_s = min(deadline_s, time.monotonic() + self._orders["grace_s"])
-        return "in_time"
+    def _end_shells(self, save: Save) -> bool:
+        """Before the rest is signalled, which would include what their traps run."""
+        save.signal_shells()
+        while self._reap() and save.has_shells and not self._is_late():
+            self._pause()
+        return not save.has_shells
 
-    def _warn(self) -> None:
-        deadline_s = time.monotonic() + self._orders["grace_s"]
+    def _last_written(self) -> float | None:
+        left_s = self._deadline_s - time.monotonic()
+        path, account = self._checkpoint, self._orders["account"]
+        return last_written(path, account, left_s) if path else None
+
+    def _warn(self) -> bool:
+        """Signals every process group. True if they have all gone by the deadline."""
         warned: set[int] = set()
-        while self._reap() and time.monotonic() < deadline_s:
+        while (is_alive := self._reap()) and not self._is_late():
             warned |= self._signal_all(signal_targets() - warned)
-            signal.sigtimedwait([signal.SIGCHLD], _LOOK_AGAIN_S)
+            self._pause()
+        return not is_alive
+
+    def _pause(self) -> None:
+        """An order to stop leaves a job that is saving only its grace."""
+        if (caught := _await_signal(_LOOK_AGAIN_S)) in (STOP, signal.SIGTERM):
+            self._deadline_s = min(self._deadline_s, time.monotonic() + self._orders["grace_s"])
+        if caught == signal.SIGTERM and self._save:
+            self._failure = _SHUT_DOWN
+
+    def _is_late(self) -> bool:
+        return time.monotonic() >= self._deadline_s
 
     def _signal_all(self, targets: set[int]) -> set[int]:
         for target in targets:
@@ -196,6 +256,8 @@ class Keeper:
                 return False
             if pid == 0:
                 return True
+            if self._save:
+                self._save.collected(pid, os.waitstatus_to_exitcode(wait_status))
             process = self._running.pop(pid, None)
             if process is not None and wait_status and not self._failure:
                 self._failure = self._describe(process, os.waitstatus_to_exitcode(wait_status))

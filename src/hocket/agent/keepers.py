@@ -19,6 +19,7 @@ from hocket.agent.cgroups import Cgroup
 from hocket.agent.keeper import BELL, CHANNEL, ERRORS, RECORD, TABLE, TMPFS, Orders
 from hocket.agent.launch_table import Entry
 from hocket.agent.marks import SHARED_MEMORY, kill_marked, name_of, process_ids, remove_channel
+from hocket.agent.process_tree import children_of
 from hocket.agent.shm import new_tmpfs
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
@@ -48,7 +49,7 @@ class KeeperHandle:
         found: set[int] = set()
         parents = {self.pid}
         while parents:
-            parents = {child for parent in parents for child in _children_of(parent)} - found
+            parents = {child for parent in parents for child in children_of(parent)} - found
             found |= parents
         return found
 
@@ -63,13 +64,6 @@ class KeeperHandle:
             os.close(descriptor)
 
 
-def _children_of(pid: int) -> Iterator[int]:
-    with suppress(OSError):
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with suppress(OSError):
-                yield from map(int, (thread / "children").read_text().split())
-
-
 def format_record(orders: Orders) -> bytes:
     return json.dumps(orders).encode() + b"\n"
 
@@ -80,9 +74,9 @@ def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
     return json.loads(orders), make_exit(**json.loads(outcomes[0])) if outcomes else None
 
 
-def make_exit(cause: str, detail: str, code: int | None = None, save: str | None = None) -> Exit:
+def make_exit(cause: str, detail: str, code: int | None = None, **saved: object) -> Exit:
     """With the detail cut down to what the protocol carries."""
-    fields = {"cause": cause, "code": code, "detail": as_line(detail), "save": save}
+    fields = {"cause": cause, "code": code, "detail": as_line(detail), **saved}
     return msgspec.convert(fields, Exit)
 
 

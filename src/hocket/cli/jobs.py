@@ -83,7 +83,8 @@ def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
         print_json(answer)
     else:
         wrap = textwrap.TextWrapper(width=88, break_on_hyphens=False)
-        typer.echo("\n\n".join(map(wrap.fill, answer.words)))
+        paragraphs = ("\n".join(map(wrap.fill, each.splitlines())) for each in answer.words)
+        typer.echo("\n\n".join(paragraphs))
 
 
 def logs(
@@ -146,6 +147,16 @@ def cancel(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> No
                 typer.echo(f"Job {job.job} is cancelled, and its processes are being stopped.")
 
 
+def requeue(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """Have stoppable jobs save a checkpoint now, and run again from the queue."""
+    with Client.for_site(site) as client:
+        for done in map(client.requeue, jobs):
+            if as_json:
+                print_json(done)
+            else:
+                typer.echo(done.message)
+
+
 def exit_as(job: JobSummary) -> None:
     if job.state != "succeeded":
         raise JobFailed(job)
@@ -193,7 +204,8 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Folder": _printable(spec.workdir or ""),
         "Recipe": job.recipe,
         "Accelerators": f"{job.accelerators}, one process for each {spec.one_process_for_each()}",
-        "Time limit": spec.time_limit_s and words.duration(spec.time_limit_s),
+        "Time limit": spec.time_limit_s
+        and words.duration(spec.time_limit_s) + ", then requeued" * spec.requeue_at_limit,
         "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),
         "Silent": words.listing(silent),
     }
@@ -203,7 +215,11 @@ def _stop_fields(job: JobDetail) -> dict[str, object]:
     limit = words.duration(job.spec.save_limit_s)
     return {
         "Stoppable": job.spec.stoppable and f"on {job.spec.warning_signal}, with {limit} to save",
+        "Checkpoint": job.spec.checkpoint,
+        "Spared": job.failed_save
+        and f"until a job of its recipe saves, because job {job.failed_save} did not",
         **{f"Stop {stop.number}": f"because {stop.reason}. {stop.cost}" for stop in job.stops},
+        "Last output": job.stops and job.stops[-1].output,
     }
 
 

@@ -15,7 +15,7 @@ from hocket.model.errors import HocketError
 COMMANDS: dict[str, dict[str, list[str]]] = {
     "Run jobs": {
         "submit": ["submit"],
-        "jobs": ["jobs", "status", "why", "logs", "wait", "cancel"],
+        "jobs": ["jobs", "status", "why", "logs", "wait", "cancel", "requeue"],
         "flows": ["flows"],
     },
     "Look at the cluster": {

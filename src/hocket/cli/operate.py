@@ -125,12 +125,20 @@ def stops(
         float | None,
         Option(parser=duration_s, metavar="DURATION", help="Spare younger jobs. At first 30m."),
     ] = None,
+    max_save_limit: Annotated[
+        float | None,
+        Option(parser=duration_s, metavar="DURATION", help="Refuse jobs that ask for more."),
+    ] = None,
+    max_grace: Annotated[
+        float | None, Option(parser=duration_s, metavar="DURATION", help="Likewise for --grace.")
+    ] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
     """Let the planner move jobs that were submitted as stoppable, or forbid it."""
     with Client.for_site(site) as client:
-        _report(client.call(routes.STOPS, api.StopSettings(switch == "on", min_run)), as_json)
+        settings = api.StopSettings(switch == "on", min_run, max_save_limit, max_grace)
+        _report(client.call(routes.STOPS, settings), as_json)
 
 
 def quota(

@@ -35,9 +35,14 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None
 
 
 def print_fields(fields: Mapping[str, object]) -> None:
-    """One line for each field that has a value."""
+    """Each field that has a value, beside its name."""
     _print_columns(
-        [[typer.style(name, bold=True), str(value)] for name, value in fields.items() if value]
+        [
+            ["" if at else typer.style(name, bold=True), line]
+            for name, value in fields.items()
+            if value
+            for at, line in enumerate(str(value).splitlines())
+        ]
     )
 
 

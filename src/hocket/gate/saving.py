@@ -30,11 +30,16 @@ class SaveSignal:
             raise ValueError("a job of several processes needs `any_of`, so that they can agree")
         self._any_of = any_of or bool
         self._caught = False
-        signal.signal(signal.Signals[os.environ.get(SIGNAL_VARIABLE, "SIGTERM")], self._catch)
+        self._signal = signal.Signals[os.environ.get(SIGNAL_VARIABLE, "SIGTERM")]
+        signal.signal(self._signal, self._catch)
 
     def __call__(self) -> bool:
         """Every process must call this at the same steps."""
         return bool(self._any_of(self._caught))
+
+    def close(self) -> None:
+        """For when training is over. Hocket signals only a process that has a handler."""
+        signal.signal(self._signal, signal.SIG_DFL)
 
     def _catch(self, *_: object) -> None:
         self._caught = True

@@ -129,7 +129,18 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     ]
     code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N
     detail: Line = ""
-    save: Literal["in_time", "too_late"] | None = None  # how it left, if it was signalled to save
+    # The rest is set only if it was told to save before it had ended.
+    save: (
+        Literal[
+            "in_time",  # its training processes exited cleanly
+            "failed",  # one of them did not
+            "too_late",  # it was killed at its limit
+        ]
+        | None
+    ) = None
+    checkpoint_changed: bool = False  # the spec's `checkpoint` was written meanwhile
+    fault: Line = ""  # what went wrong with the save
+    output: Annotated[str, Meta(max_length=1024)] = ""  # its last lines, if something did
 
     @property
     def is_success(self) -> bool:

@@ -26,6 +26,7 @@ _IN_WORDS = {
 Name = Annotated[str, Meta(pattern=_NAME, max_length=128)]
 Text = Annotated[str, Meta(pattern=_TEXT, max_length=32_768)]
 Line = Annotated[str, Meta(pattern=_LINE, max_length=256)]
+FilePath = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=1024)]
 Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
@@ -68,6 +69,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     recipe: Name | None = None  # shared by jobs that run alike; none: judged from the command
     stoppable: bool = False  # on `warning_signal` it saves and exits, so Hocket may move it
     save_limit_s: Annotated[float, Meta(ge=0, le=3600)] = 300.0  # how long that may take
+    checkpoint: FilePath | None = None  # a file or folder that every save must change
+    requeue_at_limit: bool = False  # at its time limit it saves, and is queued with a new limit
     mesh: Line | None = None  # its parallelism, such as "tp=8,pp=4,dp=2"; none: it is learned
 
     def __post_init__(self) -> None:
@@ -75,6 +78,10 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("the command is empty")
         if self.restart_if_hung and not self.restarts:
             raise ValueError("to be restarted if it hangs, a job must allow some restarts")
+        if (self.checkpoint or self.requeue_at_limit) and not self.stoppable:
+            raise ValueError("only a stoppable job can name a checkpoint, or be requeued")
+        if self.requeue_at_limit and not self.time_limit_s:
+            raise ValueError("to be requeued at its time limit, a job must have one")
         if self.mesh is not None:
             if self.pattern:
                 raise ValueError("give a mesh or a pattern, but not both")

@@ -5,9 +5,17 @@ from msgspec.structs import replace
 
 from hocket.model.api import StopSettings
 from hocket.model.messages import Exit
-from hocket.model.planning import JobAdopted, JobGone, JobQueued, JobStopping, RoomKept, Stop
+from hocket.model.planning import (
+    JobAdopted,
+    JobGone,
+    JobQueued,
+    JobStopping,
+    RoomKept,
+    Stop,
+    StoppableChanged,
+)
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.watchdog import Watchdog
@@ -15,6 +23,7 @@ from tests.scheduler.core.driver import OK, START_S, Driver
 
 STOPPABLE = JobSpec(("train",), 16, stoppable=True)
 SAVED = Exit("exited", 0, save="in_time")
+FAILED = Exit("exited", 1, save="failed", fault="it exited with code 1", output="No space left")
 
 
 def stopped(site: Driver, spec: JobSpec = STOPPABLE) -> str:
@@ -35,7 +44,7 @@ def test_a_stopped_job_saves_and_runs_again_without_a_restart(site: Driver) -> N
     site.report(0, job, SAVED)
     site.place(job, 2, 3)
     assert (site.state_of(job), site.busy_slots) == ("stopping", [0, 8, 0, 0])
-    site.report(1, job, Exit("exited", 255, save="in_time"))
+    site.report(1, job, SAVED)
     gone, queued = site.state.changes.facts
     assert gone == JobGone(job, site.now_s, finished=False) and isinstance(queued, JobQueued)
     assert (queued.request.submit_s, queued.request.ran_s) == (START_S, 2000)
@@ -73,6 +82,9 @@ def test_any_other_stop_is_refused_and_the_planner_is_put_right(
         (SAVED, "queued", True),
         (Exit("lost"), "queued", True),
         (Exit("exited", 137, save="too_late"), "queued", False),
+        (FAILED, "queued", False),
+        (Exit("exited", 1), "queued", False),
+        (Exit("unstarted"), "queued", True),
         (Exit("time_limit", save="in_time"), "failed", True),
     ],
 )
@@ -82,7 +94,8 @@ def test_a_job_has_succeeded_only_if_the_signal_reached_none_of_it(
     job = stopped(site)
     site.report(0, job, OK)
     site.report(1, job, second)
-    assert (site.state_of(job), site.state.jobs[job].is_stoppable) == (state, stoppable)
+    may_stop = site.state.ledger.planner_may_stop(site.state.jobs[job])
+    assert (site.state_of(job), may_stop) == (state, stoppable)
     assert JobGone(job, site.now_s, finished=second == OK) in site.state.changes.facts
 
 
@@ -146,3 +159,110 @@ def test_an_operator_moves_only_stoppable_jobs_and_only_off_a_drained_server(sit
     assert site.refusal(commands.MoveJobs(0)) == "conflict"
     site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
     assert (site.state_of(moving), site.state_of(staying)) == ("stopping", "starting")
+
+
+def leave(site: Driver, job: str, *ends: Exit) -> None:
+    record = site.state.jobs[job]
+    for server, end in zip(record.placement.servers, ends, strict=True):
+        site.report(server, job, end, attempt=record.attempt)
+
+
+def test_after_a_failed_save_no_job_of_the_recipe_is_stopped_until_one_has_saved(
+    site: Driver,
+) -> None:
+    alike = site.run(STOPPABLE, 2, 3)
+    waiting, unlike = site.submit(STOPPABLE), site.submit(replace(STOPPABLE, recipe="other"))
+    job = stopped(site)
+    leave(site, job, FAILED, Exit("exited", 137, save="too_late"))
+    (stop,) = site.state.jobs[job].stops
+    assert (stop.outcome, stop.output) == ("failed", "No space left")
+    assert stop.fault == "on server0, it exited with code 1"
+    changed = [fact for fact in site.state.changes.facts if isinstance(fact, StoppableChanged)]
+    assert changed == [StoppableChanged(alike, False), StoppableChanged(waiting, False)]
+
+    loader = snapshot.Loader()
+    for chunk in snapshot.encode(site.state):
+        loader.feed(chunk)
+    known = [f.request for f in briefing(loader.finish()) if isinstance(f, JobQueued | JobAdopted)]
+    assert [request.name for request in known if request.stoppable] == [unlike]
+    site.decide(Stop(alike, "placement"))
+    assert site.state_of(alike) == "running"
+
+    site.do(commands.Requeue(alike, "alice"))
+    leave(site, alike, SAVED, SAVED)
+    assert StoppableChanged(job, True) in site.state.changes.facts
+    assert not site.state.ledger.failed_saves
+
+
+@pytest.mark.parametrize("excuse", ["cancelled", "lost"])
+def test_a_save_that_was_cut_short_is_not_held_against_the_recipe(
+    site: Driver, excuse: str
+) -> None:
+    job = stopped(site)
+    if excuse == "cancelled":
+        site.do(commands.Cancel(job, "alice"))
+    leave(site, job, FAILED, Exit("lost") if excuse == "lost" else FAILED)
+    assert not site.state.ledger.failed_saves
+
+
+def test_ranks_do_not_wait_to_save_for_one_that_never_started(site: Driver) -> None:
+    job = stopped(site)
+    site.report(0, job, Exit("unstarted"))
+    assert 1 in site.state.changes.servers and not desired(site.state, 1).launches[0].save
+
+
+def test_a_named_checkpoint_must_change_in_every_stop_as_seen_by_any_rank(site: Driver) -> None:
+    job = stopped(site, replace(STOPPABLE, checkpoint="run"))
+    leave(site, job, replace(SAVED, checkpoint_changed=True), SAVED)
+    site.place(job, 0, 1)
+    site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    leave(site, job, SAVED, SAVED)
+    assert [stop.outcome for stop in site.state.jobs[job].stops] == ["saved", "failed"]
+
+
+def test_a_drain_does_not_move_a_job_whose_last_save_failed(site: Driver) -> None:
+    job = stopped(site)
+    leave(site, job, FAILED, FAILED)
+    site.place(job, 0, 1)
+    site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    assert site.state_of(job) == "starting"
+
+
+def test_only_a_running_stoppable_job_is_requeued(site: Driver) -> None:
+    for job in site.run(JobSpec(("x",), 8), 0), site.submit(STOPPABLE):
+        assert site.refusal(commands.Requeue(job, "alice")) == "conflict"
+
+
+AT_LIMIT = replace(SAVED, cause="time_limit")
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "state"),
+    [
+        (AT_LIMIT, SAVED, "queued"),
+        (OK, AT_LIMIT, "queued"),
+        (OK, OK, "succeeded"),
+        (AT_LIMIT, FAILED, "failed"),
+        (Exit("exited", 1), AT_LIMIT, "failed"),
+    ],
+)
+def test_a_job_is_requeued_at_its_time_limit_only_if_it_saved(
+    site: Driver, first: Exit, second: Exit, state: str
+) -> None:
+    job = site.run(replace(STOPPABLE, time_limit_s=1000, requeue_at_limit=True), 0, 1)
+    site.wait(1020)
+    leave(site, job, first, second)
+    assert site.state_of(job) == state
+    if state == "queued":
+        record = site.state.jobs[job]
+        request = record.request
+        assert (request.submit_s, request.time_limit_s, request.ran_s) == (site.now_s, 1000, 0)
+        assert (record.restarts_used, record.stops[0].took_s) == (0, 20)
+
+
+def test_a_site_can_cap_how_long_a_job_may_take_to_leave(site: Driver) -> None:
+    site.do(commands.SetStops(StopSettings(most_save_limit_s=120, most_grace_s=30)))
+    for spec in STOPPABLE, JobSpec(("x",), grace_s=31):
+        assert site.refusal(commands.Submit("alice", "key", spec, limited=True)) == "forbidden"
+    site.submit(JobSpec(("x",), grace_s=30))
+    site.submit(replace(STOPPABLE, save_limit_s=120))

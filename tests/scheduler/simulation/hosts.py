@@ -19,6 +19,7 @@ from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
 
 KILLED = 137
+SAVES = {0: "in_time", 255: "failed", 1: "failed", 143: "failed", KILLED: "too_late"}
 
 
 class Link:
@@ -208,10 +209,10 @@ class Host:
             process.version = launch.version
 
     def _let_save(self, name: RankId) -> None:
-        """It leaves with any code. Now and then it ignores the signal, and is killed."""
+        """Now and then its save fails, or it ignores the signal and is killed."""
         if process := self.processes.get(name):
             process.saving = True
-            code = self._random.choice([0, 0, 0, 255, 255, KILLED])
+            code = self._random.choice([0, 0, 0, 0, 255, KILLED])
             self.loop.call_later(self._random.expovariate(1.0), self._end, name, code)
 
     def _end(self, name: RankId, code: int) -> None:
@@ -219,7 +220,7 @@ class Host:
             self._checks.exited(self.number, process.launch, failed=code == 1)
             exit_ = Exit("exited", code)
             if process.saving:
-                exit_ = replace(exit_, save="too_late" if code == KILLED else "in_time")
+                exit_ = replace(exit_, save=SAVES[code])
             elif code == 0:
                 self._checks.completed(process.launch)
             self.disk[name] = Survivor(name, process.launch.slots, process.version, exit_)

@@ -45,6 +45,11 @@ async def release(call: Call[api.Input]) -> api.Done:
     return await call.change(commands.Release((await call.job()).id, call.caller.name))
 
 
+@handlers.of(routes.REQUEUE)
+async def requeue(call: Call[api.Input]) -> api.Done:
+    return await call.change(commands.Requeue((await call.job()).id, call.caller.name))
+
+
 @handlers.of(routes.JOB_TIMING)
 async def switch_timing(call: Call[api.Switch]) -> api.Done:
     return await call.change(commands.SwitchTiming((await call.job()).id, call.input.on))
@@ -209,6 +214,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         recipe=job.recipe,
         straggler=_straggler(replica, job),
         stops=job.stops,
+        failed_save=replica.state.ledger.failed_save(job),
         backoff_s=max(0.0, job.backoff_until_s - replica.state.ledger.uptime_s),
         avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
         room=tuple(map(replica.state.server_name, job.room)),

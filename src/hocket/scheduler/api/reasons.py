@@ -90,8 +90,13 @@ def _servers_in_view(job: JobDetail) -> Iterator[str]:
 def _stops(job: JobDetail) -> Iterator[str]:
     for stop in job.stops[-STOPS_TOLD:]:
         yield f"Stop {stop.number}: it was told to save, because {stop.reason}. {stop.cost}."
-    if job.stops and job.stops[-1].outcome == "killed":
-        yield "It will not be moved again. A job that needs longer can ask with `--save-limit`."
+    if job.stops and job.stops[-1].output:
+        yield f"Its last lines of output then were:\n{job.stops[-1].output}"
+    if job.failed_save and job.state not in FINISHED:
+        yield (
+            f"The planner stops no job of its recipe until one has saved, because job "
+            f"{job.failed_save} did not. `hocket requeue {job.job}` has it try."
+        )
 
 
 def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Circumstances) -> str:

@@ -8,6 +8,7 @@ out the user's next keys. No clock has to be right for any of this.
 
 from msgspec.structs import replace
 
+from hocket.model import words
 from hocket.model.api import Acknowledgement
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core.commands import Refused, Submit
@@ -45,6 +46,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     size_bytes = _size_bytes(spec)
     _check_key(state, account, key)
     _check_fit(state, spec)
+    _check_time_to_leave(state, spec)
     if command.limited:
         _check_priority(state, spec)
     if spec.tenant not in account.spent and len(account.spent) >= TENANTS_OF_A_USER:
@@ -129,6 +131,17 @@ def _check_fit(state: State, spec: JobSpec) -> None:
         raise Refused("impossible", str(error)) from None
 
 
+def _check_time_to_leave(state: State, spec: JobSpec) -> None:
+    """Refused and not cut down, since a job that got less than it needs would lose its work."""
+    for option, wanted_s, most_s in (
+        ("--grace", spec.grace_s, state.ledger.most_grace_s),
+        ("--save-limit", spec.save_limit_s * spec.stoppable, state.ledger.most_save_limit_s),
+    ):
+        if wanted_s > most_s:
+            most, wanted = words.duration(most_s), words.duration(wanted_s)
+            raise Refused("forbidden", f"this site allows a {option} of {most}, and not {wanted}")
+
+
 def _check_priority(state: State, spec: JobSpec) -> None:
     if spec.priority > (limit := state.ledger.priority_limits.get(spec.tenant, 0)):
         raise Refused(
@@ -141,4 +154,4 @@ def _check_priority(state: State, spec: JobSpec) -> None:
 def _size_bytes(spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
     text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
-    return JOB_BYTES + text_bytes + len(spec.mesh or "")
+    return JOB_BYTES + text_bytes + len(spec.mesh or "") + len(spec.checkpoint or "")

@@ -131,7 +131,9 @@ def _give_up_room(state: State, name: str | None) -> None:
 
 def _objection_to_stop(state: State, job: Job) -> str | None:
     ledger = state.ledger
-    if not (job.is_stoppable and ledger.stops):
+    if failed := ledger.failed_save(job):
+        return f"job {failed}, of the same recipe, failed to save"
+    if not ledger.planner_may_stop(job):
         return "its user or the site does not allow that"
     if job.gone_ranks:
         return "it is ending by itself"

@@ -3,59 +3,116 @@
 An exit code cannot tell a job that saved from one that finished: on their signal Lightning exits
 with 0, and submitit with 255. So a job that was signalled always runs again, and it has succeeded
 only if every rank had ended well before the signal reached it.
+
+A stop counts as saved only on evidence: every training process exited cleanly, and the checkpoint
+path changed if the job named one. After a stop without it the job runs again from whatever it saved
+earlier, and the planner stops no job of that recipe until one of them has saved.
 """
 
 from typing import get_args
 
 from msgspec.structs import replace
 
-from hocket.model.api import JobStop, StopOutcome
+from hocket.model.api import UNSAVED, JobStop, StopOutcome
 from hocket.model.messages import Exit
+from hocket.model.planning import StoppableChanged
+from hocket.scheduler.core import recipes
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
 STOPS_KEPT = 10
 
 _WORSE: tuple[StopOutcome, ...] = get_args(StopOutcome)
+_OUTCOMES: dict[str, StopOutcome] = {"in_time": "saved", "failed": "failed", "too_late": "killed"}
 
 
 def begin(state: State, job: Job, reason: str) -> Job:
     number = job.stops[-1].number + 1 if job.stops else 1
     record = JobStop(number, job.attempt, state.ledger.at_s, reason)
-    return replace(job, stops=(*job.stops, record)[-STOPS_KEPT:])
+    earlier = (replace(stop, output="") for stop in job.stops)
+    return replace(job, stops=(*earlier, record)[-STOPS_KEPT:], checkpoint_changed=False)
+
+
+def begin_at_time_limit(state: State, job: Job) -> Job:
+    """The keepers began this stop themselves, and we hear of it only as a rank leaves."""
+    crash = job.reason if job.stop_cause == "failure" else ""
+    job = begin(state, job, "it reached its time limit")
+    return _amend(job, outcome="failed", fault=crash) if crash else job
 
 
 def is_under_way(job: Job) -> bool:
     return bool(job.stops) and job.stops[-1].took_s is None
 
 
-def rank_left(job: Job, end: Exit) -> Job:
-    """A stop's outcome is that of its worst rank."""
-    outcome = max(job.stops[-1].outcome, _outcome(end), key=_WORSE.index)
-    return _amend(job, outcome=outcome)
+def may_still_save(job: Job) -> bool:
+    """Not if a rank never started, since the others would wait for it until their limit."""
+    is_pointless = is_under_way(job) and job.stops[-1].outcome == "unstarted"
+    asked = job.spec.stoppable and job.stop_cause in ("checkpoint", "time_limit")
+    return asked and not is_pointless
+
+
+def rank_left(state: State, job: Job, number: int, end: Exit) -> Job:
+    """A stop's outcome is that of its worst rank, and of the first among those."""
+    job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
+    if _WORSE.index(outcome := _outcome(end)) <= _WORSE.index(job.stops[-1].outcome):
+        return job
+    state.changes.servers.update(job.placement.servers if outcome == "unstarted" else ())
+    fault = (end.fault if end.save else end.detail) if outcome in UNSAVED else ""
+    where = fault and f"on {state.server_name(number)}, {fault}"
+    return _amend(job, outcome=outcome, fault=where, output=end.output)
 
 
 def _outcome(end: Exit) -> StopOutcome:
-    if end.save == "too_late":
-        return "killed"
-    if end.cause == "lost":
-        return "lost"
-    return "finished" if end.is_success else "saved"
+    if end.cause in ("lost", "unstarted"):
+        return end.cause
+    if end.save:
+        return _OUTCOMES[end.save]
+    return "finished" if end.is_success else "failed"
 
 
 def conclude(state: State, job: Job) -> Job:
     """Once every rank is gone. The time limit allows for loading, which the job did not ask for."""
+    if job.stops[-1].outcome == "saved" and job.spec.checkpoint and not job.checkpoint_changed:
+        job = _amend(job, outcome="failed", fault="its checkpoint path did not change")
     outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - job.stopped_uptime_s
     cost = 0.0 if outcome == "finished" else took_s * job.spec.accelerators
     job = _amend(job, took_s=took_s, accelerator_s=cost)
     if outcome != "finished":
         spent = state.ledger.accounts[job.user].spent
         spent[job.spec.tenant] = spent[job.spec.tenant].stopped(cost)
+    if outcome in UNSAVED and not job.cancelled:  # a cancellation cuts the saving short
+        job = state.put_job(job, f"did not save. {job.stops[-1].cost}")
+        _set_failed_save(state, job, has_failed=True)
     if outcome != "saved":
         return job
+    _set_failed_save(state, job, has_failed=False)
     loading_s = min(job.spec.save_limit_s, job.lasted_s / 2)
     limit_used_s = job.limit_used_s + job.lasted_s - loading_s
     return replace(job, ran_s=job.ran_s + job.lasted_s, limit_used_s=limit_used_s)
+
+
+def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:
+    ledger = state.ledger
+    had_failed = bool(ledger.failed_save(job))
+    if has_failed:
+        recipes.put(ledger.failed_saves, job.user, job.recipe, job.id)
+    elif had_failed:
+        recipes.drop(ledger.failed_saves, job.user, job.recipe)
+    if has_failed == had_failed:
+        return
+    alike = [
+        other
+        for other in (*state.placed(), *state.by_state["queued"].values())
+        if other.recipe == job.recipe and other.user == job.user and other.id != job.id
+    ]
+    for other in sorted(alike, key=lambda other: int(other.id)):
+        state.changes.facts.append(StoppableChanged(other.id, ledger.planner_may_stop(other)))
+
+
+def is_requeued_at_limit(job: Job) -> bool:
+    """Not if it failed to save, or it would repeat the same work for ever."""
+    asked = job.stop_cause == "time_limit" and job.spec.requeue_at_limit
+    return asked and job.stops[-1].outcome not in UNSAVED
 
 
 def resume(state: State, job: Job) -> Job:

@@ -47,6 +47,11 @@ class Release(_Command, frozen=True):
     by: str
 
 
+class Requeue(_Command, frozen=True):
+    job: str
+    by: str
+
+
 class SwitchTiming(_Command, frozen=True):
     job: str | None  # none: the whole cluster
     on: bool
@@ -182,6 +187,7 @@ Command = (
     | Submit
     | Cancel
     | Release
+    | Requeue
     | SwitchTiming
     | SetStops
     | Decided

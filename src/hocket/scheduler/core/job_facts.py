@@ -29,5 +29,5 @@ def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
 
 
 def _request(job: Job, ledger: Ledger) -> Request:
-    stoppable = ledger.stops and job.is_stoppable
+    stoppable = ledger.planner_may_stop(job)
     return replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))

@@ -13,7 +13,7 @@ from hocket.model.messages import RELEASED_ATTEMPTS, Exit, RankStatus
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, JobStopping, RankLeft, RankLingers
 from hocket.scheduler.core import backoff, bad_servers, checkpoints
-from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release
+from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release, Requeue
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.plans import put_plan, without_plan
 from hocket.scheduler.core.records import Job, Rank, StopCause
@@ -111,7 +111,7 @@ def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.
     job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
     job = _judge_exit(state, job, rank, end)
     if checkpoints.is_under_way(job):
-        job = checkpoints.rank_left(job, end)
+        job = checkpoints.rank_left(state, job, number, end)
     if job.gone_ranks < len(job.placement.servers):
         state.put_job(job)
     else:
@@ -123,7 +123,7 @@ def _judge_exit(state: State, job: Job, rank: Rank, end: Exit) -> Job:
     number = job.placement.servers[rank.rank]
     failure = _failure(rank, state.server_name(number), end)
     if end.cause == "time_limit" and _yields_to_time_limit(job):
-        return stop(state, replace(job, exit_code=end.code), "time_limit", failure)
+        return _stop_at_time_limit(state, replace(job, exit_code=end.code), failure)
     if job.stop_cause == "withdrawal" and end.cause != "unstarted":
         return stop(state, job, "failure", f"{job.reason}, and rank {rank.rank} may have run")
     if end.cause == "lost" and _blames_a_healthy_peer(state, job, number):
@@ -157,6 +157,14 @@ def _blames_a_healthy_peer(state: State, job: Job, lost: int) -> bool:
         return False
     blamed = job.avoid[-1]
     return blamed != lost and state.servers[blamed].replica is not None
+
+
+def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
+    if not job.spec.requeue_at_limit or checkpoints.is_under_way(job):
+        return stop(state, job, "time_limit", reason)
+    job = stop(state, checkpoints.begin_at_time_limit(state, job), "time_limit", reason)
+    due_s = job.placed_uptime_s + (job.time_left_s or 0.0)
+    return replace(job, stopped_uptime_s=min(job.stopped_uptime_s, due_s))
 
 
 def _yields_to_time_limit(job: Job) -> bool:
@@ -244,6 +252,20 @@ def stop_to_save(state: State, job: Job, reason: str) -> Job:
     return stop(state, checkpoints.begin(state, job, reason), "checkpoint", reason)
 
 
+def requeue(state: State, command: Requeue) -> Done:
+    job = state.job(command.job)
+    if not job.is_stoppable:
+        why = (
+            "it comes from a backup" if job.spec.stoppable else "it was not submitted as stoppable"
+        )
+        raise Refused("conflict", f"job {job.id} cannot be requeued, because {why}")
+    if job.state != "running" or job.gone_ranks:
+        doing = "ending" if job.state == "running" else job.state
+        raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
+    stop_to_save(state, job, f"{command.by} requeued it")
+    return Done(f"Job {job.id} is told to save, and will then be queued again.")
+
+
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
     job = replace(job, peers=())
@@ -261,6 +283,9 @@ def _end_attempt(state: State, job: Job) -> None:
         _hold_cancelled(state, job, doubt)
     elif sequel == "cancel":
         _finish(state, job, "cancel")
+    elif checkpoints.is_requeued_at_limit(job):
+        job = replace(job, requeued_s=state.ledger.at_s, ran_s=0.0, limit_used_s=0.0)
+        _requeue(state, job, "is queued again, with a new time limit")
     elif sequel == "restart" and job.has_restarts_left:
         job = replace(job, restarts_used=job.restarts_used + 1, limit_used_s=0.0)
         number = f"{job.restarts_used} of {job.spec.restarts}"

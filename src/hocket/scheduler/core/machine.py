@@ -42,6 +42,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Decided: applier.carry_out,
     commands.Cancel: lifecycle.cancel,
     commands.Release: lifecycle.release,
+    commands.Requeue: lifecycle.requeue,
     commands.RestartHung: hangs.restart,
     commands.AbortGang: lifecycle.abort_gang,
     commands.Disband: lifecycle.disband,

@@ -5,7 +5,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.model.api import Done
+from hocket.model.api import UNSAVED, Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
 from hocket.scheduler.core import bad_servers, commands, lifecycle
 from hocket.scheduler.core.commands import Refused
@@ -43,7 +43,9 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
     jobs = [state.jobs[rank.job] for rank in server.ranks]
     for job in jobs:
-        if job.is_stoppable and not (job.stop_cause or job.gone_ranks):
+        has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in UNSAVED
+        would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
+        if job.is_stoppable and not (job.stop_cause or job.gone_ranks or would_lose_work):
             lifecycle.stop_to_save(state, job, f"{name} is being drained")
     staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
@@ -146,10 +148,18 @@ def set_stops(state: State, command: commands.SetStops) -> Done:
     if min_run_s not in (None, ledger.cluster.min_run_s):
         ledger.cluster = replace(ledger.cluster, min_run_s=min_run_s)
         ledger.generation += 1
-    if not ledger.stops:
-        return Done("The planner stops no jobs.")
-    least = words.duration(ledger.cluster.min_run_s)
-    return Done(f"The planner may stop jobs that allow it, once they have run for {least}.")
+    if command.settings.most_save_limit_s is not None:
+        ledger.most_save_limit_s = command.settings.most_save_limit_s
+    if command.settings.most_grace_s is not None:
+        ledger.most_grace_s = command.settings.most_grace_s
+    least, save_limit, grace = map(
+        words.duration, (ledger.cluster.min_run_s, ledger.most_save_limit_s, ledger.most_grace_s)
+    )
+    stops = f"may stop jobs that allow it, once they have run for {least}"
+    return Done(
+        f"The planner {stops if ledger.stops else 'stops no jobs'}. "
+        f"A new job may ask for a save limit of {save_limit}, and a grace of {grace}."
+    )
 
 
 def hand_over(state: State, command: commands.HandOver) -> Done:

@@ -10,6 +10,7 @@ Recipes are kept by user, so nobody's jobs can change what is remembered of anot
 
 import hashlib
 import re
+from typing import TypeVar
 
 from hocket.model.planning import RecipeLearned
 from hocket.model.spec import JobSpec
@@ -18,6 +19,8 @@ from hocket.scheduler.core.state import State
 RECIPES = 10_000
 RECIPES_OF_A_USER = 500
 LONGEST_TEXT = 2_000  # what follows is not looked at, since every replica does this in line
+
+Known = TypeVar("Known")
 
 _LABELS = "seed|lr|id|name|tag|dir|out|output|log|logdir|port|resume|fold|trial"
 _SIZES = "nnodes|nodes|per.node|gpus|devices"
@@ -38,22 +41,25 @@ def recipe_of(spec: JobSpec) -> str:
 
 
 def remember(state: State, learned: RecipeLearned) -> None:
+    put(state.ledger.recipes, learned.user, learned.recipe, learned.stats)
+
+
+def put(by_user: dict[str, dict[str, Known]], user: str, recipe: str, known: Known) -> None:
     """When there is no room, the user with the most recipes loses the one longest unused."""
-    by_user = state.ledger.recipes
-    own = by_user.setdefault(learned.user, {})
-    is_new = own.pop(learned.recipe, None) is None
-    own[learned.recipe] = learned.stats
+    own = by_user.setdefault(user, {})
+    is_new = own.pop(recipe, None) is None
+    own[recipe] = known
     if is_new and len(own) > RECIPES_OF_A_USER:
-        _forget_oldest(state, learned.user)
+        drop(by_user, user, next(iter(own)))
     elif is_new and sum(map(len, by_user.values())) > RECIPES:
-        _forget_oldest(state, max(by_user, key=lambda user: len(by_user[user])))
+        most = max(by_user, key=lambda user: len(by_user[user]))
+        drop(by_user, most, next(iter(by_user[most])))
 
 
-def _forget_oldest(state: State, user: str) -> None:
-    recipes = state.ledger.recipes[user]
-    del recipes[next(iter(recipes))]
-    if not recipes:
-        del state.ledger.recipes[user]
+def drop(by_user: dict[str, dict[str, Known]], user: str, recipe: str) -> None:
+    del by_user[user][recipe]
+    if not by_user[user]:
+        del by_user[user]
 
 
 def remembered(state: State) -> list[RecipeLearned]:

@@ -61,6 +61,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
+    checkpoint_changed: bool = False  # during its latest stop, as some rank has seen
+    requeued_s: float = 0.0  # when its time limit last sent it to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
@@ -98,9 +100,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def is_stoppable(self) -> bool:
-        """Not once it has ignored its signal, nor while its next attempt would be held."""
-        ignored_signal = bool(self.stops) and self.stops[-1].outcome == "killed"
-        return self.spec.stoppable and not ignored_signal and not self.restored
+        """Not while its next attempt would be held."""
+        return self.spec.stoppable and not self.restored
 
     @property
     def lasted_s(self) -> float:
@@ -140,7 +141,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return Request(
             name=self.id,
             accelerators=self.spec.accelerators,
-            submit_s=self.submitted_s,
+            submit_s=self.requeued_s or self.submitted_s,
             pattern=self.spec.pattern,
             stages=self.spec.stages,
             declared=self.profile,
@@ -288,10 +289,20 @@ class Ledger(Struct):
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True
     stops: bool = True  # the planner may stop jobs that allow it
+    most_save_limit_s: float = 3600.0
+    most_grace_s: float = 3600.0
     quotas: dict[str, int] = {}
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
+    failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
     answers: dict[str, dict[bytes, str]] = {}  # by role, to its latest changes, oldest first
+
+    def failed_save(self, job: Job) -> str | None:
+        """The job of this one's recipe that failed to save, unless any has saved since."""
+        return self.failed_saves.get(job.user, {}).get(job.recipe) if job.spec.stoppable else None
+
+    def planner_may_stop(self, job: Job) -> bool:
+        return self.stops and job.is_stoppable and not self.failed_save(job)

@@ -46,7 +46,7 @@ Sequel = Literal[
 
 SEQUELS: dict[StopCause, Sequel] = {
     "cancellation": "cancel",
-    "time_limit": "fail",
+    "time_limit": "fail",  # unless it asked to be requeued then, and has saved
     "failure": "restart",
     "hang": "restart",
     "checkpoint": "requeue",

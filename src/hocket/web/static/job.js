@@ -52,6 +52,7 @@ function stopsCard({ stops }) {
     When: (stop) => format.date(stop.at_s),
     Because: (stop) => stop.reason,
     Outcome: (stop) => (stop.took_s === null ? "saving" : stop.outcome),
+    Fault: (stop) => stop.fault || null,
     "Took#": (stop) => lasting(stop.took_s),
     "Accelerator-hours#": (stop) => format.number(stop.accelerator_s / 3600, 2),
     "Then waited#": (stop) => lasting(stop.waited_s),

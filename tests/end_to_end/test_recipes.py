@@ -1,0 +1,103 @@
+"""The recipes in docs/stops.md, with the real frameworks, stopped at random moments."""
+
+import random
+import re
+import shlex
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from hocket.client import Client, JobSpec
+from hocket.model.api import FINISHED
+from tests.end_to_end.terminal import Terminal
+from tests.end_to_end.test_frameworks import CLUSTER, SCRIPTS, logs
+from tests.installed import needs
+from tests.waiting import eventually
+
+pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
+
+PAGE = Path(__file__).parents[2] / "docs/stops.md"
+TOY = Path(__file__).with_name("toy_training.py")
+TORCHRUN = f"bash -c '{SCRIPTS}/torchrun train.py 2>&1 | tee -a log'"
+PYTHON = f"{SCRIPTS}/python train.py"
+ACCELERATE = f"{SCRIPTS}/accelerate launch --cpu train.py"  # one process on each server
+STEPS, STEPS_AN_EPOCH = 12, 4  # of the toy
+
+
+@pytest.fixture
+def client(namespaces: None, tmp_path: Path) -> Iterator[Client]:
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    terminal = Terminal(tmp_path)
+    terminal.run("up --detach --cluster cluster.toml")
+    with Client.for_site(terminal.site) as client:
+        yield client
+    terminal.run("down")
+
+
+def submit(client: Client, folder: Path, recipe: str, command: str, moments: list[str]) -> str:
+    section = PAGE.read_text().partition(f"### {recipe}\n")[2]
+    code = re.findall(r"```python\n(.*?)```", section, re.DOTALL)[0]
+    model = "lightning_model()" if recipe == "Lightning" else "Model()"
+    folder.mkdir()
+    shutil.copy(TOY, folder)
+    (folder / "moments").write_text(" ".join(moments))
+    (folder / "train.py").write_text(
+        f"from toy_training import *\nmodel = {model}\n{code}finish(model)\n"
+    )
+    spec = JobSpec(
+        tuple(shlex.split(command)),
+        accelerators=4,
+        workdir=str(folder),
+        env={"OMP_NUM_THREADS": "1"},
+        stoppable=True,
+        checkpoint=None if recipe == "Megatron's way" else "run",  # see the page
+    )
+    return client.submit(spec).job
+
+
+def stop_at(client: Client, job: str, moment: Path) -> None:
+    def has_come() -> bool:
+        state = client.status(job).state
+        assert state not in FINISHED, logs(client, job)
+        return state == "running" and moment.exists()
+
+    eventually(has_come)
+    client.requeue(job)
+    eventually(lambda: client.status(job).stops[-1].took_s is not None)
+    stop = client.status(job).stops[-1]
+    assert stop.outcome == "saved", f"at {moment.name}: {stop.cost}\n{stop.output}"
+
+
+@pytest.mark.parametrize(
+    ("recipe", "command"),
+    [
+        pytest.param("torchrun", TORCHRUN, marks=needs("torch")),
+        pytest.param("Lightning", PYTHON, marks=needs("lightning")),
+        pytest.param("The Hugging Face Trainer", PYTHON, marks=needs("transformers")),
+        pytest.param("Accelerate", ACCELERATE, marks=needs("accelerate")),
+        pytest.param("Megatron's way", TORCHRUN, marks=needs("torch")),
+    ],
+)
+def test_a_stopped_job_ends_like_one_that_was_never_stopped(
+    client: Client, tmp_path: Path, recipe: str, command: str
+) -> None:
+    import torch
+
+    # The stop at the start takes effect at step 1, and one at an epoch's end may take a step more.
+    steps = random.randint(2, STEPS_AN_EPOCH), random.randint(STEPS_AN_EPOCH + 2, STEPS - 2)
+    moments = [*(f"step-{step}" for step in steps), f"validation-{STEPS}"]
+    print("The moments are", moments)
+    stopped, whole = tmp_path / "stopped", tmp_path / "whole"
+    job = submit(client, stopped, recipe, command, moments)
+    for moment in "train.py", *moments:
+        stop_at(client, job, stopped / moment)
+    for each in job, submit(client, whole, recipe, command, []):
+        assert client.wait(each).state == "succeeded", logs(client, each)
+
+    for rank in range(2 if command == ACCELERATE else 4):
+        seen, expected = ((run / f"seen-{rank}").read_text() for run in (stopped, whole))
+        assert seen == expected and len(seen.splitlines()) == STEPS
+        weights, wanted = (torch.load(run / f"weights-{rank}") for run in (stopped, whole))
+        torch.testing.assert_close(weights, wanted, rtol=0, atol=1e-7)

@@ -1,0 +1,75 @@
+"""What the recipes in docs/stops.md take from their reader: a model and its data.
+
+The model writes down the samples that it is trained on. At each moment that is named in the file
+`moments`, its last process says so and waits for the signal to save.
+"""
+
+import os
+import signal
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch import nn
+
+RANK, RANKS = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+EPOCHS, SAMPLES, BATCH = 3, 8 * RANKS, 2
+SEEN = Path(f"seen-{RANK}")
+
+
+class Model(nn.Module):  # type: ignore[misc]
+    def __init__(self) -> None:
+        super().__init__()
+        torch.manual_seed(0)
+        self.layers = nn.Sequential(nn.Linear(4, 8), nn.Tanh(), nn.Linear(8, 1))
+
+    def forward(self, inputs: Any, labels: Any) -> dict[str, Any]:
+        if self.training:
+            with SEEN.open("a") as seen:
+                print(labels.tolist(), file=seen)
+        steps = len(SEEN.read_text().splitlines()) if SEEN.exists() else 0
+        _reach(f"{'step' if self.training else 'validation'}-{steps}")
+        return {"loss": (self.layers(inputs).squeeze(1) - labels / SAMPLES).square().mean()}
+
+
+def lightning_model() -> Model:
+    import lightning
+
+    class Module(Model, lightning.LightningModule):  # type: ignore[misc]
+        def training_step(self, batch: Any) -> Any:
+            return self(**batch)
+
+        def validation_step(self, batch: Any) -> None:
+            self(**batch)
+
+        def configure_optimizers(self) -> Any:
+            optimizer = torch.optim.Adam(self.parameters())
+            return [optimizer], [torch.optim.lr_scheduler.StepLR(optimizer, 1, 0.5)]
+
+    return Module()
+
+
+def validate(model: Model) -> None:
+    model.eval()(**torch.utils.data.default_collate(validation_set))
+    model.train()
+
+
+def finish(model: Model) -> None:
+    torch.save(model.state_dict(), f"weights-{RANK}")
+
+
+def _reach(moment: str) -> None:
+    is_wanted = RANK == RANKS - 1 and moment in Path("moments").read_text().split()
+    if is_wanted and not Path(moment).exists():
+        signals, wakeup = os.pipe()
+        os.set_blocking(wakeup, False)
+        signal.set_wakeup_fd(wakeup)
+        Path(moment).touch()
+        while signal.SIGTERM not in os.read(signals, 1):
+            pass
+        signal.set_wakeup_fd(-1)
+
+
+_inputs = torch.randn(SAMPLES, 4, generator=torch.Generator().manual_seed(0))
+train_set = [{"inputs": row, "labels": number} for number, row in enumerate(_inputs)]
+validation_set = train_set[: BATCH * RANKS]
