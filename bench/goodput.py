@@ -1,4 +1,7 @@
-"""Goodput, slowdown and the wait guard of each policy, as the median and range over seeds."""
+"""Goodput, slowdown and the wait guard of each policy, as the median and range over seeds.
+
+Tuned Slurm is always among them, under the name of its best setting.
+"""
 
 import json
 from pathlib import Path
@@ -7,6 +10,7 @@ from statistics import median
 from bench.runs import losses_text, median_losses, middle_and_range, parser, run_all
 from hocket.cli.output import print_table
 from hocket.sim import SimulatedPolicy
+from hocket.sim.policies import slurm_settings, tuned_slurm
 from hocket.sim.score import guard_breaches, guard_use, median_of
 from hocket.sim.simulation import Summary
 
@@ -18,7 +22,7 @@ WORKLOADS = [
     "narrow",
     "tallow-day",
 ]
-POLICIES: list[SimulatedPolicy] = ["hocket", "hocket-untimed", "switches", "best-fit"]
+POLICIES: list[SimulatedPolicy] = ["hocket", "hocket-untimed", "best-fit"]
 
 
 def figures(runs: list[Summary], best_fit: list[Summary]) -> dict[str, object]:
@@ -47,14 +51,18 @@ def row(runs: list[Summary], best_fit: list[Summary]) -> list[str]:
 
 def main() -> None:
     options = parser(__doc__, WORKLOADS, 5, POLICIES).parse_args()
-    table = run_all(options, dict.fromkeys([*options.policies, "best-fit"]))
+    stops = not options.no_stops
+    table = run_all(options, dict.fromkeys([*options.policies, *slurm_settings(stops)]))
 
     result: dict[str, dict[str, object]] = {}
     rows = []
     for workload, by_policy in table.items():
         name, best_fit = Path(workload).name, by_policy["best-fit"]
-        for policy, runs in by_policy.items():
-            result.setdefault(name, {})[policy] = figures(runs, best_fit)
+        slurm = tuned_slurm({policy: median_of(runs) for policy, runs in by_policy.items()}, stops)
+        result[name] = {"tuned-slurm": figures(by_policy[slurm], best_fit) | {"setting": slurm}}
+        for policy in dict.fromkeys([*options.policies, slurm, "best-fit"]):
+            runs = by_policy[policy]
+            result[name][policy] = figures(runs, best_fit)
             rows.append([name, policy, *row(runs, best_fit)])
         if ours := by_policy.get("hocket"):
             for breach in guard_breaches(median_of(ours), median_of(best_fit)):

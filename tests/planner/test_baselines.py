@@ -1,9 +1,13 @@
+import pytest
+from msgspec.structs import replace
+
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.planning import JobGone, JobQueued, Start
+from hocket.model.planning import JobGone, JobQueued, Start, Stop
 from hocket.planner.planner import Planner
 from hocket.planner.policies.baselines import BACKFILL_DEPTH, BestFit, FirstFit, tightest_racks
-from hocket.planner.policies.switches import PATIENCE_S, Switches
+from hocket.planner.policies.switches import PATIENCE_S, STOPS_AFTER_S, Switches, Tidy
+from hocket.sim.policies import planner_for
 
 CLUSTER = Cluster.regular(2, 4)
 
@@ -52,9 +56,9 @@ def test_all_that_is_freed_at_the_reserved_moment_is_left_over() -> None:
     assert list(submit(planner, Request("first", 40), Request("spare", 16), now_s=9)) == ["spare"]
 
 
-def holes_of_two() -> Switches:
+def holes_of_two(patience_s: float = PATIENCE_S) -> Switches:
     """Each rack has two idle servers."""
-    planner = Switches(CLUSTER)
+    planner = Switches(CLUSTER, patience_s)
     submit(planner, *(Request(f"on {server}", 8) for server in range(8)))
     for server in (0, 1, 4, 5):
         planner.tell(JobGone(f"on {server}", 0))
@@ -66,11 +70,40 @@ def test_switches_starts_the_largest_job_that_fits_in_the_fewest_racks() -> None
     assert submit(holes_of_two(), *jobs) == {"a": (0, 1), "b": (4, 5)}
 
 
-def test_switches_scatters_the_first_job_after_four_hours() -> None:
-    planner = holes_of_two()
+@pytest.mark.parametrize("patience_s", [3600, PATIENCE_S])
+def test_switches_scatters_the_first_job_when_its_patience_is_over(patience_s: float) -> None:
+    planner = holes_of_two(patience_s)
     assert submit(planner, Request("needs a rack", 24), now_s=100) == {}
-    assert submit(planner, now_s=99 + PATIENCE_S) == {}
-    assert submit(planner, now_s=100 + PATIENCE_S) == {"needs a rack": (0, 1, 4)}
+    assert submit(planner, now_s=99 + patience_s) == {}
+    assert submit(planner, now_s=100 + patience_s) == {"needs a rack": (0, 1, 4)}
+
+
+@pytest.mark.parametrize(("submit_s", "stopped"), [(9, ["on 6"]), (1, [])])
+def test_tidy_stops_as_few_younger_jobs_as_give_the_first_its_rack(
+    submit_s: float, stopped: list[str]
+) -> None:
+    planner = Tidy(CLUSTER)
+    submit(planner, *(Request(f"on {n}", 8, submit_s, stoppable=n != 7) for n in range(8)))
+    for server in (0, 4, 5):
+        planner.tell(JobGone(f"on {server}", 100))
+    assert submit(planner, Request("first", 24, submit_s=5), now_s=100) == {}
+    assert planner.decide(99 + STOPS_AFTER_S) == []
+    assert planner.decide(100 + STOPS_AFTER_S) == [Stop(job, "room", "first") for job in stopped]
+    for job in stopped:
+        assert submit(planner, Request("would take the room", 16, 2000), now_s=2000) == {}
+        planner.tell(JobGone(job, 2010, finished=False))
+        assert submit(planner, now_s=2010) == {"first": (4, 5, 6)}
+
+
+@pytest.mark.parametrize("leaving", ["grace_s", "save_limit_s"])
+def test_backfill_counts_the_time_that_a_job_is_given_to_leave(leaving: str) -> None:
+    slow = replace(Request("slow to leave", 16, time_limit_s=900), **{leaving: 300})
+    for planner, started in [
+        (BestFit(CLUSTER), []),
+        (planner_for("best-fit", CLUSTER, 0), [slow.name]),
+    ]:
+        submit(planner, Request("running", 32, time_limit_s=1000))
+        assert list(submit(planner, Request("first", 64), slow)) == started
 
 
 def test_backfill_looks_only_so_far() -> None:

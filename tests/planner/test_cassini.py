@@ -2,9 +2,11 @@ import pytest
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
+from hocket.model.mesh import Dimension
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, JobQueued, Replan, ServerChanged, TimingSwitched
-from hocket.planner.policies.cassini import AffinityGraph, Arc, Cassini, best_rotations
+from hocket.planner.policies.cassini import AffinityGraph, Arc, Cassini, best_rotations, link_shares
+from tests.sim import reference
 
 HALF = Arc(360, 180, 1.0)
 
@@ -28,6 +30,13 @@ def test_the_walk_keeps_every_links_shifts_on_a_tree_and_refuses_a_cycle() -> No
     graph.remove("d")
     graph.add("d", {0: HALF, 3: HALF})
     assert graph.walk("c") is None
+
+
+def test_a_declared_mesh_loads_the_links_that_its_flows_hash_to() -> None:
+    cluster, servers = Cluster.regular(3, 2, spines=4, flows_per_pair=3), [0, 2, 4, 1, 3, 5]
+    mesh = Dimension(2, "chain", 0.1), Dimension(3, "all_to_all", 0.9)
+    expected = reference.link_shares(cluster, servers, mesh, ())
+    assert link_shares(cluster, servers, mesh) == pytest.approx(expected)
 
 
 def request(name: str, loop_ms: float) -> JobQueued:

@@ -43,9 +43,10 @@ def test_a_comparison_opens_with_its_conclusion_and_its_page_loads_nothing(
     assert run(["compare", str(workload), *options]) == 0
     opening, table, terms = capsys.readouterr().out.split("\n\n")
     goodput = {name: float(share) for name, share in re.findall(r"^(\S+) +(\S+)%", table, re.M)}
-    assert list(goodput) == ["hocket", "best-fit", "limit"]
-    gained, accelerators, hours = map(int, re.findall(r"\d+", opening)[:3])
-    assert gained == pytest.approx((goodput["hocket"] - goodput["best-fit"]) * 3.84, abs=1)
+    slurm, said = re.findall(r"^Against tuned Slurm \((\S+)\),(.*)", opening, re.S)[0]
+    assert list(goodput) == ["hocket", slurm, "best-fit", "limit"]
+    gained, accelerators, hours = map(int, re.findall(r"\d+", said)[:3])
+    assert gained == pytest.approx((goodput["hocket"] - goodput[slurm]) * 3.84, abs=1)
     assert accelerators == 384
     assert hours == pytest.approx(gained * 1.5, abs=2)
     assert "loss won back" in terms
@@ -71,7 +72,9 @@ def test_on_a_cluster_that_is_not_full_it_opens_with_the_time_used_and_the_waits
     opening, table, _ = capsys.readouterr().out.split("\n\n")
     opening = " ".join(opening.split())
 
-    told = re.search(r"uses (\d+) accelerator-hours (more|less) than (\S+),", opening)
+    told = re.search(
+        r"uses (\d+) accelerator-hours (more|less) than tuned Slurm \((\S+)\)", opening
+    )
     assert told
     ours, rival = scores.pop("hocket"), scores[told[3]]
     assert rival["efficiency"] == max(score["efficiency"] for score in scores.values())

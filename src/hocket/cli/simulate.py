@@ -21,13 +21,7 @@ if TYPE_CHECKING:
 
 Settings = TypeVar("Settings", bound=Struct)
 
-COMPARED: list[SimulatedPolicy] = [
-    "hocket",
-    "hocket-no-stops",
-    "hocket-untimed",
-    "switches",
-    "best-fit",
-]
+COMPARED: list[SimulatedPolicy] = ["hocket", "hocket-no-stops", "hocket-untimed"]
 
 WorkloadFolder = Annotated[
     Path, typer.Argument(metavar="WORKLOAD", help="A folder with cluster.toml and jobs.jsonl.")
@@ -92,7 +86,7 @@ def compare(
     checkpoint_s: CheckpointS = None,
     as_json: AsJson = False,
 ) -> None:
-    """Say what Hocket would gain over other policies on a workload, and write a report."""
+    """Say what Hocket would gain over a tuned Slurm on a workload, and write a report."""
     from hocket.sim import comparison
     from hocket.sim.importing.logged_wait import load_logged_wait
     from hocket.sim.report import report_html
@@ -102,8 +96,7 @@ def compare(
     if unknown := set(policies or ()).difference(known):
         raise typer.BadParameter(f"{min(unknown)} is not a policy; there are {', '.join(known)}")
     loaded = _load(folder, stops, checkpoint_s)
-    stoppable = any(job.save_s is not None for job in loaded.jobs)
-    usual = [policy for policy in COMPARED if stoppable or policy != "hocket-no-stops"]
+    usual = [policy for policy in COMPARED if loaded.has_stops or policy != "hocket-no-stops"]
     chosen = [policy for policy in known if policy in policies] if policies else usual
     notes = folder / ASSUMPTIONS_FILE
     assumptions = notes.read_text(encoding="utf-8") if notes.exists() else ""
@@ -120,9 +113,8 @@ def compare(
         )
     out.write_text(report_html(folder.resolve().name, compared, assumptions), encoding="utf-8")
     if as_json:
-        print_json(
-            {"limit": compared.limit, "policies": compared.standings, "logged_wait": logged_wait}
-        )
+        figures = {"limit": compared.limit, "tuned_slurm": compared.slurm}
+        print_json(figures | {"policies": compared.standings, "logged_wait": logged_wait})
     else:
         _print_comparison(
             compared, f"This rests on the assumptions in {notes}." * bool(assumptions)
@@ -156,7 +148,7 @@ def score(
 
 
 def workload(
-    preset: Annotated[str, typer.Argument(help=f"One of {', '.join(PRESETS)}.")],
+    preset: Annotated[str, typer.Argument(help=f"`random`, or one of {', '.join(PRESETS)}.")],
     out: Annotated[Path, typer.Option(help="A folder for cluster.toml and jobs.jsonl.")],
     seed: Seed = 0,
     racks: Annotated[int | None, typer.Option(min=1, max=10_000)] = None,
@@ -164,6 +156,7 @@ def workload(
     spines: Annotated[int | None, typer.Option(min=1, max=256)] = None,
     oversubscription: Annotated[float | None, typer.Option(min=0.01)] = None,
     routing: Routing | None = None,
+    flows_per_pair: Annotated[int | None, typer.Option(min=1, max=64)] = None,
     load: Annotated[
         float | None, typer.Option(min=0.01, max=100, help="Work offered, over capacity.")
     ] = None,
@@ -173,17 +166,19 @@ def workload(
 ) -> None:
     """Make a workload from a preset. The options override it."""
     from hocket.sim.generator import generate
+    from hocket.sim.sites import random_preset
     from hocket.sim.workload import save_workload
 
-    if preset not in PRESETS:
+    if preset not in (*PRESETS, "random"):
         raise typer.BadParameter(f"{preset} is not a preset; there are {', '.join(PRESETS)}")
     chosen = _with(
-        PRESETS[preset],
+        PRESETS.get(preset) or random_preset(seed),
         racks=racks,
         servers_per_rack=servers_per_rack,
         spines=spines,
         oversubscription=oversubscription,
         routing=routing,
+        flows_per_pair=flows_per_pair,
         load=load,
         measured_h=hours,
     )

@@ -7,6 +7,15 @@ from typing import Literal
 
 from hocket.model.planning import Policy
 
-SimulatedPolicy = Literal[Policy, "hocket-no-stops", "ideal"]
+SimulatedPolicy = Literal[
+    Policy,
+    "hocket-no-stops",
+    "ideal",
+    "switches-1h",
+    "switches-8h",
+    "switches-16h",
+    "tidy",
+    "tidy-8h",
+]
 
 DEFAULT_STRIDE = 8

@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from multiprocessing import get_context
+from operator import attrgetter
 
 import numpy as np
 from msgspec import Struct
@@ -11,11 +12,13 @@ from msgspec import Struct
 from hocket.sim import SimulatedPolicy
 from hocket.sim.limit import goodput_limit, loss_won_back
 from hocket.sim.playback import Playback
+from hocket.sim.policies import slurm_settings, tuned_slurm
 from hocket.sim.score import Wait, guard_breaches, guard_use, median_of, slowdowns
 from hocket.sim.simulation import Summary, simulate
 from hocket.sim.workload import Workload
 
 MOMENTS = 240
+BUSY = 0.9  # below this limit, a cluster mostly lacks work
 
 
 class Standing(Struct, frozen=True):
@@ -52,6 +55,7 @@ class Comparison(Struct, frozen=True):
     workload: Workload
     limit: float
     standings: dict[SimulatedPolicy, Standing]
+    slurm: SimulatedPolicy  # its best setting here
     curves: dict[SimulatedPolicy, Curves]  # of the first seed
     logged_wait: Wait | None = None  # in the log that the workload was imported from
 
@@ -65,8 +69,11 @@ def compare(
     logged_wait: Wait | None = None,
     on_progress: Callable[[float], object] = lambda share: None,
 ) -> Comparison:
-    """`best-fit` is always among them, since the wait guard is measured against it."""
-    everyone = dict.fromkeys([*policies, "best-fit"])
+    """Tuned Slurm is always among them, and so is `best-fit`, which the wait guard goes by.
+
+    On a cluster that is not full, Slurm is tuned for efficiency instead of goodput.
+    """
+    everyone = dict.fromkeys([*policies, *slurm_settings(workload.has_stops)])
     processes = min(len(everyone) * len(seeds), len(os.sched_getaffinity(0)))
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
         runs = {
@@ -78,11 +85,16 @@ def compare(
         for done, _ in enumerate(as_completed(futures), 1):
             on_progress(done / len(futures))
     summaries = {policy: [run.result()[0] for run in runs[policy]] for policy in runs}
+    scores = {policy: median_of(summaries[policy]) for policy in runs}
+    merit = attrgetter("goodput" if limit >= BUSY else "efficiency")
+    slurm = tuned_slurm(scores, workload.has_stops, merit)
+    shown = dict.fromkeys([*policies, slurm, "best-fit"])
     return Comparison(
         workload,
         limit,
-        {policy: Standing.of(summaries[policy], summaries["best-fit"], limit) for policy in runs},
-        {policy: runs[policy][0].result()[1] for policy in runs},
+        {policy: Standing.of(summaries[policy], summaries["best-fit"], limit) for policy in shown},
+        slurm,
+        {policy: runs[policy][0].result()[1] for policy in shown},
         logged_wait,
     )
 

@@ -2,15 +2,12 @@
 
 from collections.abc import Callable, Iterator
 from operator import attrgetter
-from statistics import median
 
 from hocket.sim import SimulatedPolicy
-from hocket.sim.comparison import Comparison, Standing
+from hocket.sim.comparison import BUSY, Comparison, Standing
 from hocket.sim.score import Score, Wait
 
 HOUR_S = 3600
-RIVALS: tuple[SimulatedPolicy, ...] = ("best-fit", "switches")
-BUSY = 0.9  # below this limit, a cluster mostly lacks work
 SAME_WORK = 0.005  # goodputs that are closer than this are not worth a sentence
 COLUMNS = [
     "goodput",
@@ -31,18 +28,27 @@ TERMS = {
     "wait": "the time from its submission in which a job does not train",
     "wait guard": "kept if no kind of job waits much longer than under best-fit: a quarter more"
     " plus 5 minutes on average, and half more plus 30 minutes at the 99th percentile",
+    "tuned Slurm": "the best of Slurm's settings for this workload, with hindsight, among those"
+    " that keep the wait guard",
     "stops": "how often a job was told to save a checkpoint and start again, per day that it ran",
 }
 LOG_TERM = (
     "the waits that your log records. They may include holds, dependencies and quotas, which are"
     " not simulated"
 )
+_SWITCHES = "Slurm's --switches: a job waits up to {} for the fewest racks that can hold it"
+_TIDY = _SWITCHES + ", and the first in the queue may stop younger jobs to get them"
 POLICIES: dict[SimulatedPolicy, str] = {
     "hocket": "places jobs, times their bursts, and stops those that can checkpoint when it pays",
     "hocket-no-stops": "Hocket, if no job could checkpoint",
     "hocket-untimed": "Hocket, if it could place jobs but never time their bursts",
     "cassini": "the paper that Hocket starts from",
-    "switches": "a tuned Slurm: a job waits up to 4 hours for the fewest racks that can hold it",
+    "switches-1h": _SWITCHES.format("an hour"),
+    "switches": _SWITCHES.format("4 hours"),
+    "switches-8h": _SWITCHES.format("8 hours"),
+    "switches-16h": _SWITCHES.format("16 hours"),
+    "tidy": _TIDY.format("4 hours"),
+    "tidy-8h": _TIDY.format("8 hours"),
     "best-fit": "first come, first served with backfill, each job in the tightest rack that fits",
     "first-fit": "the same queue, each job on the lowest free servers",
     "ideal": "best-fit on a network without limits",
@@ -50,7 +56,7 @@ POLICIES: dict[SimulatedPolicy, str] = {
 
 
 def conclusion(comparison: Comparison) -> str:
-    """What Hocket is worth against the better baseline. Empty if it was not among the policies."""
+    """What Hocket is worth against tuned Slurm. Empty if it was not among the policies."""
     return " ".join(_sentences(comparison)) if "hocket" in comparison.standings else ""
 
 
@@ -74,7 +80,7 @@ def _sentences(comparison: Comparison) -> Iterator[str]:
     """A full cluster is judged by the work that it does, and any other by what the work costs."""
     full, standings = comparison.limit >= BUSY, comparison.standings
     by_seed: Callable[[Standing], list[float]] = attrgetter("goodputs" if full else "efficiencies")
-    name = max(filter(standings.__contains__, RIVALS), key=lambda r: median(by_seed(standings[r])))
+    name = comparison.slurm
     ours, rival = standings["hocket"], standings[name]
     yield from _work_done(comparison, name) if full else _time_held(comparison, name)
     if len(by_seed(ours)) == 1:
@@ -94,7 +100,7 @@ def _work_done(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
     rival, hours = standings[name].median, _hours(comparison)
     gained = (standings["hocket"].median.goodput - rival.goodput) * accelerators
     yield (
-        f"Against {name}, the best baseline here, Hocket {_verb(gained)} the"
+        f"Against tuned Slurm ({name}), Hocket {_verb(gained)} the"
         f" work of {abs(gained):,.0f} of the {accelerators:,} accelerators:"
         f" {abs(gained) * hours:,.0f} accelerator-hours in the {hours:,.4g} hours measured."
     )
@@ -116,7 +122,7 @@ def _time_held(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
     more_h = held_h(ours) - held_h(rival)
     yield (
         f"For the same work, Hocket uses {abs(more_h):,.0f} accelerator-hours {_more(more_h)} than"
-        f" {name}, the best baseline here: {held_h(ours):,.0f} against {held_h(rival):,.0f} in the"
+        f" tuned Slurm ({name}): {held_h(ours):,.0f} against {held_h(rival):,.0f} in the"
         f" {hours:,.4g} hours measured."
     )
     if unstopped := standings.get("hocket-no-stops"):

@@ -19,6 +19,7 @@ MOST_JOBS = 5000
 ROOMY_EVERY = 3  # one site in so many is only 60 to 90% full
 MIXED_EVERY = 4  # and one in so many mixes jobs of minutes with jobs of days
 UNUSUAL_SHARE = 1 / 4  # of sites: most of their layouts are not the frameworks' defaults
+HELD_OUT_SEED = 1000  # from here on twice as many are unusual, and nothing may be tuned on them
 
 _ROUTINGS: dict[Routing, int] = {"hashed": 11, "probed": 5, "sprayed": 4}
 _USUAL_SERVERS = (2, 4, 8, 16, 32, 64, 128, 256)
@@ -38,8 +39,9 @@ class Site(NamedTuple):
     unusual_share: float  # of its recipes
 
     @classmethod
-    def draw(cls, random: Random, number: int, unusual_sites: float) -> Self:
-        roomy, unusual = number % ROOMY_EVERY == ROOMY_EVERY - 1, random.random() < unusual_sites
+    def draw(cls, random: Random, number: int) -> Self:
+        roomy = number % ROOMY_EVERY == ROOMY_EVERY - 1
+        unusual = random.random() < UNUSUAL_SHARE * (2 if number >= HELD_OUT_SEED else 1)
         return cls(
             servers_per_rack=random.choice(RACK_SIZES),
             spines=random.choice((1, 1, 2, 4, 4, 5, 8, 12, 16, 20, 32, 50)),
@@ -52,22 +54,26 @@ class Site(NamedTuple):
         )
 
 
-def random_site(seed: int, unusual_sites: float = UNUSUAL_SHARE) -> Workload:
+def random_site(seed: int) -> Workload:
+    return generate(random_preset(seed), seed)
+
+
+def random_preset(seed: int) -> Preset:
     """One that would have too many jobs to simulate quickly gets fewer racks, or longer jobs."""
-    preset = _random_preset(seed, unusual_sites)
-    while len((workload := generate(preset, seed)).jobs) > MOST_JOBS:
+    preset = _drawn_preset(seed)
+    while len(generate(preset, seed).jobs) > MOST_JOBS:
         if preset.racks * preset.servers_per_rack > 2 * SERVERS[0] and preset.racks > FEWEST_RACKS:
             preset = replace(preset, racks=max(FEWEST_RACKS, preset.racks * 2 // 3))
         else:
             preset = replace(
                 preset, median_h=1.5 * preset.median_h, long_share=1.5 * preset.long_share
             )
-    return workload
+    return preset
 
 
-def _random_preset(seed: int, unusual_sites: float) -> Preset:
+def _drawn_preset(seed: int) -> Preset:
     random = Random(f"site {seed}")
-    site = Site.draw(random, seed, unusual_sites)
+    site = Site.draw(random, seed)
     racks = max(FEWEST_RACKS, int(_log_uniform(random, *SERVERS) / site.servers_per_rack))
     preset = Preset(
         **site._asdict(),

@@ -11,17 +11,16 @@ the same jobs count as one, and a component that cannot avoid a cycle runs free.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from statistics import mean
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.flows import link_shares
 from hocket.model.job import Request
+from hocket.model.mesh import Mesh, edges, mesh_of
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Decision, Fact, JobGone, Replan, Start, TimingSwitched
 from hocket.planner.planner import Job
@@ -114,7 +113,6 @@ class AffinityGraph:
 class Cassini(BestFit):
     def __init__(self, cluster: Cluster) -> None:
         super().__init__(cluster)
-        self._as_known = cluster if cluster.hash_known else replace(cluster, routing="sprayed")
         self._graph = AffinityGraph()
         self._disturbed: set[str] = set()
 
@@ -172,7 +170,7 @@ class Cassini(BestFit):
     def _arcs(self, request: Request, servers: list[int]) -> dict[int, Arc]:
         if (profile := request.declared) is None:
             return {}
-        shares = link_shares(self._as_known, servers, request.pattern or "ring", request.stages)
+        shares = link_shares(self.cluster, servers, request.mesh or mesh_of("ring", len(servers)))
         return {
             link: Arc(profile.iteration_ms, profile.burst_ms, share * profile.gbps / capacity)
             for link, share in shares.items()
@@ -184,6 +182,23 @@ class Cassini(BestFit):
             return Plan()
         loop_ms = job.profile.iteration_ms
         return Plan(Turns(loop_ms, shifts_ms[job.request.name], SLIP * loop_ms))
+
+
+def link_shares(cluster: Cluster, servers: list[int], mesh: Mesh) -> dict[int, float]:
+    """By link, in units of one server's rate. Flows whose spines are not known load all alike."""
+    shares: dict[int, float] = defaultdict(float)
+    for rank, peer, share in edges(mesh):
+        pair = servers[rank], servers[peer]
+        near, far = cluster.rack_of[pair[0]], cluster.rack_of[pair[1]]
+        if near == far:
+            continue
+        spines: Sequence[int] = range(cluster.spines)
+        if cluster.hash_known and cluster.routing != "sprayed":
+            spines = [cluster.hashed_spine(*pair, flow) for flow in range(cluster.flows_per_pair)]
+        for spine in spines:
+            shares[cluster.uplink(near, spine)] += share / len(spines)
+            shares[cluster.downlink(far, spine)] += share / len(spines)
+    return shares
 
 
 def _demand(arcs: tuple[Arc, ...]) -> float:

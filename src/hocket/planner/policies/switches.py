@@ -1,29 +1,35 @@
 """What a tuned Slurm site does: `--switches` with a wait.
 
 A job starts only in the fewest racks that could ever hold it, the largest such job first. Once the
-first in the queue has been passed over for four hours, best-fit's rules apply until it has started.
+first in the queue has been passed over for its patience, best-fit's rules apply until it starts.
 """
+
+from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.planning import Decision
+from hocket.model.planning import Decision, Fact, JobGone, Stop
+from hocket.planner.planner import Job
 from hocket.planner.policies.baselines import BACKFILL_DEPTH, DECISIONS_PER_CALL, BestFit
 
 PATIENCE_S = 4 * 3600.0
+STOPS_AFTER_S = 1800.0  # of the first job's patience
 
 
 class Switches(BestFit):
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, patience_s: float = PATIENCE_S) -> None:
         super().__init__(cluster)
+        self._patience_s = patience_s
         self._seen_s: dict[str, float] = {}  # when each job came among those that are looked at
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
         self.busy = False
         while not self.busy and (front := self._look(now_s)):
-            if now_s - self._seen_s[front[0].name] < PATIENCE_S:
+            if now_s - self._seen_s[front[0].name] < self._patience_s:
                 chosen = self._largest_compact(front)
             elif self.slots.fits(front[0].accelerators):
                 chosen = front[0]
@@ -42,14 +48,82 @@ class Switches(BestFit):
 
     def _largest_compact(self, front: list[Request]) -> Request | None:
         """The earliest of the largest jobs that fit in the fewest racks possible."""
-        usable, idle = (
-            np.sort(servers)[::-1].cumsum()
-            for servers in (self.slots.usable_by_rack, self.slots.idle_counts)
-        )
+        idle = np.sort(self.slots.idle_counts)[::-1].cumsum()
         for size in sorted({request.accelerators for request in front}, reverse=True):
             servers = self.cluster.servers_for(size)
             if self.slots.fits(size) and (
-                servers == 1 or idle[usable.searchsorted(servers)] >= servers
+                servers == 1 or idle[self._fewest_racks(servers) - 1] >= servers
             ):
                 return next(request for request in front if request.accelerators == size)
         return None
+
+    def _fewest_racks(self, servers: int) -> int:
+        return int(np.sort(self.slots.usable_by_rack)[::-1].cumsum().searchsorted(servers)) + 1
+
+
+class Tidy(Switches):
+    """`switches` with preemption. Nothing else starts in the moments for which jobs are saving."""
+
+    def __init__(self, cluster: Cluster, patience_s: float = PATIENCE_S) -> None:
+        super().__init__(cluster, patience_s)
+        self._saving: set[str] = set()
+        self._room_for: str | None = None
+
+    def tell(self, fact: Fact) -> None:
+        if isinstance(fact, JobGone):
+            self._saving.discard(fact.job)
+        super().tell(fact)
+
+    def decide(self, now_s: float) -> list[Decision]:
+        self.busy = False
+        if self._saving:
+            return []
+        decisions: list[Decision] = []
+        owed, self._room_for = self.queue.get(self._room_for or ""), None
+        if owed and self._largest_compact([owed]):
+            decisions += self.start(owed, now_s)
+        decisions += super().decide(now_s)
+        front = self._look(now_s)
+        if front and not self.busy and now_s - self._seen_s[front[0].name] >= STOPS_AFTER_S:
+            decisions += self._make_room(front[0], now_s)
+        return decisions
+
+    def _make_room(self, first: Request, now_s: float) -> list[Decision]:
+        """Empties the racks with the most to be had, and takes the rest where it stops least."""
+        wanted = self.cluster.servers_for(first.accelerators)
+        fewest = self._fewest_racks(wanted)
+        on_server = self._stoppable_by_server(first, now_s)
+        racks = [list(idle) for idle in self.slots.idle]
+        for server in sorted(on_server, key=lambda server: _size(on_server[server])):
+            racks[self.cluster.rack_of[server]].append(server)
+
+        def cost(servers: list[int]) -> int:
+            return _size({job for server in servers for job in on_server.get(server, ())})
+
+        racks.sort(key=lambda rack: (-len(rack), cost(rack)))
+        whole = [server for rack in racks[: fewest - 1] for server in rack]
+        rest = wanted - len(whole)
+        options = [whole + rack[:rest] for rack in racks[fewest - 1 :] if len(rack) >= rest]
+        if not options:
+            return []
+        victims = {job for server in min(options, key=cost) for job in on_server.get(server, ())}
+        self._saving, self._room_for = {job.request.name for job in victims}, first.name
+        return [Stop(name, "room", first.name) for name in sorted(self._saving)]
+
+    def _stoppable_by_server(self, first: Request, now_s: float) -> dict[int, list[Job]]:
+        """The servers that hold only younger jobs that may be stopped now."""
+        on_server: dict[int, list[Job]] = defaultdict(list)
+        fixed: set[int] = set()
+        for job in self.running.values():
+            request, ran_s = job.request, now_s - job.started_s
+            younger = (-request.priority, request.submit_s) > (-first.priority, first.submit_s)
+            if request.stoppable and younger and ran_s >= self.cluster.min_run_s:
+                for server in job.placement.servers:
+                    on_server[server].append(job)
+            else:
+                fixed.update(job.placement.servers)
+        return {server: jobs for server, jobs in on_server.items() if server not in fixed}
+
+
+def _size(jobs: Iterable[Job]) -> int:
+    return sum(job.request.accelerators for job in jobs)

@@ -1,10 +1,9 @@
-"""Writes a suite of varied sites for `bench/run sites`: generated ones, and weeks of public logs.
+"""Suites of varied sites: generated ones, and weeks of public logs on random fabrics.
 
-There are two suites. Tune on the first. The one made with `--held-out` has other seeds, other weeks
-and more unusual layouts, and is only for judging. bench/README.md says where the logs come from.
+There are two. Tune on the first. The held-out one has other seeds, other weeks and more unusual
+layouts, and is only for judging. bench/README.md says where the logs come from.
 """
 
-import argparse
 import math
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,13 +15,12 @@ from msgspec.structs import replace
 from hocket.sim.importing.assumptions import Assumptions
 from hocket.sim.importing.formats import Log, read_log
 from hocket.sim.importing.importer import DAY_S, import_log
-from hocket.sim.sites import FEWEST_RACKS, RACK_SIZES, SERVERS, UNUSUAL_SHARE, Site, random_site
+from hocket.sim.sites import FEWEST_RACKS, HELD_OUT_SEED, RACK_SIZES, SERVERS, Site, random_site
 from hocket.sim.workload import JobSpec, Workload, save_workload
 
 GENERATED = 14
 WARM_UP_DAYS, MEASURED_DAYS = 2, 7
 JOBS = (250, 6000)
-HELD_OUT_SEED, HELD_OUT_UNUSUAL_SHARE = 1000, 0.5
 MOST_DRAWS = 1000
 
 
@@ -45,10 +43,18 @@ SOURCES = {
 }
 
 
-def suite(logs: Path | None, held_out: bool) -> Iterator[tuple[str, Workload]]:
-    unusual = HELD_OUT_UNUSUAL_SHARE if held_out else UNUSUAL_SHARE
+def write(folder: Path, logs: Path | None, held_out: bool) -> dict[str, int]:
+    """Returns how many jobs each site has."""
+    jobs = {}
+    for name, workload in _suite(logs, held_out):
+        save_workload(workload, folder / name)
+        jobs[name] = len(workload.jobs)
+    return jobs
+
+
+def _suite(logs: Path | None, held_out: bool) -> Iterator[tuple[str, Workload]]:
     for number in range(GENERATED):
-        yield f"gen-{number:02}", random_site(held_out * HELD_OUT_SEED + number, unusual)
+        yield f"gen-{number:02}", random_site(held_out * HELD_OUT_SEED + number)
     for prefix, source in SOURCES.items():
         read = [read_log(path) for path in sorted(logs.glob(source.files))] if logs else []
         for number in range(source.sites if read else 0):
@@ -56,7 +62,7 @@ def suite(logs: Path | None, held_out: bool) -> Iterator[tuple[str, Workload]]:
             random, log = Random(f"{prefix} {seed}"), read[number % len(read)]
             yield (
                 f"{prefix}-{number:02}",
-                _week(log, source, Site.draw(random, seed, unusual), held_out, random),
+                _week(log, source, Site.draw(random, seed), held_out, random),
             )
 
 
@@ -111,18 +117,3 @@ def _limited(job: JobSpec, site: Site, random: Random) -> JobSpec:
     loose_s = 3600 * math.ceil(job.worth_ms / 3.6e6 * random.uniform(1.2, 4))
     limited = random.random() >= site.no_limit_share
     return replace(job, time_limit_s=(job.time_limit_s or loose_s) if limited else None)
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("out", type=Path, help="gets a workload folder for each site")
-    parser.add_argument("--logs", type=Path, help="a folder with itp-*, theta-* and thetagpu-*")
-    parser.add_argument("--held-out", action="store_true")
-    options = parser.parse_args()
-    for name, workload in suite(options.logs, options.held_out):
-        save_workload(workload, options.out / name)
-        print(f"{name}: {len(workload.jobs):,} jobs on {workload.cluster.servers} servers")
-
-
-if __name__ == "__main__":
-    main()

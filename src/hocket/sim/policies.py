@@ -1,0 +1,52 @@
+"""The planner behind each simulated policy, and which of Slurm's settings is the one to beat."""
+
+from collections.abc import Callable, Mapping
+from operator import attrgetter
+from typing import cast
+
+from hocket.model.cluster import Cluster
+from hocket.model.planning import Policy
+from hocket.planner.planner import Planner
+from hocket.planner.policies import make_planner
+from hocket.planner.policies.baselines import InOrder
+from hocket.planner.policies.switches import Switches, Tidy
+from hocket.sim import SimulatedPolicy
+from hocket.sim.score import Score, guard_use
+
+_PATIENT: dict[SimulatedPolicy, tuple[type[Switches], float]] = {  # and for how many hours
+    "switches-1h": (Switches, 1),
+    "switches": (Switches, 4),
+    "switches-8h": (Switches, 8),
+    "switches-16h": (Switches, 16),
+    "tidy": (Tidy, 4),
+    "tidy-8h": (Tidy, 8),
+}
+_SAME_PLANNER: dict[SimulatedPolicy, Policy] = {"ideal": "best-fit", "hocket-no-stops": "hocket"}
+
+
+def planner_for(policy: SimulatedPolicy, cluster: Cluster, seed: int) -> Planner:
+    planner: Planner
+    if policy in _PATIENT:
+        kind, hours = _PATIENT[policy]
+        planner = kind(cluster, hours * 3600)
+    else:
+        planner = make_planner(_SAME_PLANNER.get(policy, cast(Policy, policy)), cluster, seed)
+    if isinstance(planner, InOrder):
+        planner.counts_grace = False  # no simulated job is told to end at its time limit
+    return planner
+
+
+def slurm_settings(stops: bool) -> list[SimulatedPolicy]:
+    """Those that a site could choose between."""
+    patient = (name for name, (kind, _) in _PATIENT.items() if stops or kind is not Tidy)
+    return ["best-fit", *patient]
+
+
+def tuned_slurm(
+    scores: Mapping[SimulatedPolicy, Score],
+    stops: bool,
+    merit: Callable[[Score], float] = attrgetter("goodput"),
+) -> SimulatedPolicy:
+    """The best setting, with hindsight, among those that keep the guard."""
+    fair = (s for s in slurm_settings(stops) if guard_use(scores[s], scores["best-fit"]) <= 1)
+    return max(fair, key=lambda setting: merit(scores[setting]))
