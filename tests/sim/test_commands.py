@@ -46,7 +46,8 @@ def test_a_comparison_opens_with_its_conclusion_and_its_page_loads_nothing(
     slurm, said = re.findall(r"^Against tuned Slurm \((\S+)\),(.*)", opening, re.S)[0]
     assert list(goodput) == ["hocket", slurm, "best-fit", "limit"]
     gained, accelerators, hours = map(int, re.findall(r"\d+", said)[:3])
-    assert gained == pytest.approx((goodput["hocket"] - goodput[slurm]) * 3.84, abs=1)
+    signed = gained if "gains" in said.split()[:2] else -gained
+    assert signed == pytest.approx((goodput["hocket"] - goodput[slurm]) * 3.84, abs=1)
     assert accelerators == 384
     assert hours == pytest.approx(gained * 1.5, abs=2)
     assert "loss won back" in terms
