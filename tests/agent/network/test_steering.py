@@ -35,6 +35,7 @@ def serve(listener):
 for listener in [socket.create_server(("", port)) for port in (7000, 7001)]:
     threading.Thread(target=serve, args=[listener]).start()
 print(flush=True)
+threading.Event().wait()  # Python 3.12.1 starts no thread once the main one has ended
 """
 SENDER = f"""
 import os, pathlib, socket, sys, time
