@@ -121,6 +121,19 @@ def test_members_that_are_connected_go_on_whatever_links_are_broken(
         assert_heals(world, seed)
 
 
+def test_members_that_all_run_but_can_elect_nobody_go_on() -> None:
+    """Only the hub of a star reaches a majority, and Raft will not elect it if it is behind."""
+    founded = 0
+    for seed in SEEDS:
+        world = World(seed, 5)
+        world.calm = True
+        world.write(0)
+        world.broken = set(itertools.permutations(range(4), 2))
+        assert_most_serve(world, set(range(5)), "nobody", "in a star")
+        founded += any(member.pledged for member in world.members)
+    assert founded
+
+
 def assert_most_serve(world: World, group: set[int], voucher: Voucher, when: str) -> None:
     for attempt in range(20):
         world.run(500)
