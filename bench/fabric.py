@@ -41,6 +41,8 @@ class Job(NamedTuple):
 RACKS = lab_cluster(3, 3)
 SPRAYED = lab_cluster(2, 3, spines=3, routing="sprayed", link_gbps=0.1 / 3)
 ALL_TO_ALL = "--pattern all_to_all"
+EIGHT_FLOWS = "--flows-per-pair 8"
+MESH = "--dimensions 2:chain:0.2,2:ring:0.8 --flows-per-pair 4"
 
 CASES: dict[str, tuple[Cluster, list[Job]]] = {
     "alone": (RACKS, [Job((0, 3), 180)]),
@@ -56,6 +58,10 @@ CASES: dict[str, tuple[Cluster, list[Job]]] = {
     "a triangle of racks": (RACKS, [Job((0, 3), 360), Job((1, 6), 360), Job((4, 7), 360)]),
     "sprayed alone": (SPRAYED, [Job((0, 3), 180)]),
     "two sprayed at once": (SPRAYED, [Job((0, 3), 360), Job((1, 4), 360)]),
+    "eight flows a pair": (RACKS, [Job((0, 3), 180, EIGHT_FLOWS)]),
+    "two with eight flows": (RACKS, [Job((0, 3), 360, EIGHT_FLOWS), Job((1, 4), 360, EIGHT_FLOWS)]),
+    "a mesh in racks": (RACKS, [Job((0, 1, 3, 4), 180, MESH)]),
+    "a mesh across racks": (RACKS, [Job((0, 3, 1, 4), 288, MESH)]),
     "unequal rates": (RACKS, [Job((0, 3), 270), Job((1, 4), 270, "--gbps 0.05")]),
     "all to all beside a ring": (RACKS, [Job((0, 1, 3, 4), 420, ALL_TO_ALL), Job((2, 5), 420)]),
 }

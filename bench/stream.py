@@ -70,8 +70,7 @@ def _emulation(job: JobSpec, seed: int) -> Emulation:
         seed=seed,
         loops=job.iterations,
         time_limit_s=job.time_limit_s,
-        pattern=job.pattern,
-        stages=job.stages,
+        mesh=job.layout(CLUSTER.servers_for(job.accelerators)),
         declared=False,
         recipe=job.recipe,
     )

@@ -18,7 +18,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import ExitStack, contextmanager
 from importlib.util import find_spec
 from pathlib import Path
@@ -28,6 +28,7 @@ from bench.tiny import add_tiny
 from hocket.client import Client, JobSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import api, routes
+from hocket.model.cluster import Cluster
 
 CLUSTER = lab_cluster(racks=2, servers_per_rack=2, accelerators_per_server=1)
 TRAIN = Path(__file__).parents[1] / "examples" / "train.py"
@@ -58,9 +59,9 @@ def core_for_each_server(lab: Lab) -> Iterator[None]:
         yield
 
 
-def use_only(client: Client, servers: tuple[int, ...]) -> None:
+def use_only(client: Client, cluster: Cluster, servers: Container[int]) -> None:
     """So that the next job must span the racks, and has nothing better to wait for."""
-    for server in range(CLUSTER.servers):
+    for server in range(cluster.servers):
         if server in servers:
             client.call(routes.UNDRAIN, api.Input(), server=server)
         else:
@@ -75,9 +76,11 @@ def submit(client: Client, batch: int) -> str:
     return job
 
 
-def steps_ms(client: Client, job: str) -> list[float]:
-    log = b"".join(page.data for page in client.read_log(job)).decode()
-    if client.status(job).state in api.FINISHED:
+def steps_ms(client: Client, job: str, may_have_succeeded: bool = False) -> list[float]:
+    state = client.status(job).state
+    pages = () if state in ("queued", "starting") else client.read_log(job)
+    log = b"".join(page.data for page in pages).decode()
+    if state in api.FINISHED and not (may_have_succeeded and state == "succeeded"):
         sys.exit(f"job {job} ended too soon:\n{log}")
     return [float(ms) for ms in re.findall(r"^step .* ms (\S+)\n", log, re.MULTILINE)]
 
@@ -119,7 +122,7 @@ def run_spell(client: Client, jobs: list[str], timed: bool, steps: int) -> list[
     for job, its_steps_ms in zip(jobs, spell, strict=True):
         loops = [loop for loop in client.loops(job) if loop.at_s > began_s]
         parts = ", ".join(
-            f"{part} {fmean(getattr(loop, f'{part}_ms') for loop in loops):.0f}"
+            f"{part} {fmean([getattr(loop, f'{part}_ms') for loop in loops] or [0]):.0f}"
             for part in ("compute", "hold", "burst")
         )
         print(
@@ -133,11 +136,11 @@ def measure(
     client: Client, burst_share: float, batch_ratio: float, steps: int
 ) -> dict[str, object]:
     first_pair, second_pair = (0, 2), (1, 3)
-    use_only(client, first_pair)
+    use_only(client, CLUSTER, first_pair)
     batch = fitting_batch(client, burst_share)
     batches = [round(batch * batch_ratio**power) for power in (-0.5, 0.5)]
     jobs = [submit(client, batches[0])]
-    use_only(client, second_pair)
+    use_only(client, CLUSTER, second_pair)
     jobs.append(submit(client, batches[1]))
     next_steps_ms(client, jobs, WARM_UP_STEPS)
 

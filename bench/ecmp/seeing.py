@@ -2,26 +2,28 @@
 
 import random
 import time
+from collections import defaultdict
 from collections.abc import Iterable
 from statistics import fmean, quantiles
 
 from bench.ecmp.switches import Flow, SpineCounters
 from bench.lab import open_lab
+from bench.matrices import Matrix, agreement, matrix_of
 from hocket.lab.lab import lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Trial, at_least
-from hocket.model.description import describe
-from hocket.model.job import Outflows, Pattern, Profile
-from hocket.model.mesh import edges, mesh_of
+from hocket.model.job import Outflows, Profile
+from hocket.model.mesh import Dimension, Mesh, edges, mesh_of, servers_in
 
 CLUSTER = lab_cluster(racks=12, servers_per_rack=3, spines=4, link_gbps=GBPS)
-SHAPES: list[tuple[Pattern, int, int]] = [
-    ("ring", 4, 1),
-    ("ring", 7, 1),
-    ("grid", 6, 2),
-    ("grid", 9, 3),
-    ("all_to_all", 4, 1),
-    ("all_to_all", 6, 1),
-]
+SHAPES: dict[str, Mesh] = {
+    "ring": mesh_of("ring", 4),
+    "tree": mesh_of("tree", 7),
+    "pipeline": (Dimension(3, "chain", 0.2), Dimension(2, "ring", 0.8)),
+    "grid": mesh_of("grid", 9, 3),
+    "all_to_all": mesh_of("all_to_all", 4),
+    "experts": (Dimension(3, "all_to_all", 0.75), Dimension(2, "ring", 0.25)),
+}
+MATCHING = 0.95  # of the bytes, between the right servers
 LOOPS_TO_RECOGNISE = 30
 LOOPS_TO_LEARN = 120
 
@@ -30,8 +32,8 @@ def draw_jobs(seed: int) -> list[Emulation]:
     draws = random.Random(seed)
     return [
         Emulation(
-            f"{pattern}{servers}",
-            servers,
+            name,
+            servers_in(mesh),
             Profile(
                 draws.uniform(200, 900),
                 draws.uniform(0.15, 0.6),
@@ -39,12 +41,11 @@ def draw_jobs(seed: int) -> list[Emulation]:
                 draws.uniform(0.01, 0.05),
             ),
             draws.getrandbits(32),
-            pattern=pattern,
-            stages=stages,
+            mesh=mesh,
             declared=False,
             flags=("--gate=none",),
         )
-        for pattern, servers, stages in draws.sample(SHAPES, len(SHAPES))
+        for name, mesh in draws.sample(list(SHAPES.items()), len(SHAPES))
     ]
 
 
@@ -81,7 +82,7 @@ def run(seed: int, most_loops: int) -> dict[str, float]:
 
 
 def _patterns_right(trial: Trial) -> list[bool]:
-    """Each job is judged by the last answer that was given before its 30th loop had ended."""
+    """Whether each job's measured matrix matched its true one before its 30th loop had ended."""
     right = dict.fromkeys(trial.ids, False)
     young = set(trial.ids)
     while young:
@@ -92,13 +93,15 @@ def _patterns_right(trial: Trial) -> list[bool]:
             if record and len(record.loops) >= LOOPS_TO_RECOGNISE:
                 young.remove(job)
             else:
-                right[job] = seen.traffic.partition(";")[0] == _true_traffic(trial, job)
+                right[job] = agreement(matrix_of(seen.outflows), _truth(trial, job)) >= MATCHING
     return list(right.values())
 
 
-def _true_traffic(trial: Trial, job: Emulation) -> str:
-    servers = len(trial.servers(job))
-    return describe(servers, edges(mesh_of(job.pattern, servers, job.stages)))
+def _truth(trial: Trial, job: Emulation) -> Matrix:
+    servers, matrix = trial.servers(job), defaultdict[Flow, float](float)
+    for source, destination, share in edges(job.layout):
+        matrix[servers[source], servers[destination]] += share
+    return matrix
 
 
 def _loop_error(trial: Trial, job: Emulation) -> float:

@@ -14,7 +14,7 @@ table ip count {
     set flows { type ipv4_addr . ipv4_addr; flags dynamic; counter; }
     chain forwarded {
         type filter hook forward priority 0
-        ip length > 1000 add @flows { ip saddr . ip daddr }
+        meta l4proto $protocol ip length > 1000 add @flows { ip saddr . ip daddr }
     }
 }
 """
@@ -25,13 +25,12 @@ Flow = tuple[int, int]  # source and destination server
 class SpineCounters:
     """Counts from when it is made. Acknowledgements, which go their own way, are left out."""
 
-    def __init__(self, cluster: Cluster, fabric: Fabric) -> None:
+    def __init__(self, cluster: Cluster, fabric: Fabric, protocol: str = "tcp") -> None:
         self._servers = {wiring.address(server): server for server in range(cluster.servers)}
         self._spines = [fabric.enter(f"spine{spine}") for spine in range(cluster.spines)]
+        rules = _COUNT.replace("$protocol", protocol)
         for spine in self._spines:
-            subprocess.run(
-                [*spine, tool("nft"), "--file", "-"], input=_COUNT, text=True, check=True
-            )
+            subprocess.run([*spine, tool("nft"), "--file", "-"], input=rules, text=True, check=True)
 
     def spines(self) -> dict[Flow, int]:
         """The spine that has carried the most of each flow."""

@@ -65,9 +65,11 @@ def test_the_route_hook_hears_each_change_until_it_takes_it(
     hook = f"[ -e {heard} ] && cat >>{heard} && exit; touch {heard}; exit 1"
     unstarted.start(scheduler, "--route-hook", shlex.join(["sh", "-c", hook]))
     peers = Peer(0, "a", 1), Peer(5, "b", 1), Peer(6, "c", 1)
-    job = launch("1", "sleep 600", peers=peers, plan=Plan(pins=(Pin(0, 5, (2,)), Pin(5, 6, (1,)))))
+    job = launch(
+        "1", "sleep 600", peers=peers, plan=Plan(pins=(Pin(0, 5, (2, 0)), Pin(5, 6, (1,))))
+    )
     scheduler.desire(job)
-    eventually(lambda: heard.exists() and heard.read_text() == "5 b 2\n6 c none\n")
+    eventually(lambda: heard.exists() and heard.read_text() == "5 b 2,0\n6 c none\n")
     scheduler.desire(job := replace(job, version=2, plan=Plan(pins=(Pin(0, 6, (0,)),))))
     eventually(lambda: heard.read_text().splitlines()[2:] == ["5 b none", "6 c 0"])
     scheduler.desire(replace(job, stop=True))

@@ -85,6 +85,32 @@ for _ in range(10_000):
 
 @needs("torch")
 @pytest.mark.usefixtures("agent")
+def test_taking_turns_reports_what_all_of_a_servers_processes_send(
+    scheduler: Scheduler, peers: tuple[Peer, ...]
+) -> None:
+    """The other server is pretended. Each process has a group of its own with one there."""
+    program = """import os, time, torch, torch.testing._internal.distributed.fake_pg as fake
+from hocket.gate.pytorch import take_turns
+rank = int(os.environ["RANK"])
+torch.distributed.init_process_group("fake", store=fake.FakeStore(), rank=rank, world_size=4)
+group, net = torch.distributed.new_group([rank, rank + 2]), torch.nn.Linear(64, 64)
+model = torch.nn.parallel.DistributedDataParallel(net, process_group=group, init_sync=False)
+def hook(_, bucket):  # a pretended group's futures are empty
+    torch.distributed.all_reduce(bucket.buffer(), group=group)
+    (done := torch.futures.Future()).set_result(bucket.buffer())
+    return done
+take_turns(model).register_comm_hook(None, hook)
+while not time.sleep(0.02):
+    model(torch.ones(64)).sum().backward()"""
+    both = (*peers, Peer(9, "127.0.0.1", 1))
+    scheduler.desire(launch(command=(sys.executable, "-c", program), slots=(0, 1), peers=both))
+    assert eventually(lambda: scheduler.flows).outflows.destinations == (9,)
+    loop_bytes = pytest.approx(2 * 4 * 65 * 64, rel=0.01)
+    eventually(lambda: any(m.report.sent_bytes == loop_bytes for m in scheduler.measurements))
+
+
+@needs("torch")
+@pytest.mark.usefixtures("agent")
 def test_the_example_learns_the_same_under_hocket_and_outside(
     scheduler: Scheduler, peers: tuple[Peer, ...]
 ) -> None:

@@ -15,9 +15,9 @@ SOURCES = {
     **{path.stem: path for path in ROOT.glob("bench/*.py") if "__main__" in path.read_text()},
     **{path.parent.name: path for path in ROOT.glob("bench/*/__main__.py")},
 }
-SLOW = {"ecmp", "failures", "faults", "hangs", "lab", "scale", "store", "stream", "torch"}
-IN_NAMESPACES = {"ecmp", "fabric", "failures", "faults", "hangs", "lab", "stream", "torch"}
-PACKAGES = {"torch": ["torch"], "gpu": ["torch", "torchvision"]}
+SLOW = {"ecmp", "failures", "faults", "hangs", "lab", "mesh", "scale", "store", "stream", "torch"}
+IN_NAMESPACES = {"ecmp", "fabric", "failures", "faults", "hangs", "lab", "mesh", "stream", "torch"}
+PACKAGES = {"mesh": ["torch"], "torch": ["torch"], "gpu": ["torch", "torchvision"]}
 
 
 def case(name: str) -> object:

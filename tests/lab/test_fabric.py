@@ -13,41 +13,47 @@ from hocket.lab import wiring
 from hocket.lab.fabric import NoFabricError
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.cluster import Cluster, Routing
-from hocket.model.flows import link_shares
-from hocket.model.job import Pattern
+from hocket.model.flows import seen_link_shares
+from hocket.model.mesh import Dimension, Mesh, mesh_of
 from hocket.model.plan import Pin
 
 pytestmark = pytest.mark.usefixtures("namespaces")
 
 ONE_BURST = "--loops 1 --iteration-ms 200 --comm-fraction 1 --gbps 0.2 --jitter 0"
 BURST_BYTES = 5_000_000
+RING = mesh_of("ring", 2)
+MIXED = Dimension(2, "chain", 0.3), Dimension(2, "all_to_all", 0.7)
 
 
 def assert_links_carry_their_shares(
     bare: BareFabric,
     cluster: Cluster,
     servers: Sequence[int],
-    pattern: Pattern = "ring",
+    mesh: Mesh = RING,
     pins: Sequence[Pin] = (),
 ) -> None:
-    stages = 2 if pattern == "grid" else 1
+    dimensions = ",".join(f"{each.size}:{each.collective}:{each.share}" for each in mesh)
     before = bare.fabric.sent_bytes()
-    bare.start("job", servers, f"{ONE_BURST} --pattern {pattern} --stages {stages}", Timing())
+    bare.start("job", servers, f"{ONE_BURST} --dimensions {dimensions}", Timing())
     bare.finish()
     after = bare.fabric.sent_bytes()
     carried = [(new - old) / BURST_BYTES for new, old in zip(after, before, strict=True)]
-    shares = link_shares(cluster, servers, pattern, stages, pins)
+    shares = seen_link_shares(cluster, servers, mesh, pins, ())
     assert carried == pytest.approx([shares.get(link, 0) for link in range(len(after))], abs=0.15)
 
 
 @pytest.mark.parametrize(
-    ("routing", "pattern"),
-    [("hashed", "ring"), ("hashed", "grid"), ("hashed", "all_to_all"), ("sprayed", "ring")],
+    ("routing", "mesh"),
+    [
+        *(("hashed", mesh_of(pattern, 4, 2)) for pattern in ("ring", "grid", "all_to_all", "tree")),
+        ("hashed", MIXED),
+        ("sprayed", mesh_of("ring", 4)),
+    ],
 )
-def test_packets_take_the_links_that_the_model_names(routing: Routing, pattern: Pattern) -> None:
+def test_packets_take_the_links_that_the_model_names(routing: Routing, mesh: Mesh) -> None:
     cluster = lab_cluster(3, 2, spines=3, routing=routing, link_gbps=0.5, hash_known=True)
     with bare_fabric(cluster) as bare:
-        assert_links_carry_their_shares(bare, cluster, (4, 0, 1, 3), pattern)
+        assert_links_carry_their_shares(bare, cluster, (4, 0, 1, 3), mesh)
 
 
 def test_by_default_the_kernel_spreads_two_servers_connections_over_the_spines() -> None:
@@ -73,6 +79,18 @@ def test_a_pin_steers_a_flow_until_it_is_lifted() -> None:
         assert_links_carry_their_shares(bare, cluster, (1, 2), pins=[pin])
         tell_hook("none")
         assert_links_carry_their_shares(bare, cluster, (1, 2))
+
+
+def test_a_pairs_flows_are_spread_over_the_spines_of_its_pin() -> None:
+    cluster = lab_cluster(2, 1, spines=4, routing="pinned", link_gbps=0.5)
+    with bare_fabric(cluster) as bare:
+        line = f"1 {wiring.address(1)} 3,1\n"
+        subprocess.run(bare.fabric.route_hook(0), input=line, text=True, check=True)
+        bare.start("job", (0, 1), f"{ONE_BURST} --flows-per-pair 32", Timing())
+        bare.finish()
+        sent = [bare.fabric.sent_bytes()[cluster.uplink(0, spine)] for spine in range(4)]
+    assert [each > 0 for each in sent] == [False, True, False, True]
+    assert sum(sent) == pytest.approx(BURST_BYTES, rel=0.15)
 
 
 def test_a_link_holds_a_burst_to_its_rate() -> None:

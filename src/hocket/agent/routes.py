@@ -1,8 +1,9 @@
 """Pinned spines, put into effect by a command of the site's own.
 
-The command gets one line on its standard input for each destination whose spine has changed:
-`SERVER ADDRESS SPINE`, with `none` for a flow that is left to the fabric's hash. A new job names
-all its peers, pinned or not, which also clears whatever an earlier agent left behind.
+The command gets one line on its standard input for each destination whose spines have changed:
+`SERVER ADDRESS SPINES`. That is a list with commas, which the flows to it should take in turn, or
+`none` to leave them to the fabric's hash. A new job names all its peers, pinned or not, which also
+clears whatever an earlier agent left behind.
 """
 
 import asyncio
@@ -17,7 +18,7 @@ from hocket.model.messages import Launch
 HOOK_TIMEOUT_S = 10.0
 RETRY_S = 2.0
 
-Table = dict[tuple[int, str], int | None]  # by destination server and address, the spine
+Table = dict[tuple[int, str], tuple[int, ...]]  # by destination server and address, the spines
 
 log = logging.getLogger(__name__)
 
@@ -32,11 +33,11 @@ class Routes:
     def follow(self, launch: Launch) -> None:
         here = launch.peers[launch.rank].server
         pins = () if launch.steered else launch.plan.pins
-        spines = {pin.destination: pin.spines[0] for pin in pins if pin.source == here}
+        spines = {pin.destination: pin.spines for pin in pins if pin.source == here}
         if spines and not self._hook:
             log.warning("Job %s has pinned spines, but no --route-hook applies them.", launch.job)
         self._wanted[RankId(launch.job, launch.attempt)] = {
-            (peer.server, peer.address): spines.get(peer.server)
+            (peer.server, peer.address): spines.get(peer.server, ())
             for peer in launch.peers
             if peer.server != here
         }
@@ -50,20 +51,20 @@ class Routes:
         while True:
             await self._changed.wait()
             self._changed.clear()
-            wanted = {to: spine for table in self._wanted.values() for to, spine in table.items()}
-            unpinned = {to: None for to, spine in self._applied.items() if spine is not None}
+            wanted = {to: table[to] for table in self._wanted.values() for to in table}
+            unpinned = {to: () for to, spines in self._applied.items() if spines}
             changes = dict((unpinned | wanted).items() - self._applied.items())
             if not changes or not self._hook or await asyncio.to_thread(self._call, changes):
                 self._applied = wanted
                 continue
-            self._applied |= dict.fromkeys(changes, -1)  # unknown, so unlike anything wanted
+            self._applied |= dict.fromkeys(changes, (-1,))  # unknown, so unlike anything wanted
             await asyncio.sleep(RETRY_S)
             self._changed.set()
 
     def _call(self, changes: Table) -> bool:
         lines = "".join(
-            f"{server} {address} {'none' if spine is None else spine}\n"
-            for (server, address), spine in sorted(changes.items())
+            f"{server} {address} {','.join(map(str, spines)) or 'none'}\n"
+            for (server, address), spines in sorted(changes.items())
         )
         try:
             subprocess.run(self._hook, input=lines.encode(), timeout=HOOK_TIMEOUT_S, check=True)

@@ -34,6 +34,12 @@ def up(
     spines: Annotated[int, typer.Option(min=1, max=16)] = 2,
     link_mbps: Annotated[float, typer.Option(min=1, help="Each spine link, each way.")] = 100,
     routing: Routing = "hashed",
+    flows_per_pair: Annotated[
+        int, typer.Option(min=1, max=64, help="Connections from one server of a job to another.")
+    ] = 1,
+    flows_seen: Annotated[
+        bool, typer.Option(help="Whether agents see sockets. Without, it is as on RoCE.")
+    ] = True,
     cluster: Annotated[
         Path | None, typer.Option(help="A cluster file to use in place of the options above.")
     ] = None,
@@ -47,16 +53,20 @@ def up(
     """
     from hocket.lab.lab import Lab, lab_cluster
     from hocket.lab.power import enable_fencing
-    from hocket.scheduler.store.programs import find_or_fetch_programs
     from hocket.site.cluster_file import load_cluster
 
-    link_gbps = link_mbps / 1000
-    shape = (
-        lab_cluster(racks, servers_per_rack, spines=spines, routing=routing, link_gbps=link_gbps)
-        if cluster is None
-        else load_cluster(cluster)
-    )
-    find_or_fetch_programs(note)
+    if cluster:
+        shape = load_cluster(cluster)
+    else:
+        shape = lab_cluster(
+            racks,
+            servers_per_rack,
+            spines=spines,
+            routing=routing,
+            link_gbps=link_mbps / 1000,
+            flows_per_pair=flows_per_pair,
+            flows_seen=flows_seen,
+        )
     let_go = _fork() if detach else None
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     note(f"Starting a lab of {shape.servers} servers in {shape.racks} racks...")

@@ -43,6 +43,8 @@ def lab_cluster(
     link_gbps: float = 0.1,
     accelerators_per_server: int = 8,
     hash_known: bool = False,
+    flows_per_pair: int = 1,
+    flows_seen: bool = True,
 ) -> Cluster:
     """A cluster with links slow enough for one machine to fill."""
     return Cluster(
@@ -53,6 +55,8 @@ def lab_cluster(
         server_gbps=SERVER_OVER_LINK * link_gbps,
         routing=routing,
         hash_known=hash_known,
+        flows_per_pair=flows_per_pair,
+        flows_seen=flows_seen,
     )
 
 
@@ -145,10 +149,13 @@ class Lab:
             network = {"address": self._loopback_address(server)}
         else:
             in_server = self.fabric.enter(f"server{server}")
-            gloo = f"GLOO_SOCKET_IFNAME={wiring.SERVER_INTERFACE}"
+            flows = self.cluster.flows_per_pair  # gloo connects once for each interface it is given
+            gloo = f"GLOO_SOCKET_IFNAME={','.join([wiring.SERVER_INTERFACE] * flows)}"
             network = {
                 "address": wiring.address(server),
-                "launcher": shlex.join([*in_server, "env", gloo]),
+                "launcher": shlex.join(
+                    [*in_server, "env", gloo, f"{wiring.FLOWS_VARIABLE}={flows}"]
+                ),
                 "enter-network": shlex.join(in_server),
                 "route-hook": shlex.join(self.fabric.route_hook(server)),
             }

@@ -13,7 +13,8 @@ from hocket.lab.emulated.record import Looped, Record, read_records
 from hocket.lab.lab import Lab
 from hocket.model.api import FINISHED, JobDetail, JobFlows
 from hocket.model.errors import HocketError
-from hocket.model.job import Pattern, Profile
+from hocket.model.job import Profile
+from hocket.model.mesh import Mesh, mesh_of
 
 GBPS = 0.05  # for links and jobs alike: slow enough that two cores carry 36 servers with ease
 PATIENCE_S = 300.0  # for a job to be placed, or to finish its next loop
@@ -27,11 +28,14 @@ class Emulation(NamedTuple):
     seed: int
     loops: int = -1  # until it is stopped
     time_limit_s: float | None = None
-    pattern: Pattern = "ring"
-    stages: int = 1
-    declared: bool = True  # its user gives the true profile and pattern, or else neither
+    mesh: Mesh = ()  # none: a ring
+    declared: bool = True  # its user gives the true profile, and says so if it is a ring
     recipe: str | None = None
     flags: tuple[str, ...] = ()  # more options for `hocket-emulate`
+
+    @property
+    def layout(self) -> Mesh:
+        return self.mesh or mesh_of("ring", self.servers)
 
 
 Loops = dict[Emulation, list[Looped]]
@@ -65,8 +69,7 @@ class Trial:
             "comm-fraction": job.profile.comm_fraction,
             "gbps": job.profile.gbps,
             "jitter": job.profile.jitter,
-            "pattern": job.pattern,
-            "stages": job.stages,
+            "dimensions": ",".join(f"{d.size}:{d.collective}:{d.share}" for d in job.layout),
             "loops": job.loops,
             "seed": job.seed,
             "record": self._records,
@@ -81,7 +84,7 @@ class Trial:
             recipe=job.recipe or job.name,
         )
         if job.declared:
-            spec = replace(spec, declared=job.profile, pattern=job.pattern, stages=job.stages)
+            spec = replace(spec, declared=job.profile, pattern=None if job.mesh else "ring")
         self.ids[job] = self._client.submit(spec).job
 
     def start(self, jobs: Iterable[Emulation]) -> None:

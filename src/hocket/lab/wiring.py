@@ -6,9 +6,10 @@ address and nobody needs ARP.
 
 A rack has one multipath route over all spines, so the kernel's own ECMP picks a connection's spine
 by a secret hash of its addresses and ports. Before that, the rack looks in a routing table for the
-source server. A pin is a route there. So is the spine that `Cluster.hashed_spine` names, with a
-worse metric, if the cluster's hash is to be known. Spraying overrides the routes, packet by packet,
-by the low bits of the IP identification field. Switches have addresses only to answer probes.
+source server. A pin is a route there. So are the spines that `Cluster.hashed_spine` names, with a
+worse metric, if the cluster's hash is to be known. Where such a route has several spines, the
+kernel's hash chooses among them. Spraying overrides the routes, packet by packet, by the low bits
+of the IP identification field. Switches have addresses only to answer probes.
 
 Only the links between racks and spines are limited, as in the model. A busy link serves its source
 servers in turn. Emulated jobs' acknowledgements and other tiny packets skip the queue, as
@@ -22,6 +23,7 @@ from ipaddress import IPv4Address
 from hocket.model.cluster import Cluster
 
 SERVER_INTERFACE = "fabric0"
+FLOWS_VARIABLE = "HOCKET_FLOWS_PER_PAIR"  # tells emulated jobs how many connections to open
 # Only sockets with this type of service have their tiny packets skip the queue. On a connection
 # that sends both ways, as gloo's do, TCP drops data that its own acknowledgements have overtaken.
 PROMPT_TOS = 0x10
@@ -80,11 +82,13 @@ def rack_routes(cluster: Cluster, rack: int) -> Iterator[str]:
         yield f"rule add iif server{source} lookup {_FIRST_TABLE + source}"
         for destination in _strangers(cluster, rack) if cluster.hash_known else ():
             route = _route(source, address(destination), _HASHED_METRIC)
-            yield f"route add {route} {_over(cluster.hashed_spine(source, destination))}"
+            flows = range(cluster.flows_per_pair)
+            spines = (cluster.hashed_spine(source, destination, flow) for flow in flows)
+            yield f"route add {route} {_over(spines)}"
 
 
 def multipath_route(spines: Iterable[int]) -> str:
-    return "route replace default " + " ".join(f"nexthop {_over(spine)}" for spine in spines)
+    return f"route replace default {_over(spines)}"
 
 
 def spine_routes(cluster: Cluster, spine: int) -> Iterator[str]:
@@ -97,8 +101,12 @@ def spine_routes(cluster: Cluster, spine: int) -> Iterator[str]:
 def pin_script(source: int) -> str:
     """For `sed -E`: turns what an agent tells its route hook into commands for `ip` in the rack."""
     route = _route(source, r"\1", _PINNED_METRIC)
-    over = _over(r"\2")
-    return f"s/.* (.*) none$/route flush {route}/; t; s/.* (.*) (.*)/route replace {route} {over}/"
+    over = _over([r"\2"])
+    unpin, pin = (
+        f"s/.* (.*) none$/route flush {route}/",
+        f"s/.* (.*) (.*)/route replace {route} {over}/",
+    )
+    return f"{unpin}; t; {pin}; s/,/ {_NEXT_HOP} nexthop dev spine/g"
 
 
 def rack_queues(cluster: Cluster, rack: int) -> Iterator[str]:
@@ -131,8 +139,8 @@ def _route(source: int, destination: str, metric: int) -> str:
     return f"{destination} table {_FIRST_TABLE + source} metric {metric}"
 
 
-def _over(spine: int | str) -> str:
-    return f"dev spine{spine} {_NEXT_HOP}"
+def _over(spines: Iterable[int | str]) -> str:
+    return " ".join(f"nexthop dev spine{spine} {_NEXT_HOP}" for spine in spines)
 
 
 def _limit(end: str, gbps: float, sources: Sequence[int]) -> Iterator[str]:

@@ -76,6 +76,7 @@ class Launch(Struct, frozen=True, gc=False):
     spines: int = 0  # that probes may tell apart; 0 where they would add nothing
     steered: bool = False  # the plan's pins are for the agent to carry out, by source ports
     save: bool = False  # with `stop`: give it the spec's `save_limit_s` to write a checkpoint
+    flows_seen: bool = True  # false: the agent reads no sockets, and neither probes nor steers
 
 
 class Desired(Struct, frozen=True, tag=True, gc=False):

@@ -9,6 +9,7 @@ from bench.ecmp.switches import Flow, SpineCounters
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
+from hocket.model.mesh import mesh_of
 from tests.waiting import eventually
 
 CLUSTER = lab_cluster(2, 2, spines=3, link_gbps=0.05)
@@ -17,7 +18,7 @@ JOB = Emulation(
     4,
     Profile(200, 0.4, 0.03),
     1,
-    pattern="all_to_all",
+    mesh=mesh_of("all_to_all", 4),
     declared=False,
     flags=("--gate=none",),
 )

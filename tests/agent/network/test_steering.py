@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from bench.ecmp.switches import SpineCounters
 from bench.fabric import bare_fabric
@@ -70,12 +71,12 @@ class Scene:
         enter = shlex.join(self.fabric.enter("server0"))
         self.agent.start(self.scheduler, f"--launcher={enter}", f"--enter-network={enter}")
 
-    def start_job(self) -> None:
+    def start_job(self, spines: tuple[int, ...] = (SPINE,), flows_seen: bool = True) -> None:
         self.want_connections(0)
         command = sys.executable, "-c", SENDER, str(self.folder)
-        plan = Plan(pins=(Pin(0, 1, (SPINE,)),))
+        plan = Plan(pins=(Pin(0, 1, spines),))
         steered = launch(command=command, peers=PEERS, plan=plan, spines=8, steered=True)
-        self.scheduler.desire(steered)
+        self.scheduler.desire(replace(steered, flows_seen=flows_seen))
 
     def want_connections(self, count: int) -> None:
         (self.folder / "connections").write_text(str(count))
@@ -98,6 +99,12 @@ class Scene:
 
     def run(self, namespace: str, *command: str) -> str:
         return subprocess.check_output([*self.fabric.enter(namespace), *command], text=True)
+
+    def spine_of_roce(self, address: str, port: str) -> int:
+        counters = SpineCounters(CLUSTER, self.fabric, "udp")
+        send = f"s.bind(('', {port})); s.sendto(bytes(2000), ({address!r}, 4791))"
+        self.run("server0", sys.executable, "-c", f"import socket; s=socket.socket(type=2); {send}")
+        return eventually(counters.spines)[0, 1]
 
     def rules(self) -> str:
         return self.run("server0", tool("nft"), "list", "ruleset")
@@ -152,10 +159,7 @@ def test_the_roce_port_takes_the_planned_spine_and_a_hung_agent_blocks_nothing(
 ) -> None:
     scene.start_job()
     address, port = eventually(lambda: scene.scheduler.log("1")).strip().split("=")
-    counters = SpineCounters(CLUSTER, scene.fabric)
-    send = f"s = socket(type=2); s.bind(('', {port})); s.sendto(bytes(2000), ({address!r}, 4791))"
-    scene.run("server0", sys.executable, "-c", f"from socket import socket; {send}")
-    assert eventually(counters.spines) == {(0, 1): SPINE}
+    assert scene.spine_of_roce(address, port) == SPINE
 
     assert scene.agent.process
     scene.agent.process.send_signal(signal.SIGSTOP)
@@ -164,6 +168,28 @@ def test_the_roce_port_takes_the_planned_spine_and_a_hung_agent_blocks_nothing(
     (scene.folder / "end").touch()
     assert scene.scheduler.exit_of("1").code == 0
     eventually(lambda: not scene.rules())
+
+
+def test_a_pairs_connections_take_its_spines_in_turn_and_are_seen_so(scene: Scene) -> None:
+    scene.start_job(spines=(6, 1, 6, 3))
+    scene.await_connections(8)
+    assert scene.busy_spines() == {1, 3, 6}
+
+    def seen() -> dict[int, float]:
+        one = eventually(lambda: scene.scheduler.flows).outflows
+        return dict(zip(one.spines, one.shares, strict=True))
+
+    eventually(lambda: seen() == pytest.approx({1: 0.25, 3: 0.25, 6: 0.5}, abs=0.1))
+    address, ports = scene.scheduler.log("1").split()[0].split("=")
+    assert [scene.spine_of_roce(address, port) for port in ports.split("/")] == [6, 1, 6, 3]
+
+
+def test_where_flows_are_not_seen_nothing_is_steered_or_probed(scene: Scene) -> None:
+    scene.start_job(flows_seen=False)
+    scene.await_connections(2)
+    assert scene.scheduler.log("1").startswith("none")
+    assert not scene.rules()
+    assert not scene.run("server0", "cat", "/proc/net/raw").splitlines()[1:]
 
 
 def test_another_programs_connection_keeps_its_port_and_outlives_the_job(

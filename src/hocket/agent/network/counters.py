@@ -1,12 +1,12 @@
-"""The kernel's counts of bytes sent: by each TCP connection, and by the server's RDMA ports."""
+"""The kernel's counts of bytes sent: by each TCP connection, RDMA port and network interface."""
 
 import asyncio
 import socket
 import struct
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from hocket.agent.network import netlink
 from hocket.agent.network.packets import Ends
@@ -25,6 +25,21 @@ _ANY_COOKIE = b"\xff" * 8
 _BYTES_ACKED_AT = 120
 _MAPPED_IPV4 = bytes(10) + b"\xff\xff"
 
+_GET_ROUTE, _GET_STATISTICS = 26, 94
+_ROUTE_TO_ONE_HOST = struct.pack("=BB10x", socket.AF_INET, 32)
+_DESTINATION, _INTERFACE = 1, 4  # attributes of a route
+_STATISTICS_OF = struct.Struct("=4xII")  # an interface, and which statistics
+_LINK_STATISTICS = 1
+_BYTES_SENT_AT = 24
+
+
+class Counters(Protocol):
+    async def survey(self) -> Mapping[Any, int]:
+        """The count of each counter of this kind."""
+
+    def read(self, counter: Any, /) -> int:
+        """Raises `OSError` or `ValueError` once it is gone."""
+
 
 class Connection(NamedTuple):
     ends: Ends
@@ -34,10 +49,12 @@ class Connection(NamedTuple):
 class TcpCounters:
     """Bytes count once they are acknowledged, so they show what the network let through."""
 
-    def __init__(self, sock_diag: socket.socket, for_surveys: socket.socket) -> None:
-        self._channel, self._for_surveys = sock_diag, for_surveys
+    def __init__(
+        self, sock_diag: socket.socket, for_surveys: socket.socket, destinations: Container[bytes]
+    ) -> None:
+        self._channel, self._for_surveys, self._destinations = sock_diag, for_surveys, destinations
 
-    async def survey(self, destinations: Container[bytes]) -> dict[Connection, int]:
+    async def survey(self) -> dict[Connection, int]:
         """This walks the kernel's whole table of sockets, which jobs can make very long."""
         everything = _request(socket.AF_INET, bytes(48))
         answers = netlink.answers(self._for_surveys, _GET_TCP_SOCKETS, everything, netlink.DUMP)
@@ -45,7 +62,7 @@ class TcpCounters:
         for count, answer in enumerate(answers, 1):
             family, identity = answer[0], answer[_IDENTITY]
             ends = _ends(family, identity)
-            if ends and ends.destination in destinations and len(sent) < MOST_CONNECTIONS:
+            if ends and ends.destination in self._destinations and len(sent) < MOST_CONNECTIONS:
                 sent[Connection(ends, _request(family, identity))] = _bytes_acked(answer)
             if count % SOCKETS_A_TURN == 0:
                 await asyncio.sleep(0)
@@ -90,13 +107,36 @@ class PortCounters:
     def __init__(self, devices: Path = RDMA_DEVICES) -> None:
         self._files = sorted(devices.glob("*/ports/*/counters/port_xmit_data"))
 
-    def survey(self) -> dict[Path, int]:
+    async def survey(self) -> dict[Path, int]:
         sent = {}
         for file in self._files:
             with suppress(OSError, ValueError):
-                sent[file] = read_port(file)
+                sent[file] = self.read(file)
         return sent
 
+    def read(self, file: Path) -> int:
+        return 4 * int(file.read_bytes())  # it counts words
 
-def read_port(file: Path) -> int:
-    return 4 * int(file.read_bytes())  # it counts words
+
+class InterfaceCounter:
+    """All that leaves by the interface that leads to a peer. It shows as little as an RDMA port."""
+
+    def __init__(self, routes: socket.socket, peer: bytes) -> None:
+        self._channel, self._peer = routes, peer
+
+    async def survey(self) -> dict[int, int]:
+        """By the interface's number."""
+        request = _ROUTE_TO_ONE_HOST + netlink.attribute(_DESTINATION, self._peer)
+        try:
+            (route,) = netlink.ask(self._channel, _GET_ROUTE, request)
+            attributes = netlink.attributes(route, len(_ROUTE_TO_ONE_HOST))
+            (interface,) = struct.unpack("=I", attributes[_INTERFACE])
+            return {interface: self.read(interface)}
+        except OSError:  # there is no route at present
+            return {}
+
+    def read(self, interface: int) -> int:
+        request = _STATISTICS_OF.pack(interface, 1 << (_LINK_STATISTICS - 1))
+        (answer,) = netlink.ask(self._channel, _GET_STATISTICS, request)
+        statistics = netlink.attributes(answer, _STATISTICS_OF.size)[_LINK_STATISTICS]
+        return int(struct.unpack_from("=Q", statistics, _BYTES_SENT_AT)[0])

@@ -5,7 +5,7 @@ import socket
 import struct
 from collections.abc import Iterator
 
-SOCK_DIAG, NETFILTER = 4, 12  # protocols
+ROUTE, SOCK_DIAG, NETFILTER = 0, 4, 12  # protocols
 ACKNOWLEDGE, DUMP = 0x4, 0x300  # flags
 NESTED = 0x8000  # in an attribute's type
 

@@ -1,20 +1,19 @@
-"""A job's flows from this server: how much goes to each peer, and over which spine."""
+"""Which spine each of a job's connections takes."""
 
+import asyncio
 import heapq
-from collections import Counter, defaultdict
+import socket
 from collections.abc import Mapping
 
+from hocket.agent.network.conntrack import Conntrack
+from hocket.agent.network.outflows import NEGLIGIBLE, Flow
 from hocket.agent.network.packets import Ends
-from hocket.model.flows import MOST_DESTINATIONS
-from hocket.model.job import Outflows
+from hocket.agent.network.probes import Prober
+from hocket.model.messages import Launch, Peer
 
 FIRST_PROBES = 32  # at one look, of connections whose spine has not been asked for
 REPEATED_PROBES = 4  # and of the others, in turn
 MOST_SILENCES = 3  # in a row, after which an old answer is no longer believed
-
-_NEGLIGIBLE = 0.01  # of the most that is sent to one peer
-_ONE_SPINE = 0.9  # of a flow's bytes, which may travel on several connections
-_DIFFERENT = 0.1  # of all bytes, moved between peers
 
 
 class Paths:
@@ -24,12 +23,12 @@ class Paths:
         self.spines: dict[Ends, int] = {}
         self._silences: dict[Ends, int] = {}  # of all that were probed, the longest ago first
 
-    def due(self, sent: Mapping[Ends, int]) -> list[Ends]:
-        """Given the bytes of each connection that crosses a spine."""
+    def due(self, sent: Mapping[Ends, float]) -> list[Ends]:
+        """Given how much is sent on each connection that crosses a spine."""
         for closed in {*self._silences, *self.spines} - sent.keys():
             self._silences.pop(closed, None)
             self.spines.pop(closed, None)
-        least = _NEGLIGIBLE * max(sent.values(), default=0)
+        least = NEGLIGIBLE * max(sent.values(), default=0)
         new = (ends for ends in sent if ends not in self._silences and sent[ends] > least)
         first = heapq.nlargest(FIRST_PROBES, new, key=sent.__getitem__)
         return first + list(self._silences)[:REPEATED_PROBES]
@@ -51,36 +50,37 @@ class Paths:
                 self.spines.pop(ends, None)
 
 
-def outflows(
-    source: int, servers: Mapping[bytes, int], sent: Mapping[Ends, int], spines: Mapping[Ends, int]
-) -> Outflows:
-    """`servers` gives the number of the server at each address."""
-    by_spine: dict[int, Counter[int]] = defaultdict(Counter)
-    for ends, sent_bytes in sent.items():
-        by_spine[servers[ends.destination]][spines.get(ends, -1)] += sent_bytes
-    totals = Counter({server: each.total() for server, each in by_spine.items()})
-    least = _NEGLIGIBLE * max(totals.values())
-    listed = sorted(server for server, n in totals.most_common(MOST_DESTINATIONS) if n > least)
+class SpineFinder:
+    def __init__(
+        self,
+        launch: Launch,
+        peers: Mapping[bytes, Peer],
+        prober: Prober | None,
+        conntrack: Conntrack | None,
+    ) -> None:
+        """`peers` are the job's other servers, by address."""
+        rack = launch.peers[launch.rank].rack
+        self._peers, self._spines = peers, launch.spines
+        self._far = {address for address, peer in peers.items() if peer.rack != rack}
+        self._prober, self._conntrack = prober, conntrack
+        self._paths = Paths()
 
-    def spine_to(server: int) -> int:
-        ((spine, most_bytes),) = by_spine[server].most_common(1)
-        return spine if most_bytes >= _ONE_SPINE * totals[server] else -1
+    async def flows_of(self, sent: Mapping[Ends, float]) -> dict[Ends, Flow]:
+        crossing = {ends: sent[ends] for ends in sent if ends.destination in self._far}
+        spines = await self._find_spines(crossing)
+        return {ends: (self._peers[ends.destination].server, spines.get(ends, -1)) for ends in sent}
 
-    all_bytes = totals.total()
-    shares = tuple(round(totals[server] / all_bytes, 5) for server in listed)
-    return Outflows(source, tuple(listed), shares, tuple(map(spine_to, listed)))
-
-
-def is_news(new: Outflows, old: Outflows) -> bool:
-    """Small changes of shares are not, nor are flows that come and go at the end of a full list."""
-    now, before = (
-        dict(zip(one.destinations, zip(one.shares, one.spines, strict=True), strict=True))
-        for one in (new, old)
-    )
-    common = now.keys() & before.keys()
-    if any(now[server][1] != before[server][1] for server in common):
-        return True
-    moved = sum(abs(now[server][0] - before[server][0]) for server in common) / 2
-    if len(now) == len(before) == MOST_DESTINATIONS:
-        return moved + abs(sum(new.shares) - sum(old.shares)) > _DIFFERENT
-    return now.keys() != before.keys() or moved > _DIFFERENT
+    async def _find_spines(self, sent: Mapping[Ends, float]) -> Mapping[Ends, int]:
+        prober = self._prober
+        if self._spines == 1:
+            return dict.fromkeys(sent, 0)
+        if not (sent and self._spines and prober):
+            return {}
+        if not await prober.knows_spines(self._spines, list(self._far)):
+            self._paths = Paths()
+            return {}
+        due = self._paths.due(sent)
+        on_the_wire = map(self._conntrack.on_the_wire, due) if self._conntrack else due
+        probes = (prober.spine_of(socket.IPPROTO_TCP, ends) for ends in on_the_wire)
+        self._paths.note(dict(zip(due, await asyncio.gather(*probes), strict=True)))
+        return self._paths.spines

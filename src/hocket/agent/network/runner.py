@@ -6,8 +6,8 @@ Nothing here is needed for a job to run. Whatever fails is logged, and costs onl
 import asyncio
 import logging
 import socket
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from ipaddress import IPv4Address
@@ -26,11 +26,13 @@ from hocket.agent.events import (
 )
 from hocket.agent.loops import Progress
 from hocket.agent.network import netlink
-from hocket.agent.network.counters import PortCounters, TcpCounters
+from hocket.agent.network.counters import Counters, InterfaceCounter, PortCounters, TcpCounters
 from hocket.agent.network.meter import Meter
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.owners import OpenFiles
+from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.probes import Prober
+from hocket.agent.network.reports import TrafficReports
 from hocket.agent.network.steering import Rules, Steering
 from hocket.agent.runner import ProcessRunner
 from hocket.model.messages import (
@@ -48,6 +50,7 @@ ROCE_VARIABLE = "HOCKET_ROCE_PORTS"
 STEER_WITHIN_S = 15.0  # or the job starts without
 
 _SOCK_DIAG = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
+_ROUTES = socket.AF_NETLINK, socket.SOCK_RAW, netlink.ROUTE
 
 log = logging.getLogger(__name__)
 
@@ -108,6 +111,8 @@ class NetworkRunner:
             meter.wants_rhythm &= by_gate is None
             if seen := meter.report():
                 return Measurement(name.job, name.attempt, watched.launch.version, *seen)
+            if by_gate and (loop_bytes := meter.reports.loop_bytes()):
+                return replace(by_gate, report=replace(by_gate.report, sent_bytes=loop_bytes))
         return by_gate
 
     async def read_log(self, request: ReadLog) -> LogChunk:
@@ -141,8 +146,10 @@ class NetworkRunner:
             async with asyncio.timeout(STEER_WITHIN_S):
                 steering, destinations = await self._steer(launch)
                 ports = await steering.roce_ports()
-            pairs = (f"{socket.inet_ntoa(address)}={port}" for address, port in ports.items())
-            variables[ROCE_VARIABLE] = ",".join(pairs)
+            variables[ROCE_VARIABLE] = ",".join(
+                f"{socket.inet_ntoa(address)}={'/'.join(map(str, ports[address]))}"
+                for address in ports
+            )
             cgroup = await self._inner.make_cgroup(launch)
             async with self._changing_rules:
                 self._using_rules.add(name)
@@ -187,27 +194,37 @@ class NetworkRunner:
     async def _measure(self, launch: Launch, adopted: bool) -> None:
         name, prober = RankId(launch.job, launch.attempt), None
         others = (peer for rank, peer in enumerate(launch.peers) if rank != launch.rank)
-        if not (peers := await asyncio.to_thread(_by_address, others)):
-            return
+        peers = await asyncio.to_thread(_by_address, others)
+        if launch.steered and launch.plan.pins and not launch.flows_seen:
+            log.warning("Not steering %s, because the cluster file has flows_seen = false.", name)
         try:
-            prober = await self._open_prober() if launch.spines > 1 else None
-            if adopted and _planned_spines(launch):
+            if peers and launch.flows_seen and launch.spines > 1:
+                prober = await self._open_prober()
+            if peers and adopted and _planned_spines(launch):
                 await self._steer(launch)
         except OSError as error:
             log.warning("Cannot find the spines of %s: %s.", name, error)
         conntrack = self._steering.conntrack if self._steering else None
+        spines = SpineFinder(launch, peers, prober, conntrack)
+        reports = TrafficReports(launch, partial(self._inner.gate_file, name))
         try:
-            with (
-                await self._namespace.open(*_SOCK_DIAG) as sock_diag,
-                await self._namespace.open(*_SOCK_DIAG) as for_surveys,
-            ):
-                counters = TcpCounters(sock_diag, for_surveys), PortCounters()
-                meter = self._watched[name].meter = Meter(
-                    launch, peers, *counters, prober, conntrack
-                )
+            with ExitStack() as sockets:
+                counters = await self._open_counters(launch, peers, sockets) if peers else []
+                meter = Meter(launch.peers[launch.rank].server, reports, counters, spines)
+                self._watched[name].meter = meter
                 await meter.run()
         except Exception:
             log.exception("Cannot measure the traffic of %s.", name)
+
+    async def _open_counters(
+        self, launch: Launch, peers: Collection[bytes], sockets: ExitStack
+    ) -> list[Counters]:
+        if not launch.flows_seen:
+            routes = sockets.enter_context(await self._namespace.open(*_ROUTES))
+            return [InterfaceCounter(routes, min(peers)), PortCounters()]
+        sock_diag = sockets.enter_context(await self._namespace.open(*_SOCK_DIAG))
+        for_surveys = sockets.enter_context(await self._namespace.open(*_SOCK_DIAG))
+        return [TcpCounters(sock_diag, for_surveys, peers), PortCounters()]
 
     async def _open_prober(self) -> Prober:
         async with self._opening:
@@ -229,12 +246,12 @@ class NetworkRunner:
                     log.info("Removed the steering rules, which no job uses any more.")
 
 
-def _planned_spines(launch: Launch) -> dict[int, int]:
+def _planned_spines(launch: Launch) -> dict[int, tuple[int, ...]]:
     """By destination server, for the flows from this one that the agent must steer."""
-    if not launch.steered or launch.spines < 2:
+    if not (launch.steered and launch.flows_seen) or launch.spines < 2:
         return {}
     here = launch.peers[launch.rank].server
-    return {pin.destination: pin.spines[0] for pin in launch.plan.pins if pin.source == here}
+    return {pin.destination: pin.spines for pin in launch.plan.pins if pin.source == here}
 
 
 def _by_address(peers: Iterable[Peer]) -> dict[bytes, Peer]:

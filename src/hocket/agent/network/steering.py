@@ -1,4 +1,6 @@
-"""`probed` routing: each new TCP connection gets a source port that takes the planned spine.
+"""`probed` routing: each new TCP connection gets a source port that takes a planned spine.
+
+The connections to one peer take its spines in turn, in the order in which they are opened.
 
 The hash covers the destination port, which nobody knows until the job connects. So an nftables rule
 drops the first SYN of each of the job's connections to a planned peer, and hands the agent a copy.
@@ -16,7 +18,7 @@ import random
 import shutil
 import socket
 import struct
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Self
 
@@ -94,7 +96,8 @@ class Rules:
 
 class Steering:
     def __init__(self, prober: Prober, held: socket.socket, conntrack: Conntrack) -> None:
-        self._spines: Mapping[bytes, int] = {}
+        self._spines: Mapping[bytes, Sequence[int]] = {}
+        self._next_spines: dict[bytes, Iterator[int]] = {}
         self._files: OpenFiles | None = None
         self.conntrack = conntrack
         self._prober = prober
@@ -114,20 +117,21 @@ class Steering:
         netlink.ask(held, _CONFIGURE_LOG, header + body, netlink.ACKNOWLEDGE)
         return cls(prober, held, conntrack)
 
-    def follow(self, spines: Mapping[bytes, int], files: OpenFiles | None) -> None:
-        """By destination, the planned spine. `files` are the job's, if it has no cgroup."""
+    def follow(self, spines: Mapping[bytes, Sequence[int]], files: OpenFiles | None) -> None:
+        """By destination, the planned spines. `files` are the job's, if it has no cgroup."""
         self._spines, self._files, self._latest = spines, files, None
+        self._next_spines = {address: itertools.cycle(each) for address, each in spines.items()}
 
-    async def roce_ports(self) -> dict[bytes, int]:
-        """By destination, a UDP source port for its planned spine, for as many as time allows."""
+    async def roce_ports(self) -> dict[bytes, list[int]]:
+        """By destination, a UDP source port for each planned spine, for as many as time allows."""
         ports = {}
         with suppress(TimeoutError):
             async with asyncio.timeout(ROCE_WITHIN_S):
-                for destination, spine in self._spines.items():
-                    ends = Ends(ANY_ADDRESS, 0, destination, ROCE_PORT)
-                    udp = socket.IPPROTO_UDP
-                    if port := await self._prober.port_for(spine, udp, ends, self._ports):
-                        ports[destination] = port
+                for destination, spines in self._spines.items():
+                    flow = socket.IPPROTO_UDP, Ends(ANY_ADDRESS, 0, destination, ROCE_PORT)
+                    found = [await self._prober.port_for(n, *flow, self._ports) for n in spines]
+                    if all(found):
+                        ports[destination] = list(filter(None, found))
         return ports
 
     def _hear(self) -> None:
@@ -148,7 +152,7 @@ class Steering:
             self._prober.send(with_tcp_checksum(syn), _MARK + port if port else 0)
 
     async def _choose(self, ends: Ends) -> int | None:
-        if (spine := self._spines.get(ends.destination)) is None:
+        if (spines := self._next_spines.get(ends.destination)) is None:
             return None
         if self._files and not await self._files.include(ends):
             return None
@@ -161,6 +165,6 @@ class Steering:
         if knocks_again:  # as a job does until its peer listens
             return port
         free = filter(is_free, itertools.islice(self._ports, len(PORTS)))
-        chosen = await self._prober.port_for(spine, socket.IPPROTO_TCP, ends, free)
+        chosen = await self._prober.port_for(next(spines), socket.IPPROTO_TCP, ends, free)
         self._latest = ends._replace(source_port=chosen) if chosen else None
         return chosen

@@ -3,6 +3,7 @@
 A burst is cut into steps, and a rank sends only a few steps ahead of what it has received. So one
 slow flow slows them all, as in a real all-reduce. The kernel paces each flow at its own rate. The
 burst ends for every rank at once, when rank 0 has heard that all have received everything.
+Each flow has a connection of its own, and there may be several from one rank to another.
 
 What a flow carries is a stretch of a random cycle that depends on the job and on the flow's two
 ends, so a receiver notices any byte that is lost, changed, or meant for another.
@@ -45,7 +46,7 @@ class Gang:
         self._members: list[socket.socket] = []
         self._master = _connect(master) if rank else None
         host = self._master.getsockname()[0] if self._master else master[0]
-        self.listener = _prompt(socket.create_server((host, 0), backlog=size))
+        self.listener = _prompt(socket.create_server((host, 0), backlog=socket.SOMAXCONN))
         self.listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, MAX_SEGMENT_BYTES)
         self.listener.settimeout(MEETING_TIMEOUT_S)
         if self._master:
@@ -91,6 +92,7 @@ class Stream:
     def __init__(self, connection: socket.socket, flow: Flow, step_bytes: float, seed: int) -> None:
         self._connection = connection
         self._source, destination, share = flow
+        self.destination = destination
         self.step_bytes = round(step_bytes * share)
         cycle = random.Random(f"{seed} {self._source} {destination}").randbytes(CYCLE_BYTES)
         self._two_cycles = cycle * 2
@@ -124,7 +126,10 @@ class Collective:
     def __init__(
         self, gang: Gang, flows: Sequence[Flow], profile: Profile, wire_share: float = 1.0
     ) -> None:
-        """It sends for `wire_share` of the burst. For the rest it waits, as for a backward pass."""
+        """It sends for `wire_share` of the burst. For the rest it waits, as for a backward pass.
+
+        The flows from one rank to another must have equal shares.
+        """
         self._gang = gang
         self._burst_s = profile.burst_ms / 1000
         self._bytes_per_s = profile.gbps * 1e9 / 8
@@ -135,9 +140,11 @@ class Collective:
         self._ready_every_s = last_ready_s / max(1, self._steps - 1)
         self._step_bytes = burst_bytes / self._steps
         self._outgoing = [self._dial(flow) for flow in flows if flow[0] == gang.rank]
-        awaited = {flow[0]: flow for flow in flows if flow[1] == gang.rank}
-        self._incoming = [self._answer(awaited) for _ in awaited]
-        self.sent_bytes = self._steps * sum(stream.step_bytes for stream in self._outgoing)
+        awaited = [flow for flow in flows if flow[1] == gang.rank]
+        by_source = {flow[0]: flow for flow in awaited}
+        self._incoming = [self._answer(by_source) for _ in awaited]
+        self.sends = [(each.destination, self._steps * each.step_bytes) for each in self._outgoing]
+        self.sent_bytes = sum(size_bytes for _, size_bytes in self.sends)
         gang.barrier()
 
     def exchange(self) -> None:
@@ -159,7 +166,7 @@ class Collective:
         source, destination, share = flow
         connection = _connect(self._gang.addresses[destination])
         connection.sendall(struct.pack("!I", source))
-        pace = struct.pack("Q", round(self._bytes_per_s * share))
+        pace = struct.pack("Q", math.ceil(self._bytes_per_s * share))
         connection.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, pace)
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8 * MAX_STEP_BYTES)
         return Stream(connection, flow, self._step_bytes, self._gang.seed)

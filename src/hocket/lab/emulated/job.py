@@ -10,16 +10,22 @@ import random
 import signal
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import get_args
 
+import msgspec
+
 from hocket.gate import Gate
+from hocket.gate.channel import open_channel
 from hocket.gate.saving import SaveSignal
+from hocket.gate.sent_counter import SentCounter
 from hocket.lab.emulated import gates
-from hocket.lab.emulated.collective import Collective, ExchangeError, Gang
+from hocket.lab.emulated.collective import Collective, ExchangeError, Flow, Gang
 from hocket.lab.emulated.record import Exited, Looped, Recorder, Started
-from hocket.model.flows import flows
+from hocket.lab.wiring import FLOWS_VARIABLE
 from hocket.model.job import DEFAULT_JITTER, Pattern, Profile
+from hocket.model.mesh import Dimension, Mesh, edges, mesh_of, servers_in
 
 LOOPS_A_LINE = 20
 
@@ -54,8 +60,12 @@ def _parse_options() -> argparse.Namespace:
     add("--gbps", type=float, default=0.1, help="what each server sends during the burst")
     add("--wire-share", type=float, default=1.0, help="of the burst; the rest is the backward pass")
     add("--jitter", type=float, default=DEFAULT_JITTER, help="of compute, as a share of the loop")
-    add("--pattern", choices=get_args(Pattern), default="ring", help="who sends to whom")
+    add("--dimensions", type=_mesh, help="its mesh, outermost first: 2:chain:0.1,4:all_to_all:0.9")
+    add("--pattern", choices=get_args(Pattern), default="ring", help="short for a simple mesh")
     add("--stages", type=int, default=1, help="the rows of a grid")
+    flows = _number(FLOWS_VARIABLE, 1)
+    add("--flows-per-pair", type=int, default=flows, help="connections from one server to another")
+    add("--report-traffic", action="store_true", help="tell the agent, as a framework can")
     add("--gate", choices=get_args(gates.Kind), default="normal", help="a heedless one never waits")
     add("--clock-error-ms", type=float, default=0.0, help="how far the last server's gate is ahead")
     add("--seed", type=int, help="for the jitter and the first loop's phase")
@@ -70,7 +80,32 @@ def _parse_options() -> argparse.Namespace:
         parser.error("--wire-share must be above 0, and at most 1")
     if options.stages < 1 or _servers() % options.stages:
         parser.error(f"--stages must divide the number of servers, which is {_servers()}")
+    if options.dimensions and servers_in(options.dimensions) != _servers():
+        parser.error(
+            f"the dimensions must multiply to the number of servers, which is {_servers()}"
+        )
+    if options.flows_per_pair < 1:
+        parser.error("--flows-per-pair must be at least 1")
     return options
+
+
+def _mesh(text: str) -> Mesh:
+    fields = Dimension.__struct_fields__
+    try:
+        parts = [dict(zip(fields, part.split(":"), strict=True)) for part in text.split(",")]
+        return msgspec.convert(parts, Mesh, strict=False)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(f"each is SIZE:COLLECTIVE:SHARE ({error})") from None
+
+
+def _flows(options: argparse.Namespace, stride: int) -> list[Flow]:
+    """Between the first processes of servers, which are `stride` ranks apart."""
+    shares: dict[tuple[int, int], float] = defaultdict(float)
+    mesh = options.dimensions or mesh_of(options.pattern, _servers(), options.stages)
+    for source, destination, share in edges(mesh):
+        shares[source * stride, destination * stride] += share / options.flows_per_pair
+    flows = [(*pair, share) for pair, share in shares.items() if share]
+    return [flow for flow in flows for _ in range(options.flows_per_pair)]
 
 
 def _who_am_i() -> Started:
@@ -90,9 +125,9 @@ def _train(options: argparse.Namespace, recorder: Recorder) -> None:
     profile = Profile(options.iteration_ms, options.comm_fraction, options.gbps, options.jitter)
     gang = _meet(random.getrandbits(32) if options.seed is None else options.seed)
     stride = _number("LOCAL_WORLD_SIZE", 1)
-    between_servers = flows(options.pattern, _servers(), options.stages)
-    between_ranks = [(a * stride, b * stride, share) for a, b, share in between_servers]
-    collective = Collective(gang, between_ranks, profile, options.wire_share)
+    collective = Collective(gang, _flows(options, stride), profile, options.wire_share)
+    if options.report_traffic and collective.sends and (channel := open_channel()):
+        SentCounter.current = SentCounter(channel, 0)
     time_to_save = SaveSignal(gang.any) if options.checkpoint else None
     first = _load(options)
     draws = random.Random(gang.seed)
@@ -107,6 +142,8 @@ def _train(options: argparse.Namespace, recorder: Recorder) -> None:
         time.sleep(max(0, ended_s + compute_ms / 1000 - time.monotonic()))
         with gate.burst(collective.sent_bytes):
             collective.exchange()
+            if SentCounter.current:
+                SentCounter.current.add((rank // stride, size) for rank, size in collective.sends)
         ended_s = time.monotonic()
         recent.append(_latest_loop(gate))
         recorder.write(recent[-1])

@@ -1,0 +1,66 @@
+"""Real PyTorch jobs with parallel layouts, on the kernel's ECMP with the agents' sockets off.
+
+There are 8 flows between two servers, and jobs declare nothing: they only call `take_turns` or
+`report_traffic`. Each part has a lab of its own, and is described in `matrix.py`, `placing.py` or
+`turns.py`. Steps are timed by the jobs themselves. Each headline is that of its worst kind of job.
+"""
+
+import argparse
+import json
+import sys
+from collections.abc import Callable
+from functools import partial
+from importlib.util import find_spec
+
+from bench.lab import side_by_side
+from bench.mesh import matrix, placing, turns
+from bench.tiny import add_tiny
+
+PARTS = ("matrix", "placing", "turns")
+
+Figures = dict[str, float]
+
+
+def runs_for(parts: list[str], seed: int, steps: int) -> dict[str, Callable[[], Figures]]:
+    runs: dict[str, Callable[[], Figures]] = {}
+    if "turns" in parts:
+        runs["turns"] = partial(turns.run, seed, 3 * steps)
+    if "placing" in parts:
+        runs["hocket"] = partial(placing.run, "hocket", seed, steps)
+        runs["best_fit"] = partial(placing.run, "best-fit", seed, steps)
+    if "matrix" in parts:
+        runs["matrix"] = partial(matrix.run, seed, steps)
+    return runs
+
+
+def headlines(results: dict[str, Figures]) -> Figures:
+    figures = {}
+    if "matrix" in results:
+        figures["matrix_right"] = min(results["matrix"].values())
+    if "hocket" in results:
+        seconds = (f"{name}_second_ms" for name in placing.JOBS)
+        figures["placed_gain"] = min(results["best_fit"][k] / results["hocket"][k] for k in seconds)
+    if "turns" in results:
+        figures["timed_gain"] = results["turns"]["gain"]
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--steps", type=int, default=40, help="a run; thrice that in each spell")
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS)
+    add_tiny(parser, steps=2)
+    options = parser.parse_args()
+    if not find_spec("torch"):
+        sys.exit("This needs PyTorch: see docs/pytorch.md.")
+    runs = runs_for(options.parts, options.seed, options.steps)
+    results = dict(zip(runs, side_by_side(*runs.values()), strict=True))
+    for name, figures in results.items():
+        print(f"{name:9}", *(f"{key} {value:.3f}" for key, value in figures.items()))
+    rounded = {key: round(value, 4) for key, value in headlines(results).items()}
+    print(json.dumps({"seed": options.seed} | rounded))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,33 @@
+"""What remembering a recipe's matrix gains, for a job whose heavy groups are not adjacent ranks.
+
+It has eight servers in two racks. In the order of `best-fit`, both of its heavy groups span the
+racks. Hocket has to learn from the first run that the even ranks belong in one rack.
+"""
+
+from statistics import fmean
+
+from bench.mesh.jobs import WARM_UP_STEPS, submit, unseen_lab
+from bench.torch import steps_ms
+from hocket.model.planning import Policy
+
+SERVERS = 8
+JOBS = {
+    "hsdp": "hsdp --heavy=4 --strided",
+    "pipeline": "pipeline --heavy=4 --strided --width=320",
+}
+
+
+def run(policy: Policy, seed: int, steps: int) -> dict[str, float]:
+    """The mean step of each job's first and second run."""
+    figures = {}
+    with unseen_lab(2, SERVERS // 2, policy) as (_, client):
+        for name, options in JOBS.items():
+            for which in ("first", "second"):
+                length = f"--steps={WARM_UP_STEPS + steps} --seed={seed}"
+                job = submit(client, SERVERS, f"{options} {length}")
+                status = client.wait(job)
+                its_steps_ms = steps_ms(client, job, may_have_succeeded=True)
+                order = " ".join(str(rank.server) for rank in status.ranks)
+                print(f"{policy}: the {which} {name} job ran on servers {order}", flush=True)
+                figures[f"{name}_{which}_ms"] = fmean(its_steps_ms[WARM_UP_STEPS:])
+    return figures
