@@ -26,8 +26,8 @@ record also covers a restore: a backup that shows the job as running would other
 ## Who gets the signal
 
 A cancellation signals whole process groups. For a stop that is wrong: PyTorch raises an error when a
-data loader's process dies, before the trainer can save. The keeper signals only its own children. A
-wrapping shell then dies, the keeper inherits its child, and signals that in turn.
+data loader's process dies, before the trainer can save. At first the keeper signalled its own children
+instead. That was wrong too: see [evidence of a save](evidence-of-a-save.md).
 
 ## Two limits
 

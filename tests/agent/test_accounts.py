@@ -3,6 +3,7 @@ import pwd
 import subprocess
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 import pytest
 
@@ -12,6 +13,7 @@ from hocket.site.config import Site
 from hocket.site.identity import Identity
 from tests.agent.launches import FILL_SHM, launch
 from tests.agent.rig import WITH_SMALL_SHM, AgentProcess, Scheduler
+from tests.agent.test_saving import tell_to_save
 
 
 @pytest.fixture
@@ -97,3 +99,24 @@ def test_a_runtime_folder_that_a_job_could_write_to_is_refused(unstarted: AgentP
     unstarted.runtime.chmod(0o1777)
     ended = subprocess.run([*unstarted.command, "--single-user"], capture_output=True, text=True)
     assert "other accounts can write" in ended.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change accounts")
+def test_a_checkpoint_is_looked_at_with_the_jobs_own_rights(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    (tmp_path / "accounts.toml").write_text('alice = "nobody"')
+    unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
+    trainer = """trap "echo >/dev/shm/run/at; chmod $0 /dev/shm/run; exit 0" TERM
+        mkdir /dev/shm/run; echo ready; while :; do sleep 0.01; done"""
+    options: dict[str, Any] = {"workdir": "/", "stoppable": True, "checkpoint": "/dev/shm/run"}
+    tell_to_save(
+        scheduler,
+        launch("1", f"sh -c '{trainer}' 700 | cat", **options),
+        launch("2", f"sh -c '{trainer}' 000 | cat", slots=(1,), **options),
+    )
+    ends = map(scheduler.exit_of, "12")
+    assert [(end.save, end.checkpoint_changed) for end in ends] == [
+        ("in_time", True),
+        ("in_time", False),
+    ]

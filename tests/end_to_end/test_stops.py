@@ -4,6 +4,7 @@ import re
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -77,7 +78,7 @@ def test_an_emulated_job_is_moved_and_each_view_shows_the_stop(
 
 def test_the_planner_stops_a_stoppable_job_for_an_urgent_one_and_no_other(hocket: Terminal) -> None:
     hocket.run("stops on --min-run 0s")
-    saves = "trap exit TERM; while :; do sleep 0.1; done"
+    saves = "trap 'exit 0' TERM; while :; do sleep 0.1; done"
     unmarked, stoppable = (hocket.script(PAIR + mark, saves) for mark in ("", " --stoppable"))
     eventually(lambda: [job["state"] for job in hocket.json("jobs")] == ["running"] * 2)
     urgent = hocket.script(f"{PAIR} --priority 1", "true")
@@ -86,3 +87,33 @@ def test_the_planner_stops_a_stoppable_job_for_an_urgent_one_and_no_other(hocket
     assert f"job {urgent} has a higher priority" in hocket.run(f"status {stoppable}")
     assert hocket.json(f"status {unmarked}")["attempt"] == 1
     hocket.run("cancel", unmarked, stoppable)
+
+
+def test_a_save_to_a_full_disk_is_shown_as_failed_until_another_succeeds(
+    hocket: Terminal, tmp_path: Path
+) -> None:
+    (draft := tmp_path / "at.new").symlink_to("/dev/full")
+    emulate = f"hocket-emulate --loops=-1 --iteration-ms 20 --gbps 0.001 --checkpoint {tmp_path}/at"
+    job = hocket.script(f"--stoppable --checkpoint {tmp_path}/at", f"{emulate} 2>&1 | tee log")
+
+    def requeue(attempt: int) -> Any:
+        eventually(lambda: "loop" in hocket.attempt(f"logs {job} --attempt {attempt}").stdout)
+        hocket.run(f"requeue {job}")
+        eventually(lambda: hocket.json(f"status {job}")["attempt"] > attempt)
+        return hocket.json(f"status {job}")
+
+    assert requeue(1)["failed_save"] == job
+    for view in "status", "why":
+        shown = " ".join(hocket.run(f"{view} {job}").split())
+        assert "It failed to save" in shown and "No space left on device" in shown
+    draft.unlink()
+    status = requeue(2)
+    assert (status["stops"][-1]["outcome"], status["failed_save"]) == ("saved", None)
+    hocket.run(f"cancel {job}")
+
+
+def test_a_job_is_requeued_at_its_time_limit_until_it_is_done(hocket: Terminal) -> None:
+    script = "[ $HOCKET_ATTEMPT = 3 ] && exit 0; trap 'exit 0' TERM; while :; do sleep 0.1; done"
+    job = hocket.script(f"{PAIR} --stoppable --time-limit 1s --requeue-at-limit", script)
+    hocket.run(f"wait {job}")
+    assert [stop["outcome"] for stop in hocket.json(f"status {job}")["stops"]] == ["saved"] * 2

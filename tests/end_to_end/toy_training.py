@@ -50,7 +50,8 @@ def lightning_model() -> Model:
 
 
 def validate(model: Model) -> None:
-    model.eval()(**torch.utils.data.default_collate(validation_set))
+    loss = model.eval()(**torch.utils.data.default_collate(validation_set))["loss"]
+    torch.distributed.all_reduce(loss.detach())
     model.train()
 
 

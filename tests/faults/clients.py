@@ -48,7 +48,7 @@ class Clients:
         )
 
     def submission(self, key: str, order: Order) -> api.Submission:
-        return api.Submission(key, self._spec(order))
+        return api.Submission(key, self._spec(key, order))
 
     def status(self, key: str, job: str, replica: int | None = None) -> Call:
         return self._call("status", key, replica, lambda client: _shown(client.status(job)))
@@ -98,7 +98,7 @@ class Clients:
         self._file.append(call)
         return call
 
-    def _spec(self, order: Order) -> JobSpec:
+    def _spec(self, key: str, order: Order) -> JobSpec:
         arguments = (str(self._records), msgspec.json.encode(order).decode())
         gang = order.servers > 1
         profile = order.claims or Profile(order.loop_ms, probe.BURST_SHARE, probe.GBPS)
@@ -117,6 +117,7 @@ class Clients:
             grace_s=1.0,
             stoppable=order.stoppable,
             save_limit_s=SAVE_LIMIT_S,
+            checkpoint=f"{self._records}/checkpoint-{key}" if order.names_checkpoint else None,
         )
 
 
@@ -135,7 +136,6 @@ def _shown(job: api.JobSummary) -> dict[str, Any]:
     seen = Seen(job.state, job.attempt, job.cancelled, job.reason, job.hung_since_s is not None)
     if isinstance(job, api.JobDetail):
         servers = tuple(rank.server for rank in job.ranks)
-        seen = msgspec.structs.replace(
-            seen, version=job.version, turns=job.plan.turns, profile=job.profile, servers=servers
-        )
+        plan = {"version": job.version, "turns": job.plan.turns, "profile": job.profile}
+        seen = msgspec.structs.replace(seen, servers=servers, stops=job.stops, **plan)
     return {"job": job.job, "seen": seen}

@@ -21,6 +21,7 @@ from tests.faults.records import (
     Lingered,
     Looped,
     Record,
+    Saved,
     Setting,
     Setup,
     Signalled,
@@ -34,7 +35,7 @@ from tests.faults.records import (
 Item = TypeVar("Item")
 Label = TypeVar("Label", bound=Hashable)
 
-_Sign = Started | Looped | Lingered | Signalled | Exited
+_Sign = Started | Looped | Lingered | Signalled | Saved | Exited
 
 
 @dataclass
@@ -44,6 +45,7 @@ class Process:
     loops: list[Looped] = field(default_factory=list)
     exited: Exited | None = None
     signalled_s: float | None = None
+    has_saved: bool = False
 
     def __str__(self) -> str:
         it = self.started
@@ -125,6 +127,8 @@ def _processes(signs: list[_Sign]) -> list[Process]:
                 process.loops.append(sign)
             case Signalled():
                 process.signalled_s = process.signalled_s or sign.at_s
+            case Saved():
+                process.has_saved = True
             case Exited():
                 process.exited = sign
     return sorted(processes.values(), key=lambda process: process.started.at_s)

@@ -57,8 +57,17 @@ class Probe:
             self._exit(128 + number)
         self._write("Signalled")
         if not self._order.get("deaf"):
-            time.sleep(self._order.get("save_s", 0.0))
-            self._exit(0)
+            self._save()
+
+    def _save(self) -> NoReturn:
+        time.sleep(self._order.get("save_s", 0.0))
+        fault = self._order.get("save_fault")
+        if fault == "crash" and self._rank == _number("WORLD_SIZE") - 1:
+            self._exit(1)
+        if fault != "nothing":
+            Path(self._records, f"checkpoint-{self._key}").write_text(self._name)
+            self._write("Saved")
+        self._exit(0)
 
     def _announce(self) -> None:
         slots = _numbers("HOCKET_SLOTS")

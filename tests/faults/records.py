@@ -20,7 +20,7 @@ import msgspec
 from msgspec import Struct, field
 
 from hocket.agent.events import AuditedLaunch
-from hocket.model.api import JobState
+from hocket.model.api import JobState, JobStop
 from hocket.model.job import Profile
 from hocket.model.plan import Turns
 from hocket.model.spec import DEFAULT_TENANT
@@ -46,6 +46,8 @@ class Order(Struct, frozen=True, omit_defaults=True):
     stoppable: bool = False  # on its signal it takes `save_s`, and then exits with 0
     save_s: float = 0.0
     deaf: bool = False  # it is stoppable, but loops on
+    names_checkpoint: bool = False  # a path, which a save writes
+    save_fault: Literal["crash", "nothing"] | None = None  # its last rank exits with 1; none writes
     failures: int = 0  # this many attempts end with code 1
     orphan: bool = False  # it leaves behind a child that ignores the warning signal
     unmarked: bool = False  # it changes the limit by which an agent without cgroups knows it
@@ -67,6 +69,7 @@ class Seen(Struct, frozen=True, omit_defaults=True):
     turns: Turns | None = None
     profile: Profile | None = None
     servers: tuple[int, ...] = ()
+    stops: tuple[JobStop, ...] = ()
 
 
 Verb = Literal["submit", "status", "find", "cancel", "release", "switch", "cluster"]
@@ -158,6 +161,13 @@ class Lingered(Record, frozen=True):
 
 class Signalled(Record, frozen=True):
     """A process of a stoppable job got its signal."""
+
+    process: str
+    at_s: float
+
+
+class Saved(Record, frozen=True):
+    """A process of a stoppable job wrote its part of a checkpoint."""
 
     process: str
     at_s: float

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.events import AuditedLaunch
-from hocket.model.api import JobState
+from hocket.model.api import JobState, JobStop, StopOutcome
 from hocket.model.job import Profile
 from hocket.model.plan import Turns
 from tests.faults.checkers import CHECKERS, judge
@@ -22,6 +22,7 @@ from tests.faults.records import (
     Looped,
     Order,
     Record,
+    Saved,
     Seen,
     Setting,
     Setup,
@@ -39,6 +40,11 @@ TURNS = Turns(200.0, 50.0, 10.0)
 
 def shown(at_s: float, state: JobState, **more: Any) -> Call:
     return Call("status", "k", at_s, at_s + 0.01, job="1", seen=Seen(state, servers=(0, 2), **more))
+
+
+def shown_stop(outcome: StopOutcome, attempt: int = 1) -> Call:
+    stop = JobStop(attempt, attempt, 0.0, "job 2 has a higher priority", outcome, took_s=1.0)
+    return shown(3.5 + 2 * attempt, "queued", stops=(stop,))
 
 
 def accept(at_s: float, epoch: int = 2, version: int = 1, server: int = 0, **more: Any) -> Verdict:
@@ -82,6 +88,8 @@ STOPS, SIGNALLED = Window("stops", 4.0, 9.0), Signalled("a", 4.6)
 SAVE = accept(4.5, stop=True, save=True)
 MOVE, KILLED = Setting("drained", 0, 1, 4.1, 4.2), Fault("kill job", 4.4, 4.5, servers=(2,))
 AGAIN = replace(FIRST, process="c", attempt=2, at_s=6.0)
+UNSAVING = replace(SUBMIT, order=Order(3.0, servers=2, stoppable=True, save_fault="crash"))
+STOPPED_AGAIN: list[Line] = [AGAIN, Signalled("c", 7.0), shown_stop("failed", attempt=2)]
 PLACED_ANEW = [
     replace(FIRST, process="c", at_s=6.0, rank=1, servers=(4, 0)),
     *(loop(9.0, process="c"), Exited("c", 9.1, 0)),
@@ -112,6 +120,9 @@ NEWCOMER = replace(OTHER, at_s=3.0)
 BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P13", "said to have succeeded", [SUBMIT], [STOPPABLE, SIGNALLED]),
     ("P13", "killed while it saved", [SUBMIT, EXIT], [STOPPABLE, SIGNALLED]),
+    ("saves", "did not save", [SUBMIT], [STOPPABLE, SIGNALLED, shown_stop("saved")]),
+    ("saves", "did not save", [SUBMIT], [STOPPABLE, shown_stop("saved")]),
+    ("saves", "by the planner", [SUBMIT], [UNSAVING, shown_stop("failed"), *STOPPED_AGAIN]),
     ("P13", "not stoppable", [], [SAVE]),
     ("P13", "said to have failed", [SUBMIT, END], [STOPPABLE, SAVE, FAILED]),
     ("P2", "allowed 1", [], [STOPS, SAVE, SIGNALLED, AGAIN]),
@@ -249,6 +260,8 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
     ("P2", [], [RELEASE, RELEASED]),
+    ("saves", [SUBMIT], [STOPPABLE, SIGNALLED, Saved("a", 4.9), shown_stop("saved")]),
+    ("saves", [SUBMIT], [UNSAVING, SIGNALLED, shown_stop("failed")]),
     ("P2", [SUBMIT], [STOPPABLE, STOPS, SAVE, AGAIN]),
     ("P2", [SUBMIT], [STOPPABLE, STOPS, MOVE, KILLED, AGAIN]),
     ("P8", [SUBMIT], [replace(SUBMIT, outcome="unknown", job="")]),

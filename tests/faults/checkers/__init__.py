@@ -29,6 +29,7 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "P11": progress.work_proceeds,
     "P12": progress.others_undisturbed,
     "P13": stops.stops_lose_nothing,
+    "saves": stops.saves_are_real,
     "holds": plans.holds_are_bounded,
     "permissions": fine_print.permissions_hold,
     "keys": fine_print.keys_stay_expired,

@@ -1,10 +1,12 @@
 """P13: only a stoppable job is stopped, and that costs it no work that it could have saved."""
 
+import math
 from collections.abc import Iterator
 
+from hocket.model.api import UNSAVED, JobStop
 from tests.faults.checkers.jobs import DESTROYING
 from tests.faults.history import History, Process
-from tests.faults.records import SAVE_LIMIT_S
+from tests.faults.records import SAVE_LIMIT_S, Order
 
 
 def stops_lose_nothing(history: History) -> Iterator[str]:
@@ -27,6 +29,29 @@ def stops_lose_nothing(history: History) -> Iterator[str]:
             deaf = made.order and made.order.deaf
             if not (process.exited or deaf or _had_cause_to_die(history, process)):
                 yield f"{process} was killed while it saved"
+
+
+def saves_are_real(history: History) -> Iterator[str]:
+    """A stop is shown as saved only if it was, and a recipe that cannot save is then spared."""
+    failed_s: dict[Order, float] = {}  # by recipe: when a failed save was first shown
+    shown: dict[tuple[str, int, str], JobStop] = {}
+    for call in history.calls:
+        order = history.acknowledged[call.key].order if call.key in history.acknowledged else None
+        for stop in call.seen.stops if call.seen and order else ():
+            if stop.took_s is not None:
+                shown[call.key, stop.attempt, stop.outcome] = stop
+                if order and order.save_fault and stop.outcome in UNSAVED:
+                    failed_s.setdefault(order, call.answered_s)
+    for (key, attempt, _), stop in shown.items():
+        made = history.acknowledged[key]
+        gang = [each for each in history.processes_of[key] if each.started.attempt == attempt]
+        signalled = [each for each in gang if each.signalled_s is not None]
+        if stop.outcome == "saved" and not (signalled and all(p.has_saved for p in signalled)):
+            yield f"job {made.job}, attempt {attempt}, is shown as saved, and did not save"
+        spared_s = failed_s.get(made.order, math.inf) if made.order else math.inf
+        is_late = signalled and all((each.signalled_s or 0.0) > spared_s for each in signalled)
+        if is_late and "drained" not in stop.reason:
+            yield f"job {made.job} was stopped by the planner after its recipe had failed to save"
 
 
 def _had_cause_to_die(history: History, process: Process) -> bool:

@@ -67,6 +67,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "stop-for-priority": stops.for_priority,
     "half-a-stop": stops.half_signalled,
     "ignored-stop": stops.ignored_signal,
+    "failed-saves": stops.failed_saves,
     "stop-at-the-end": stops.at_the_end,
     "stops-and-random": stops.in_mayhem,
     "wrong-fence": operators.wrong_fence,

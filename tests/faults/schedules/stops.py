@@ -98,19 +98,62 @@ def in_mayhem(scene: Scene) -> None:
 
 def for_priority(scene: Scene) -> None:
     """The planner stops gangs for a more urgent one, and the leader dies while they save."""
-    rig, gangs = scene.rig, len(scene.rig.servers) // STOPPABLE.servers
-    allow = partial(rig.clients.operator.call, routes.STOPS)
+    gangs = len(scene.rig.servers) // STOPPABLE.servers
+    own_recipe = replace(STOPPABLE, save_s=3.1)  # other schedules' faults may spoil STOPPABLE's
     with scene.load.without_gangs(), _stops_allowed(scene):
-        residents = [scene.run(STOPPABLE if n % 2 else RESIDENT_GANG)[0] for n in range(gangs)]
-        expect("leave to stop young jobs", partial(allow, api.StopSettings(min_run_s=0.0)))
-        try:
+        residents = [scene.run(own_recipe if n % 2 else RESIDENT_GANG)[0] for n in range(gangs)]
+        with _young_jobs_stopped(scene):
             urgent = scene.submit(replace(BRIEF, servers=6, priority=2 * URGENT))
             victim = expect("a stop", partial(_one_that_stops, scene, residents))
             scene.depose()
             scene.until(urgent, "succeeded")
             _await_second_attempt(scene, victim)
-        finally:
-            expect("the usual setting", partial(allow, api.StopSettings(min_run_s=MIN_RUN_S)))
+
+
+def failed_saves(scene: Scene) -> None:
+    """One gang's save crashes, and another's writes nothing. The leader dies during the first.
+
+    Gangs of those two recipes then fill the cluster. The next leader's planner must leave them
+    alone, though a more urgent job waits.
+    """
+    sound = replace(STOPPABLE, names_checkpoint=True)
+    faulty = replace(sound, save_fault="crash"), replace(sound, save_fault="nothing")
+    with scene.load.without_gangs(), _stops_allowed(scene):
+        for order in (*faulty, sound):
+            job, starts = scene.run(order)
+            _move(scene, starts)
+            if order.save_fault == "crash":
+                scene.depose()
+                scene.faults.restart(*scene.rig.lab.replicas)
+            _await_second_attempt(scene, job)
+            outcome = "failed" if order.save_fault else "saved"
+            stops = scene.until(job, "running").stops
+            scene.cancel(job)
+            expect(f"a stop that has {outcome}", partial(_ended_as, stops[0], outcome), 0)
+        gangs = len(scene.rig.servers) // sound.servers
+        residents = [scene.run(faulty[n % 2])[0] for n in range(gangs)]
+        with _young_jobs_stopped(scene):
+            scene.depose()
+            urgent = scene.submit(replace(BRIEF, servers=6, priority=2 * URGENT))
+            scene.wait(2 * TIMEOUTS_S)
+            for job in residents:
+                scene.until(job, "running", "queued")
+                scene.cancel(job)
+            scene.until(urgent, "succeeded")
+
+
+def _ended_as(stop: api.JobStop, outcome: str) -> bool:
+    return stop.outcome == outcome
+
+
+@contextmanager
+def _young_jobs_stopped(scene: Scene) -> Iterator[None]:
+    allow = partial(scene.rig.clients.operator.call, routes.STOPS)
+    expect("leave to stop young jobs", partial(allow, api.StopSettings(min_run_s=0.0)))
+    try:
+        yield
+    finally:
+        expect("the usual setting", partial(allow, api.StopSettings(min_run_s=MIN_RUN_S)))
 
 
 @contextmanager

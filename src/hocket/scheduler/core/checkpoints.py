@@ -81,7 +81,7 @@ def conclude(state: State, job: Job) -> Job:
         spent = state.ledger.accounts[job.user].spent
         spent[job.spec.tenant] = spent[job.spec.tenant].stopped(cost)
     if outcome in UNSAVED and not job.cancelled:  # a cancellation cuts the saving short
-        job = state.put_job(job, f"did not save. {job.stops[-1].cost}")
+        job = state.put_job(job, f"did not save: {job.stops[-1].fault or 'its time ran out'}")
         _set_failed_save(state, job, has_failed=True)
     if outcome != "saved":
         return job
