@@ -183,10 +183,14 @@ def test_a_stop_is_shown_with_its_reason(page: Page, lab: Lab) -> None:
     with lab.client() as client:
         for other in "3", "2":
             client.cancel(other)
-        job = client.submit(JobSpec(("sleep", "600"), stoppable=True)).job
-        (rank,) = eventually(lambda: client.status(job).ranks)
+        script = "trap 'echo the disk is full; exit 1' TERM; while :; do sleep 0.1; done"
+        job = client.submit(JobSpec(("sh", "-c", script), stoppable=True)).job
+        eventually(lambda: client.status(job).state == "running")
+        (rank,) = client.status(job).ranks
     assert run(["drain", rank.server_name, "--move", *site]) == 0
     visit(page, lab, "admin", f"jobs/{job}")
     stops = page.locator(".card", has=page.get_by_role("heading", name="Stops"))
     expect(stops).to_contain_text(f"{rank.server_name} is being drained")
-    expect(stops).to_contain_text("saved")
+    expect(stops).to_contain_text("failed")
+    expect(stops).to_contain_text("it exited with code 1")
+    expect(page.get_by_text("Its last lines of output")).to_contain_text("the disk is full")
