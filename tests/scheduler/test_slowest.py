@@ -79,6 +79,14 @@ def test_a_server_that_reports_less_often_than_the_first_is_waited_for() -> None
     assert [each.report.compute_ms for each in merged] == [300] * 5
 
 
+def test_a_server_that_counts_its_loops_differently_does_not_silence_the_first() -> None:
+    merger, merged = Merger(servers=2), []
+    for number in range(1, MOST_WAITING + 3):
+        merged += merger.add(measured(0, number, [200]))
+        merged += merger.add(measured(1, 10**15 + number, [300]))
+    assert [each.report.compute_ms for each in merged] == [200, 200]
+
+
 def test_loops_that_the_first_server_never_reports_are_not_kept_for_ever() -> None:
     merger = Merger(servers=2)
     for first in range(1, 3 * MOST_LOOPS_KEPT, 100):

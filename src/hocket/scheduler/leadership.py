@@ -137,12 +137,12 @@ class Leadership:
         ledger = self._mirror.state.ledger
         after = ledger.epoch, ledger.position
         entry = encode_entry(epoch, after[1] + 1, self._peers.me, self._clock(), batch)
-        decode_entry(entry)  # what no replica could read must never get into the log
+        decoded = decode_entry(entry)  # what no replica could read must never get into the log
         while self._mirror.position == after[1]:
             try:
                 if await self._log.append(after, epoch, entry):
                     self._peers.broadcast(Committed(entry, self._log.restored_s))
-                    self._mirror.absorb(entry)
+                    self._mirror.absorb(entry, decoded)
                     return
             except OutcomeUnknown as error:
                 self._note_failure(error, after[1])

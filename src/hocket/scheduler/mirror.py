@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
+from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import Changes, State
 from hocket.scheduler.log import Log, Manifest, decode_entry
@@ -41,13 +42,13 @@ class Mirror:
     def position(self) -> int:
         return self.state.ledger.position
 
-    def absorb(self, data: bytes) -> None:
+    def absorb(self, data: bytes, decoded: Entry | None = None) -> None:
         """Take an entry that has just been committed.
 
         After a gap it is kept while the store is read. Otherwise, under load, the entries that
         came during each reading would make the next gap.
         """
-        if self._apply_if_next(data):
+        if self._apply_if_next(data, decoded):
             self.current_s = self.absorbed_s = now_s()
         elif decode_entry(data).position > self.position:
             self._early.append(data)
@@ -77,8 +78,8 @@ class Mirror:
                 if not reader.done():
                     reader.set_result(None)
 
-    def _apply_if_next(self, data: bytes) -> bool:
-        entry = decode_entry(data)
+    def _apply_if_next(self, data: bytes, decoded: Entry | None = None) -> bool:
+        entry = decoded or decode_entry(data)
         if entry.position != self.position + 1:
             return False
         self.advanced_s = now_s()

@@ -6,8 +6,9 @@ compute and the shortest burst that any server measured in it. Means would not d
 take turns at being slow, the job is slower than any one of them.
 """
 
+import math
+from array import array
 from dataclasses import dataclass, field
-from itertools import count
 
 from msgspec.structs import replace
 
@@ -17,9 +18,64 @@ from hocket.scheduler.witness import Witness
 
 # Reports of the first server, for which the others have yet to speak. They may report less often.
 MOST_WAITING = PINGS_A_FULL_REPORT + 1
-MOST_LOOPS_KEPT = 4 * MAX_LOOPS
+MOST_LOOPS_KEPT = (MOST_WAITING + 2) * MAX_LOOPS
 
-_Loop = tuple[float, float, int, int, float]  # compute, burst, servers, slowest rank, all computes
+# A loop's columns: its longest compute and shortest burst, how many servers have reported it, which
+# of them was slowest, and the sum of their computes.
+_COMPUTE, _BURST, _HEARD, _SLOWEST, _TOTAL = range(_WIDTH := 5)
+_UNHEARD = array("d", (-1.0, math.inf, 0, 0, 0.0))
+
+
+class _Loops:
+    """Consecutive loops, as rows of one array. As objects they kept the garbage collector busy."""
+
+    __slots__ = ("_first", "_rows")
+
+    def __init__(self) -> None:
+        self._first = 0
+        self._rows = array("d")
+
+    def __len__(self) -> int:
+        return len(self._rows) // _WIDTH
+
+    def add(self, measurement: Measurement, servers: int, stragglers: Stragglers) -> None:
+        self._cover(measurement.first_loop, measurement.last_loop + 1)
+        rows, at = self._rows, (measurement.first_loop - self._first) * _WIDTH
+        for compute_ms, burst_ms in zip(measurement.compute_ms, measurement.burst_ms, strict=True):
+            if compute_ms > rows[at + _COMPUTE]:
+                rows[at + _COMPUTE], rows[at + _SLOWEST] = compute_ms, measurement.rank
+            if burst_ms < rows[at + _BURST]:
+                rows[at + _BURST] = burst_ms
+            rows[at + _TOTAL] += compute_ms
+            rows[at + _HEARD] += 1
+            if rows[at + _HEARD] == servers:
+                longest_ms = rows[at + _COMPUTE]
+                others_ms = (rows[at + _TOTAL] - longest_ms) / (servers - 1)
+                stragglers.add(int(rows[at + _SLOWEST]), longest_ms, others_ms)
+            at += _WIDTH
+
+    def heard(self, number: int) -> float:
+        row = number - self._first
+        return self._rows[row * _WIDTH + _HEARD] if 0 <= row < len(self) else 0
+
+    def take(self, first: int, count: int) -> "tuple[array[float], array[float]] | None":
+        """Their computes and bursts, if all are here. They and earlier loops are forgotten."""
+        start, stop = first - self._first, first - self._first + count
+        if start < 0 or stop > len(self):
+            return None
+        taken, self._rows = self._rows[start * _WIDTH : stop * _WIDTH], self._rows[stop * _WIDTH :]
+        self._first += stop
+        if not all(taken[_HEARD::_WIDTH]):
+            return None
+        return taken[_COMPUTE::_WIDTH], taken[_BURST::_WIDTH]
+
+    def _cover(self, first: int, stop: int) -> None:
+        span = max(stop, self._first + len(self)) - min(first, self._first)
+        if span > MOST_LOOPS_KEPT or not self._rows:  # as when a server counts differently
+            self._first, self._rows = first, array("d")
+        if first < self._first:
+            self._first, self._rows = first, _UNHEARD * (self._first - first) + self._rows
+        self._rows += _UNHEARD * (stop - self._first - len(self))
 
 
 @dataclass(slots=True)
@@ -28,68 +84,56 @@ class Merger:
 
     servers: int
     stragglers: Stragglers = field(default_factory=Stragglers)
-    _waiting: list[Measurement] = field(default_factory=list)
-    _loops: dict[int, _Loop] = field(default_factory=dict)
+    _waiting: list[Measurement] = field(default_factory=list)  # without their single loops
+    _loops: _Loops = field(default_factory=_Loops)
     _sent_bytes: dict[int, float] = field(default_factory=dict)  # by rank, in its latest loops
     _gated: bool = False
-    _witness: Witness = field(default_factory=Witness)
+    _witness: Witness | None = None
 
     def add(self, measurement: Measurement) -> list[Measurement]:
         """Returns those reports of the first server that are now complete, or can wait no more."""
-        if measurement.report.sent_bytes:
-            self._sent_bytes[measurement.rank] = measurement.report.sent_bytes
-        return [self._with_mean_bytes(ready) for ready in self._ready(measurement)]
-
-    def _with_mean_bytes(self, measurement: Measurement) -> Measurement:
-        """The first server's own would mislead: the end of a pipeline sends half as much."""
-        mean = sum(self._sent_bytes.values()) / (len(self._sent_bytes) or 1)
-        return replace(measurement, report=replace(measurement.report, sent_bytes=mean))
-
-    def _ready(self, measurement: Measurement) -> list[Measurement]:
-        if not measurement.report.gated:
-            return [measurement] if not self._gated and self._witness.speaks(measurement) else []
-        self._gated |= measurement.rank == 0
-        if not measurement.burst_ms:
-            return [] if measurement.rank else [measurement]
-        loops = self._loops
-        for number, compute_ms, burst_ms in zip(
-            count(measurement.first_loop), measurement.compute_ms, measurement.burst_ms
-        ):
-            self._add_loop(number, measurement.rank, compute_ms, burst_ms)
-        if measurement.rank == 0:
-            self._waiting.append(measurement)
+        report, is_first = measurement.report, measurement.rank == 0
+        if report.sent_bytes:
+            self._sent_bytes[measurement.rank] = report.sent_bytes
+        if not report.gated:
+            self._witness = self._witness or Witness()
+            speaks = not self._gated and self._witness.speaks(measurement)
+            return [self._unmerged(measurement)] if speaks else []
+        self._gated |= is_first
+        if len(measurement.burst_ms) != report.loops:
+            return [self._unmerged(measurement)] if is_first else []
+        self._loops.add(measurement, self.servers, self.stragglers)
+        if is_first:
+            self._waiting.append(replace(measurement, compute_ms=(), burst_ms=()))
         ready = []
         while self._waiting and (len(self._waiting) > MOST_WAITING or self._is_complete()):
             ready.append(self._merged(self._waiting.pop(0)))
-        if len(loops) > MOST_LOOPS_KEPT:  # the first server is silent, or counts differently
-            loops.clear()
         return ready
 
-    def _add_loop(self, number: int, rank: int, compute_ms: float, burst_ms: float) -> None:
-        known = self._loops.get(number) or (compute_ms, burst_ms, 0, rank, 0.0)
-        longest_ms, shortest_ms, servers, slowest, total_ms = known
-        if compute_ms > longest_ms:
-            longest_ms, slowest = compute_ms, rank
-        servers, total_ms = servers + 1, total_ms + compute_ms
-        self._loops[number] = longest_ms, min(shortest_ms, burst_ms), servers, slowest, total_ms
-        if servers == self.servers:
-            self.stragglers.add(slowest, longest_ms, (total_ms - longest_ms) / (servers - 1))
-
     def _is_complete(self) -> bool:
-        return self._loops.get(self._waiting[0].last_loop, (0, 0, 0))[2] >= self.servers
+        first = self._waiting[0]
+        return self._loops.heard(first.first_loop + first.report.loops - 1) >= self.servers
+
+    def _mean_sent_bytes(self) -> float:
+        """The first server's own would mislead: the end of a pipeline sends half as much."""
+        return sum(self._sent_bytes.values()) / (len(self._sent_bytes) or 1)
+
+    def _unmerged(self, one: Measurement) -> Measurement:
+        return replace(one, report=replace(one.report, sent_bytes=self._mean_sent_bytes()))
 
     def _merged(self, first: Measurement) -> Measurement:
-        own = zip(count(first.first_loop), first.compute_ms, first.burst_ms)
-        loops = [self._loops.pop(number, (compute, burst))[:2] for number, compute, burst in own]
-        self._loops = {n: loop for n, loop in self._loops.items() if n > first.last_loop}
-        computes_ms, bursts_ms = zip(*loops, strict=True)
-        compute_ms, burst_ms = sum(computes_ms) / len(loops), sum(bursts_ms) / len(loops)
+        loops = first.report.loops
+        if (taken := self._loops.take(first.first_loop, loops)) is None:
+            return self._unmerged(first)
+        computes_ms, bursts_ms = taken
+        compute_ms, burst_ms = sum(computes_ms) / loops, sum(bursts_ms) / loops
         report = replace(
             first.report,
             compute_ms=compute_ms,
-            compute_sd_ms=(sum((ms - compute_ms) ** 2 for ms in computes_ms) / len(loops)) ** 0.5,
+            compute_sd_ms=math.dist(computes_ms, (compute_ms,) * loops) / math.sqrt(loops),
             burst_ms=burst_ms,
             fastest_burst_ms=min(bursts_ms),
+            sent_bytes=self._mean_sent_bytes(),
             hold_ms=max(0.0, first.report.loop_ms - compute_ms - burst_ms),
         )
-        return replace(first, report=report, compute_ms=(), burst_ms=())
+        return replace(first, report=report)

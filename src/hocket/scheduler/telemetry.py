@@ -17,7 +17,7 @@ from hocket.scheduler.slowest import Merger
 SAMPLES_KEPT = 90
 SAMPLES_KEPT_IN_ONE_SERVER = 18  # as many minutes of them, since such jobs report less often
 SHARED_AT_ONCE = 32  # another replica does nothing else while it records them
-_SAMPLE_WIDTH = len(LoopSample.__struct_fields__)
+_SAMPLE_WIDTH = len(LoopSample.__struct_fields__) - 1  # a time needs more digits, so it is apart
 _PLAUSIBLE = 1e15
 
 
@@ -29,7 +29,8 @@ class Track:
     collision_ms: float = 0.0  # in each of the latest loops
     lost_ms: float = 0.0
     seen_ms: float = 0.0
-    samples: "array[float]" = field(default_factory=lambda: array("d"))
+    samples: "array[float]" = field(default_factory=lambda: array("f"))
+    times_s: "array[float]" = field(default_factory=lambda: array("d"))  # of those samples
 
     def add(self, job: Job, measurement: Measurement) -> None:
         report, self.latest = measurement.report, measurement
@@ -39,13 +40,14 @@ class Track:
         self.lost_ms += report.loops * (self.collision_ms + report.hold_ms)
         self.seen_ms += report.loops * report.loop_ms
         times_ms = report.compute_ms, report.hold_ms, report.burst_ms, report.drift_ms
-        self.samples.extend((measurement.last_burst_s, *times_ms, report.skips))
+        self.samples.extend((*times_ms, report.skips))
+        self.times_s.append(measurement.last_burst_s)
         kept = SAMPLES_KEPT if spans_servers else SAMPLES_KEPT_IN_ONE_SERVER
-        del self.samples[: -kept * _SAMPLE_WIDTH]
+        del self.samples[: -kept * _SAMPLE_WIDTH], self.times_s[:-kept]
 
     def loops(self) -> list[LoopSample]:
-        starts = range(0, len(self.samples), _SAMPLE_WIDTH)
-        return [LoopSample(*self.samples[start : start + _SAMPLE_WIDTH]) for start in starts]
+        columns = (self.samples[column::_SAMPLE_WIDTH] for column in range(_SAMPLE_WIDTH))
+        return list(map(LoopSample, self.times_s, *columns))
 
 
 class Telemetry:

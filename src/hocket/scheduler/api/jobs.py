@@ -16,6 +16,7 @@ from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
@@ -26,7 +27,7 @@ handlers = Handlers()
 @handlers.of(routes.SUBMIT)
 async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     key, spec = call.input.key, call.input.spec
-    command = commands.Submit(call.caller.name, key, spec, limited=not call.is_operator)
+    command = commands.Submit(call.caller.name, key, spec, not call.is_operator, recipe_of(spec))
     result = await call.replica.write(command)
     assert isinstance(result, api.Acknowledgement)
     return result

@@ -35,6 +35,7 @@ class Submit(_Command, frozen=True):
     key: str
     spec: JobSpec
     limited: bool = False  # by its tenant's priority limit, as anyone but an operator is
+    recipe: str = ""  # if the replica that took it has worked that out, to spare the others
 
 
 class Cancel(_Command, frozen=True):

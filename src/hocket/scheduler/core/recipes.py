@@ -18,7 +18,7 @@ from hocket.scheduler.core.state import State
 
 RECIPES = 10_000
 RECIPES_OF_A_USER = 500
-LONGEST_TEXT = 2_000  # what follows is not looked at, since every replica does this in line
+LONGEST_TEXT = 2_000  # what follows is not looked at, since a replica does this in line
 
 Known = TypeVar("Known")
 
