@@ -1,10 +1,13 @@
 """Goodput in real bytes: one stream of arriving jobs, under `hocket`, `best-fit` and `switches`.
 
 The racks use the kernel's ECMP, with three servers for each link, about as at the reference site.
-Jobs declare neither profile nor pattern, and half have no time limit. The workload is made to fit a
-machine: 42 servers, rates 6,000 times lower, and arrivals, lengths and time limits 60 times
-shorter. Loops keep their length. It offers more work than the cluster can do. The simulator runs
-the very same workload beside the labs, though with another hash.
+Jobs are meshes with four flows a pair. They declare nothing, and half have no time limit. The
+workload is made to fit a machine: 42 servers, rates 6,000 times lower, and arrivals, lengths and
+time limits 60 times shorter. Loops keep their length. It offers more work than the cluster can do.
+
+The simulator runs the very same workload, with another hash and other jitter. `sim_error` is how
+far its median goodput under `hocket` is from the lab's, and `worst_sim_error` takes in the other
+policies. With several streams, each headline is their median.
 """
 
 import argparse
@@ -12,6 +15,7 @@ import json
 import math
 import statistics
 import time
+from collections.abc import Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -26,11 +30,14 @@ from hocket.sim.presets import PRESETS
 from hocket.sim.simulation import simulate
 from hocket.sim.workload import JobSpec, Workload
 
-CLUSTER = lab_cluster(racks=7, servers_per_rack=6, spines=2, link_gbps=GBPS)
+CLUSTER = lab_cluster(racks=7, servers_per_rack=6, spines=2, link_gbps=GBPS, flows_per_pair=4)
 SIZES = {8: 10, 16: 7, 32: 26, 40: 6, 64: 30, 80: 9}
 RATE_SCALE = GBPS / 300
 TIME_SCALE = 1 / 60
-POLICIES: tuple[Policy, ...] = ("hocket", "best-fit", "switches")
+GAINS: dict[Policy, str] = {"best-fit": "goodput_gain", "switches": "switches_gain"}
+SIMULATIONS = 5
+
+Figures = dict[str, float]
 
 
 def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload:
@@ -43,8 +50,7 @@ def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload
         measured_h=minutes,
         load=1.1,
         backlog=10,
-        grid_share=0.15,
-        all_to_all_share=0.15,
+        meshes=True,
         stoppable_share=0,  # the emulated job writes no checkpoints
     )
     full = generate(preset, seed)
@@ -114,30 +120,48 @@ def _from_scheduler(trial: Trial, from_s: float, to_s: float) -> dict[str, float
     }
 
 
+def live_and_simulated(policy: Policy, workload: Workload) -> Figures:
+    measured = run(policy, workload)
+    runs = (simulate(workload, policy, seed=seed, stride=1) for seed in range(SIMULATIONS))
+    goodputs = [each.summary.goodput for each in runs]
+    return measured | {
+        "simulated_goodput": statistics.median(goodputs),
+        "simulated_least": min(goodputs),
+        "simulated_most": max(goodputs),
+    }
+
+
+def headlines(results: Mapping[Policy, Figures]) -> Figures:
+    errors = {name: abs(r["goodput"] - r["simulated_goodput"]) for name, r in results.items()}
+    gains = {
+        name: results["hocket"]["goodput"] / results[rival]["goodput"]
+        for rival, name in GAINS.items()
+        if rival in results
+    }
+    return gains | {"sim_error": errors["hocket"], "worst_sim_error": max(errors.values())}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--streams", type=int, default=1, help="with seeds from that one on")
+    parser.add_argument("--rivals", nargs="*", choices=GAINS, default=list(GAINS))
     parser.add_argument("--minutes", type=float, default=13, help="measured, after a warm-up")
     parser.add_argument("--warm-up", type=float, default=2, help="in minutes")
     add_tiny(parser, minutes=0.4, warm_up=0.1)
     options = parser.parse_args()
-    workload = draw_workload(options.seed, options.warm_up, options.minutes)
-
-    def figures(policy: Policy) -> dict[str, float]:
-        measured = run(policy, workload)
-        simulated = simulate(workload, policy, stride=1).summary.goodput
-        return {
-            key: round(x, 4) for key, x in (measured | {"simulated_goodput": simulated}).items()
-        }
-
-    hocket, best_fit, switches = side_by_side(*(partial(figures, policy) for policy in POLICIES))
-    about = {
-        "seed": options.seed,
-        "jobs": len(workload.jobs),
-        "goodput_gain": round(hocket["goodput"] / best_fit["goodput"], 4),
-        "switches_gain": round(hocket["goodput"] / switches["goodput"], 4),
-    }
-    print(json.dumps(about | {"hocket": hocket, "best_fit": best_fit, "switches": switches}))
+    seeds = range(options.seed, options.seed + options.streams)
+    policies: list[Policy] = ["hocket", *options.rivals]
+    workloads = [draw_workload(seed, options.warm_up, options.minutes) for seed in seeds]
+    runs = (partial(live_and_simulated, policy, each) for each in workloads for policy in policies)
+    in_order = iter(side_by_side(*runs))
+    results = [{policy: next(in_order) for policy in policies} for _ in seeds]
+    for seed, by_policy in zip(seeds, results, strict=True):
+        for policy, figures in by_policy.items():
+            print(f"{seed} {policy:8}", *(f"{key} {x:.4g}" for key, x in figures.items()))
+    streams = list(map(headlines, results))
+    medians = {key: round(statistics.median(s[key] for s in streams), 4) for key in streams[0]}
+    print(json.dumps({"seed": options.seed, "streams": options.streams} | medians))
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from bench.torch import SPELLS, next_steps_ms, run_spell, use_only
 
 COMPUTES_MS = (400, 520)  # one for each pair of racks
 JOBS_A_PAIR = 3
-BYTES_A_MS = 3400  # of compute: alone, a job then sends for about 30% of its loop
+BYTES_A_MS = 4400  # of compute: alone, a job then sends for about 30% of its loop
 LAYERS = 16
 
 

@@ -31,7 +31,7 @@ def test_a_long_list_is_cut_and_its_churn_is_no_news() -> None:
     assert is_news(ring, Outflows(0, (1, 2), (0.95, 0.05), (2, 0)))
     assert is_news(ring, Outflows(0, (1,), (1.0,), (3,)))
     assert is_news(ring, Outflows(0, (1, 1), (0.95, 0.05), (2, 3)))
-    assert is_news(ring, replace(ring, sent=1.3), by_rate=True)
+    assert is_news(ring, replace(ring, sent=1.3), closely=True)
 
 
 def test_a_slow_loop_is_told_a_few_times_and_its_start_up_is_forgotten() -> None:
@@ -40,8 +40,8 @@ def test_a_slow_loop_is_told_a_few_times_and_its_start_up_is_forgotten() -> None
     for now_s in range(60, 7200):
         rates = window.rates(now_s, {9: 1e12, 1: now_s // 23 * 23e6})
         seen = outflows(0, {(to, -1): rate for to, rate in rates.items()})
-        if rates and (not told or is_news(seen, told[-1], by_rate=window.has_moved)):
+        if rates and (not told or is_news(seen, told[-1], closely=window.has_doubled)):
             told.append(seen)
-    assert len(told) < 8
+    assert len(told) < 12
     assert told[-1].destinations == (1,)
     assert told[-1].sent == pytest.approx(1e6, rel=0.1)

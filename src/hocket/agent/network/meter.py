@@ -88,17 +88,17 @@ class Meter:
         told_rates = self._reported.rates(time.monotonic(), told)
         if isinstance(busiest, TcpCounters) and 2 * self._sent_bytes >= sum(told.values()):
             if rates := self._connections.rates(time.monotonic(), counts[busiest]):
-                self._note(await self._by_flow(rates), self._connections.has_moved)
+                self._note(await self._by_flow(rates), self._connections.has_doubled)
         elif told_rates:
             self._note(
-                {(to, -1): rate for to, rate in told_rates.items()}, self._reported.has_moved
+                {(to, -1): rate for to, rate in told_rates.items()}, self._reported.has_doubled
             )
         elif self.outflows and self.outflows.destinations and not told:
             self.outflows = Outflows(self._server, (), (), ())  # sockets showed only its start-up
 
-    def _note(self, rates: Mapping[Flow, float], by_rate: bool) -> None:
+    def _note(self, rates: Mapping[Flow, float], closely: bool) -> None:
         seen = outflows(self._server, rates)
-        if self.outflows is None or is_news(seen, self.outflows, by_rate=by_rate):
+        if self.outflows is None or is_news(seen, self.outflows, closely=closely):
             self.outflows = seen
 
     async def _by_flow(self, rates: Counts) -> dict[Flow, float]:

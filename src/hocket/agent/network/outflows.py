@@ -9,11 +9,12 @@ from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
 
 LEAST_BYTES = 256 * 1024  # less may be no more than the ranks' meeting
-FIRST_WINDOW_S = 10.0
+LEAST_WINDOW_S = 8.0  # until it is this long, it holds all that the job has sent
 NEGLIGIBLE = 0.01  # of the most that is sent to one peer, or of all that is sent to the same one
 UNLISTED = -1  # in place of a server, for bytes whose destination is not known
 
-_DIFFERENT = 0.1  # of all bytes: moved between flows, or more or less a second
+_DIFFERENT = 0.1  # of all bytes, moved between flows
+_SLIGHTLY = 0.04  # likewise, or more or fewer a second
 
 Key = TypeVar("Key", bound=Hashable)
 Flow = tuple[int, int]  # a destination server, and a spine or -1
@@ -31,16 +32,17 @@ class Window(Generic[Key]):
     """
 
     def __init__(self, now_s: float, counts: Mapping[Key, float]) -> None:
-        self.has_moved = False  # at the latest look
+        self.has_doubled = False  # the job's age, at the latest look
         self._start = self._next_start = now_s, counts
-        self._began_s = self._move_s = math.inf
+        self._began_s = self._doubles_s = math.inf
 
     def rates(self, now_s: float, counts: Mapping[Key, float]) -> dict[Key, float]:
         """In bytes a second. Empty if next to nothing was sent."""
-        self.has_moved = now_s >= self._move_s
-        if self.has_moved:
-            self._start, self._next_start = self._next_start, (now_s, counts)
-            self._move_s = 2 * now_s - self._began_s
+        self.has_doubled = now_s >= self._doubles_s
+        if self.has_doubled:
+            self._doubles_s = 2 * now_s - self._began_s
+            if now_s - self._next_start[0] >= LEAST_WINDOW_S:
+                self._start, self._next_start = self._next_start, (now_s, counts)
         start_s, start_counts = self._start
         sent = since(start_counts, counts)
         if sum(sent.values()) < LEAST_BYTES:
@@ -48,7 +50,7 @@ class Window(Generic[Key]):
                 self._start = now_s, start_counts
             return {}
         if self._began_s == math.inf:
-            self._began_s, self._move_s = start_s, now_s + FIRST_WINDOW_S
+            self._began_s, self._doubles_s = start_s, 2 * now_s - start_s
             self._next_start = now_s, counts
         return {key: size_bytes / (now_s - start_s) for key, size_bytes in sent.items()}
 
@@ -75,12 +77,13 @@ def outflows(source: int, rates: Mapping[Flow, float]) -> Outflows:
     return Outflows(source, servers, tuple(shares.values()), spines, round(sent))
 
 
-def is_news(new: Outflows, old: Outflows, *, by_rate: bool = False) -> bool:
+def is_news(new: Outflows, old: Outflows, *, closely: bool = False) -> bool:
     """Small changes of shares are not, nor are flows that come and go at the end of a full list.
 
-    A rate swings as a window takes in one burst after another, so it counts only `by_rate`.
+    Rates and shares swing as a window takes in one burst after another. So they are compared
+    `closely` only when the job's age has doubled, which happens 16 times in its first day.
     """
-    if by_rate and abs(new.sent - old.sent) > _DIFFERENT * old.sent:
+    if closely and abs(new.sent - old.sent) > _SLIGHTLY * old.sent:
         return True
     now, before = (
         dict(zip(zip(one.destinations, one.spines, strict=True), one.shares, strict=True))
@@ -92,4 +95,4 @@ def is_news(new: Outflows, old: Outflows, *, by_rate: bool = False) -> bool:
     moved = sum(abs(now[flow] - before[flow]) for flow in now.keys() & before.keys()) / 2
     if len(peers) == len(peers_before) == MOST_DESTINATIONS:
         return moved + abs(sum(new.shares) - sum(old.shares)) > _DIFFERENT
-    return peers != peers_before or moved > _DIFFERENT
+    return peers != peers_before or moved > (_SLIGHTLY if closely else _DIFFERENT)

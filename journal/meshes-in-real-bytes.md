@@ -1,0 +1,3 @@
+# Meshes in real bytes
+
+To be measured.
