@@ -123,9 +123,11 @@ def _from_scheduler(trial: Trial, from_s: float, to_s: float) -> dict[str, float
 def live_and_simulated(policy: Policy, workload: Workload) -> Figures:
     measured = run(policy, workload)
     runs = (simulate(workload, policy, seed=seed, stride=1) for seed in range(SIMULATIONS))
-    goodputs = [each.summary.goodput for each in runs]
+    summaries = [each.summary for each in runs]
+    goodputs = [each.goodput for each in summaries]
     return measured | {
         "simulated_goodput": statistics.median(goodputs),
+        "simulated_efficiency": statistics.median(each.efficiency for each in summaries),
         "simulated_least": min(goodputs),
         "simulated_most": max(goodputs),
     }

@@ -48,6 +48,14 @@ def test_an_overlapped_burst_lasts_its_whole_span(tmp_path: Path) -> None:
     assert min(loop.burst_ms for loop in first.loops) > 0.8 * 180
 
 
+def test_a_burst_of_many_slow_flows_does_not_end_early(tmp_path: Path) -> None:
+    flags = "--iteration-ms=200", "--gbps=0.01", "--flows-per-pair=16"
+    for rank in start_ranks(tmp_path, 2, 1, 4, *flags):
+        assert rank.communicate()[1] == ""
+    first, _ = read_records(tmp_path)
+    assert min(loop.burst_ms for loop in first.loops) >= 90
+
+
 def test_a_rank_fails_when_another_is_stopped(tmp_path: Path) -> None:
     first, second = start_ranks(tmp_path, servers=2, per_server=1, loops=-1)
     eventually(lambda: any(record.loops for record in read_records(tmp_path)))

@@ -148,8 +148,7 @@ class Collective:
         gang.barrier()
 
     def exchange(self) -> None:
-        if not self._outgoing:
-            time.sleep(self._burst_s)
+        """Pacing lets a slow flow's last steps out early, in one packet, so it may have to wait."""
         began_s = time.monotonic()
         for step in range(self._steps + STEPS_AHEAD):
             if step < self._steps:
@@ -160,6 +159,7 @@ class Collective:
             if step >= STEPS_AHEAD:
                 for stream in self._incoming:
                     stream.receive()
+        time.sleep(max(0, began_s + self._burst_s - time.monotonic()))
         self._gang.barrier()
 
     def _dial(self, flow: Flow) -> Stream:
