@@ -40,6 +40,41 @@ only three young jobs on a server at a time would meet the figure, but only beca
 second. A real job fails after it has loaded its libraries, and no wait of that length is worth imposing on
 every small job. We left it; a health check catches such a server before any job does.
 
+## Failures are not evidence
+
+That rule was wrong in one common case. Small jobs are packed on the fullest server, so everybody's
+mistakes land on the same one. In an independent check, eight mistyped commands of two users kept a
+working server out for 62 h, while a third user's job ran there.
+
+| option | why not |
+| --- | --- |
+| Run a test job before blaming a server | Hocket knows no command that needs what the users' jobs need. `true` passes on nearly every broken server. An operator who knows one has the health check. |
+| Ignore "no such command" | A missing mount says the same, and most mistakes exit with 1. |
+| Blame only when the same recipe works elsewhere | Where no recipe is ever repeated, nothing is confirmed: the model lost 2,826 to 2,855 jobs, one a minute. |
+| That, or a long run: five users, or one user's fifth failure (chosen) | See below. |
+
+So the user's own work on another server is the test job, and everybody avoids the suspect for a minute
+to give it time. A model like the one above, written anew, with 30 users and three seeds:
+
+| jobs lost in 3 days | before | now |
+| --- | --- | --- |
+| three recipes a user | 31, 69 and 65 | 37, 71 and 50 |
+| no recipe repeated | 47, 40 and 35 | 76, 88 and 125 |
+| a single user, three recipes | 10, 10 and 10 | 10, 12 and 11 |
+| good servers set aside, with no bad one | 0, 0 and 0 times | 0, 3 and 1 times |
+
+Asking for evidence costs jobs where there is none to be had. And the model, whose jobs take whole
+servers and fail at random, is no better off: a good recipe that fails by chance is confirmed too. What
+is gained is the case above, where the server is now never set aside.
+
+## Bursts of small jobs
+
+We took up the idea that we had left. A job that has begun cannot be run again, so the only way to lose
+three of a burst is to start three. The agent does it, and not the planner, which would have to scatter
+small jobs over servers that large ones need. Launches that still wait are handed back by the agent,
+which alone knows that they have not begun: a withdrawal by the scheduler could meet a start on its way,
+and fail an innocent job. The objection stands that 3 s catches only early deaths, so it is a setting.
+
 ## Telling the planner
 
 A user may have tens of thousands of jobs waiting, so we do not rewrite them all when a server becomes

@@ -15,6 +15,7 @@ from hocket.agent.events import (
     Leave,
     RankGone,
     RankId,
+    RankLasted,
     RankStarted,
     StartRank,
     StopRank,
@@ -160,3 +161,32 @@ def test_no_order_of_messages_starts_a_rank_twice_or_lowers_a_version(data: st.D
                 case ApplyPlan(Launch(job=job, version=version)):
                     assert version > versions[job]
                     versions[job] = version
+
+
+BURST = [launch(str(slot), slots=(slot,)) for slot in range(8)]
+
+
+def started(instructions: list[Instruction]) -> list[str]:
+    return [each.launch.job for each in instructions if isinstance(each, StartRank)]
+
+
+@pytest.mark.parametrize("doing_well", [RankLasted(ONE), RankGone(ONE, DONE)])
+def test_a_burst_waits_until_one_of_its_first_three_does_well(doing_well: Event) -> None:
+    state, first = AgentState("boot", "here", 29_500, ramps_up=True), RankId("0", 1)
+    assert started(feed(state, desired(1, *BURST))) == ["0", "1", "2"]
+    assert not started(feed(state, RankGone(first, Exit("exited", 1)), RankLasted(first)))
+    assert not started(feed(state, desired(2, *BURST[1:])))
+    assert started(feed(state, RankStarted(ONE), doing_well)) == ["3", "4", "5", "6", "7"]
+
+
+def test_after_three_failures_the_rest_are_handed_back_and_jobs_start_singly() -> None:
+    state = AgentState("boot", "here", 29_500, ramps_up=True)
+    feed(state, desired(1, *BURST))
+    for slot in range(3):
+        crash = RankGone(RankId(str(slot), 1), Exit("exited", 1))
+        said = feed(state, crash, desired(2 + slot, *BURST[slot + 1 :]))
+        assert not started(said)
+    assert isinstance(said[-1], Status)
+    assert [rank.exit and rank.exit.cause for rank in said[-1].ranks] == ["unstarted"] * 5
+    again = [replace(each, attempt=2) for each in BURST[3:]]
+    assert started(feed(state, desired(5), desired(6, *again))) == ["3"]

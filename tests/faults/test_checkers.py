@@ -101,8 +101,14 @@ CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
 AGENT_KILLED = Fault("kill", 1.5, 2.5, servers=(2,))
 FULL_DISK = Fault("full disk", 0.5, 1.5, servers=(2,))
+CRASHES: list[Line] = [
+    line
+    for name in "xyz"
+    for line in (replace(FIRST, process=name, key=name, job=name, at_s=0.5), Exited(name, 1.5, 1))
+]
 NOT_IN_INVENTORY = shown(100.5, "failed", reason="its agent came back without it")
 NEVER_RAN = [line for line in GOOD if isinstance(line, Started | Looped | Exited)] + [RUNNING, END]
+ON_ONE_SERVER = [*NEVER_RAN, accept(1.9, server=2)]
 CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
 SLOW = Challenge("change", "POST", 0, 1.0, 8.0, "unknown")
 READ = Challenge("read", "GET", 0, 2.0, 2.1)
@@ -149,6 +155,8 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", at_s=6.0, attempt=2)]),
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", attempt=2), FULL_DISK]),
     ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2)]),
+    ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2), *CRASHES]),
+    ("P2", "its user allowed 1", ON_ONE_SERVER, [replace(FIRST, attempt=2), *CRASHES[2:]]),
     ("P2", "its user allowed 1", [], [RELEASED]),
     ("P2", "its user allowed 1", [], [replace(RELEASE, sent_s=9.0, answered_s=9.1), RELEASED]),
     ("P2", "its user allowed 1", NEVER_RAN, [RELEASED, FULL_DISK]),
@@ -259,6 +267,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("power", GOOD[:1], [FENCING, CUT_OFF, OFF]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
+    ("P2", ON_ONE_SERVER, [replace(FIRST, attempt=2), *CRASHES]),
     ("P2", [], [RELEASE, RELEASED]),
     ("saves", [SUBMIT], [STOPPABLE, SIGNALLED, Saved("a", 4.9), shown_stop("saved")]),
     ("saves", [SUBMIT], [UNSAVING, SIGNALLED, shown_stop("failed")]),

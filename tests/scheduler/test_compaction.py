@@ -1,7 +1,9 @@
 """The store holds one snapshot and one draft at most, whatever becomes of those who write them."""
 
 import asyncio
+import zlib
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,6 +11,7 @@ from hocket.scheduler import compaction
 from hocket.scheduler.core import snapshot
 from hocket.scheduler.log import Log, Manifest
 from hocket.scheduler.store.client import Put
+from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import MemoryStore
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
@@ -56,3 +59,25 @@ def test_a_deposed_writer_can_neither_add_to_its_draft_nor_harm_the_next() -> No
         assert not await log.begin_snapshot(none, 12), "that would delete the published one"
 
     asyncio.run(story())
+
+
+def test_a_replica_does_other_work_between_the_chunks_that_it_loads(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(snapshot, "CHUNK_BYTES", 16)
+    chunks = [zlib.compress(chunk) for chunk in snapshot.encode(Driver().state)]
+    unread = iter(chunks)
+
+    async def peek(*ranges: object) -> Mock:
+        return Mock(ranges=[[Mock(value=next(unread))] for _ in ranges])
+
+    async def count_turns() -> int:
+        manifest, turns = Manifest(position=1, chunks=len(chunks)), 0
+        loading = asyncio.create_task(Log(Mock(peek=peek)).load_snapshot(manifest))
+        while not loading.done():
+            await asyncio.sleep(0)
+            turns += 1
+        assert loading.result()
+        return turns
+
+    assert asyncio.run(count_turns()) >= len(chunks) > 10

@@ -25,6 +25,8 @@ from hocket.agent.events import (
     Leave,
     RankId,
     RankInstruction,
+    RankLasted,
+    RankStarted,
     Survivor,
 )
 from hocket.agent.health_check import HealthCheck
@@ -91,6 +93,7 @@ class Agent:
         network: Network | None = None,
         health_check: HealthCheck | None = None,
         stalls: Stalls | None = None,
+        ramp_up_s: float = 0.0,
     ) -> None:
         self._replicas = random.sample(replicas, len(replicas))
         self._tls = tls
@@ -100,12 +103,18 @@ class Agent:
         self._reporting = Reporting()
         self._rack_check: asyncio.Task[None] | None = None
         self.state = AgentState(
-            secrets.token_hex(8), address, first_port, launch_table, health_check is not None
+            secrets.token_hex(8),
+            address,
+            first_port,
+            launch_table,
+            health_check is not None,
+            ramp_up_s > 0,
         )
         self._health_check = health_check
         self._tasks = asyncio.TaskGroup()
         self._ending = False
         self._stalls = stalls
+        self._ramp_up_s = ramp_up_s
         self._clock_error = ClockError()
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
@@ -208,6 +217,9 @@ class Agent:
     def _handle(self, event: Event) -> None:
         if self._ending:  # nothing can be begun any more, and the next agent will find out
             return
+        if isinstance(event, RankStarted) and self._ramp_up_s:
+            loop = asyncio.get_running_loop()
+            loop.call_later(self._ramp_up_s, self._handle, RankLasted(event.rank))
         for instruction in self.state.handle(event):
             match instruction:
                 case Audit():

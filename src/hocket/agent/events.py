@@ -36,6 +36,12 @@ class RankStarted(Struct, frozen=True):
     rank: RankId
 
 
+class RankLasted(Struct, frozen=True):
+    """The time of its trial has passed since it started. It may have ended meanwhile."""
+
+    rank: RankId
+
+
 class RankPutOff(Struct, frozen=True):
     """The server cannot start anything just now. No process was made, so it may be tried again."""
 
@@ -75,7 +81,7 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-RankEvent = RankStarted | RankPutOff | RankStalled | RankGone
+RankEvent = RankStarted | RankLasted | RankPutOff | RankStalled | RankGone
 Event = Desired | Pong | NewEpoch | Disconnected | RankEvent | Unready | Unaccounted | HealthEvent
 
 

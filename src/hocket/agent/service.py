@@ -53,6 +53,7 @@ class Settings:
     enter_network: Sequence[str] = ()
     spine_addresses: Sequence[str] = ()
     health_check: HealthCheck | None = None
+    ramp_up_s: float = 0.0
 
 
 async def serve(settings: Settings) -> None:
@@ -81,6 +82,7 @@ async def serve(settings: Settings) -> None:
             host.table.id,
             network=runner,
             health_check=settings.health_check,
+            ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
         )
         agent.state.note_begun(await asyncio.to_thread(host.disk.logged_ranks))

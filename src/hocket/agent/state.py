@@ -39,6 +39,7 @@ from hocket.agent.events import (
     Unready,
 )
 from hocket.agent.health import Health
+from hocket.agent.ramp_up import RampUp
 from hocket.model.messages import (
     MAX_RELEASED,
     RELEASED_ATTEMPTS,
@@ -51,6 +52,8 @@ from hocket.model.messages import (
     Status,
 )
 from hocket.model.spec import as_line
+
+_HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
 
 
 @dataclass(slots=True)
@@ -74,6 +77,7 @@ class AgentState:
         first_port: int,
         launch_table: str = "",
         checks_health: bool = False,
+        ramps_up: bool = False,
     ) -> None:
         """`boot` must be random, and never the same for two runs of an agent."""
         self.epoch = 0
@@ -85,6 +89,7 @@ class AgentState:
         self._launch_table = launch_table
         self._unready = self._unaccounted = ""
         self._health = Health(checks_health)
+        self._ramp_up = RampUp(ramps_up)
         self._desired: Desired | None = None  # the last accepted by this incarnation
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._sent: Status | None = None  # on this connection
@@ -118,6 +123,7 @@ class AgentState:
     def handle(self, event: Event) -> list[Instruction]:
         instructions: list[Instruction] = []
         self._health.hear(event)
+        self._ramp_up.hear(event)
         match event:
             case Pong() | NewEpoch():
                 return self._hear_epoch(event.epoch)
@@ -204,6 +210,7 @@ class AgentState:
         for name, rank in list(self._ranks.items()):
             if rank.exit and name not in launches:
                 del self._ranks[name]
+                self._ramp_up.forget(name, rank.stopping)
                 yield ForgetRank(name)
             elif not rank.exit and not rank.starting:
                 yield from self._steer(name, rank, launches.get(name), name.job in desired.spared)
@@ -212,7 +219,11 @@ class AgentState:
                 continue
             if launch.stop:
                 self._ranks[name] = _Rank(launch.slots, launch.version, Exit("unstarted"))
+            elif self._ramp_up.hands_back and len(launch.peers) == 1:
+                self._ranks[name] = _Rank(launch.slots, launch.version, _HANDED_BACK)
             elif self._has_room_for(launch) and not self._health.problem:
+                if len(launch.peers) == 1 and not self._ramp_up.admit(name):
+                    continue
                 self._ranks[name] = _Rank(launch.slots, launch.version, starting=True, listed=False)
                 self.note_begun([name])
                 yield StartRank(launch)

@@ -77,6 +77,13 @@ def agent(
     health_timeout: Annotated[
         float, typer.Option(min=1, help="After this many seconds, the check has failed.")
     ] = 30,
+    ramp_up: Annotated[
+        float,
+        typer.Option(
+            min=0,
+            help="Seconds that one of a burst's first three jobs must last before the rest start.",
+        ),
+    ] = 3,
     audit: Annotated[
         Path | None,
         typer.Option(help="The file of accepts and rejects. By default in the data folder."),
@@ -106,6 +113,7 @@ def agent(
         enter_network=_words(enter_network),
         spine_addresses=_ipv4_addresses(spine_addresses),
         health_check=HealthCheck(check, health_every, health_timeout) if check else None,
+        ramp_up_s=ramp_up,
     )
     start_logging(Identity.server(settings.server))
     uvloop.run(serve_until_signalled(settings))

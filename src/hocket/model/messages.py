@@ -125,7 +125,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
         "exited",  # by itself, or because its launch said to stop
         "time_limit",
         "spawn_failed",
-        "unstarted",  # told to stop before it was started
+        "unstarted",  # told to stop before it was started, or handed back by its agent
         "lost",  # gone, and nothing says how
     ]
     code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N

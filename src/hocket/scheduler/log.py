@@ -12,6 +12,7 @@ deletes the one before it, and a chunk is stored only while its draft is the lat
 that dies or is deposed while it writes leaves nothing that can pile up.
 """
 
+import asyncio
 import zlib
 from collections.abc import Sequence
 from typing import Protocol
@@ -138,6 +139,7 @@ class Log:
                 return None
             for (chunk,) in outcome.ranges:
                 loader.feed(zlib.decompress(chunk.value))
+                await asyncio.sleep(0)  # so that requests are answered meanwhile
         return loader.finish()
 
     async def begin_snapshot(self, old: Manifest, position: int) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from hocket.model.api import FINISHED
 from hocket.model.messages import RELEASED_ATTEMPTS
+from tests.faults.checkers.deadlines import TOLERATING_S
 from tests.faults.history import History, Process, grouped
 from tests.faults.records import Call, FaultKind, Seen
 
@@ -111,11 +112,25 @@ def _was_stopped(history: History, key: str, job: str, attempt: int) -> bool:
 
 
 def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
-    """None of it began, and the disk of one of its servers was full."""
+    """None of it began, and one of its servers had a full disk or was failing its jobs."""
     if any(process.started.attempt == attempt for process in history.processes_of[key]):
         return False
     servers = history.ordered_to[job, attempt]
-    return bool(history.struck(servers, *_span_s(history, key, attempt), {"full disk"}))
+    from_s, to_s = _span_s(history, key, attempt)
+    if history.struck(servers, from_s, to_s, {"full disk"}):
+        return True
+    return len(servers) == 1 and _was_failing(history, min(servers), from_s, to_s)
+
+
+def _was_failing(history: History, server: int, from_s: float, to_s: float) -> bool:
+    """Three jobs had ended badly there, the last of them at about that time."""
+    ended_s = {
+        (process.started.job, process.started.attempt): process.last_sign_s
+        for process in history.processes
+        if process.started.server == server and process.last_sign_s < to_s
+        if process.exited is None or process.exited.code
+    }
+    return len(ended_s) >= 3 and max(ended_s.values()) > from_s - TOLERATING_S
 
 
 def _span_s(history: History, key: str, attempt: int) -> tuple[float, float]:

@@ -71,6 +71,7 @@ def test_a_server_that_fails_several_users_is_set_aside_for_a_while(site: Driver
     assert "3 jobs of 2 users" in site.state.servers[0].set_aside
     site.wait(600)
     assert not set_aside(site) and run_one(site, "carol") == 0
+    assert not set_aside(site) and run_one(site, "carol") != 0
     assert "set aside for 40m" in site.state.servers[0].set_aside
     site.do(commands.Drain(0, None))
     assert not set_aside(site) and run_one(site, "alice") == 0 and not set_aside(site)
@@ -102,4 +103,56 @@ def test_a_success_clears_a_server(site: Driver) -> None:
 def test_a_fault_that_all_servers_share_sets_few_aside(site: Driver) -> None:
     for number in range(12):
         run_one(site, f"user{number}", bad=range(4))
+    assert not set_aside(site)
+    for number in range(12, 60):
+        run_one(site, f"user{number}", bad=range(4))
+    assert len(set_aside(site)) == 1
+
+
+def fail_on(site: Driver, number: int, user: str, recipe: str) -> None:
+    job = site.submit(JobSpec(("train",), 1, recipe=recipe), user=user)
+    site.place(job, number, slots=(7,))
+    assert site.state_of(job) == "starting"
+    site.report(number, job, CRASH)
+
+
+def test_mistakes_that_work_nowhere_cost_a_minute_each(site: Driver) -> None:
+    for user in ["alice", "bob"] * 4:
+        fail_on(site, 0, user, "typo")
+        assert not set_aside(site)
+        site.wait(60)
+
+
+def test_a_recipe_that_runs_on_elsewhere_confirms_its_failures(site: Driver) -> None:
+    for number, user in enumerate(["alice", "bob"], 1):
+        job = site.submit(replace(WHOLE_SERVER, recipe="good"), user=user)
+        site.place(job, number)
+        site.report(number, job)
+    site.wait(60)
+    for user in "alice", "bob", "alice":
+        fail_on(site, 0, user, "good")
     assert set_aside(site) == [0]
+
+
+def test_five_users_who_fail_in_a_row_need_no_confirming(site: Driver) -> None:
+    for number in range(5):
+        assert not set_aside(site)
+        fail_on(site, 0, f"user{number}", "new")
+        site.wait(60)
+    assert set_aside(site) == [0]
+
+
+def test_a_server_on_which_a_job_has_long_run_is_never_set_aside(site: Driver) -> None:
+    job = site.submit(JobSpec(("train",), 1))
+    site.place(job, 0, slots=(0,))
+    site.report(0, job)
+    site.wait(600)
+    for number in range(8):
+        fail_on(site, 0, f"user{number}", "new")
+    assert not set_aside(site)
+
+
+def test_a_launch_that_its_agent_hands_back_is_queued_again(site: Driver) -> None:
+    site.place(job := site.submit(WHOLE_SERVER), 0)
+    site.report(0, job, Exit("unstarted"))
+    assert site.state_of(job) == "queued" and not site.state.servers[0].failures

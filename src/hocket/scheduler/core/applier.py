@@ -74,9 +74,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         _hand_back(state, job, reason)
         return
     if backoff.steer_away(state, job, placement):
-        _hand_back(
-            state, state.jobs[job.id], "its user's jobs keep failing on one of those servers"
-        )
+        _hand_back(state, state.jobs[job.id], "jobs keep failing on one of those servers")
         return
     job = checkpoints.resume(state, job)
     attempt = job.attempt + 1

@@ -40,7 +40,7 @@ def renew_avoidance(state: State, job: Job) -> Job:
 
 
 def steer_away(state: State, job: Job, placement: Placement) -> bool:
-    """Makes a job avoid the servers of this placement on which its user's jobs keep failing.
+    """Makes a job avoid the servers of this placement on which jobs keep failing.
 
     That is done as each job is about to start, since a user may have very many waiting. False if
     there are none that the planner did not know of, so the same placement is never refused twice.

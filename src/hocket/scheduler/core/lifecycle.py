@@ -131,6 +131,8 @@ def _judge_exit(state: State, job: Job, rank: Rank, end: Exit) -> Job:
         return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
     if job.stop_cause or end.is_success:
         return job
+    if end.cause == "unstarted" and len(job.placement.servers) == 1:
+        return stop(state, job, "withdrawal", failure)
     if end.save:
         return stop_to_save(state, job, "it was told to save after the backup that was restored")
     if end.cause == "exited" and (silent := _silent_peer(state, job)) is not None:

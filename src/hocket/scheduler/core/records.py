@@ -193,6 +193,9 @@ class Failures(Struct, frozen=True, array_like=True, gc=False):
     last_s: float = 0.0
     times_avoided: int = 0
     avoided_until_s: float = 0.0
+    recipe: str = ""  # of the latest
+    lasted_s: float = 0.0  # how long that ran
+    confirmed: bool = False  # that recipe works on another server
 
 
 class Server(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -213,7 +216,10 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
     power_failure: str = ""  # why it could not be switched off, in its latest silence
     failures: tuple[Failures, ...] = ()
+    avoided_until_s: float = 0.0  # by everybody's jobs
+    avoided_for: str = ""  # the user whose failure last caused that, and who cannot renew it
     set_aside: str = ""  # the reason
+    set_aside_for: str = ""  # likewise
     set_aside_until_s: float = 0.0
     times_set_aside: int = 0  # in a row
 
