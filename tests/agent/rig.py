@@ -179,6 +179,7 @@ class AgentProcess:
         hocket = [*self.prefix, sys.executable, "-c", self.program]
         options = [f"--site={self.site.folder}", f"--server={self.server}", f"--data={self.data}"]
         options += [f"--runtime={self.runtime}", *["--no-cgroups"] * (not self.cgroups)]
+        options.append("--ramp-up=0")  # for which `Scheduler` would have to take note of exits
         return [*hocket, "agent", *options]
 
     def spawn(self, *options: str, single_user: bool = True) -> None:

@@ -101,3 +101,11 @@ main()
     scheduler.desire(launch("1", "pwd"))
     assert scheduler.exit_of("1").code == 0
     assert scheduler.log("1") == f"{unstarted.data}/work/1.1\n"
+
+
+def test_the_rest_of_a_burst_starts_once_its_first_jobs_have_lasted(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    unstarted.start(scheduler, "--ramp-up=0.2")
+    scheduler.desire(*(launch(str(slot), "sleep 600", slots=(slot,)) for slot in range(8)))
+    eventually(lambda: all(scheduler.rank(str(slot)) for slot in range(8)))
