@@ -55,6 +55,15 @@ and each took up to 14 ms. A request passes through four turns of event loops, s
 now hold about 32. And the view of the cluster went over 3,600 jobs for its goodput, in about 17 ms.
 Each job's terms are now worked out as it reports (both 8b308e0). The work is no less, only finer.
 
+## Loading a snapshot
+
+A fault run on an overloaded machine had two answers that took 7.8 and 10.1 s. We could not repeat them,
+so we logged every turn of a replica's loop that took over 1.2 s. Apart from the faults' own pauses there
+was one kind: a replica that had fallen behind decoded 32 chunks of a snapshot at a stretch, for 1.3 to
+2 s when the history was full of bulky jobs. That is when requests are already waiting out their 4.5 s,
+and a starved processor multiplies it. It now yields after each chunk, and 18 such loads showed no long
+turn. Whether this caused those two answers is not known.
+
 ## One user against the rest
 
 The overload run has one user who floods over 3,600 connections and never pauses, another with 300
