@@ -8,7 +8,9 @@ Its flows are those of its declared pattern, over spines drawn at random.
 import asyncio
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
+from functools import cache
 
 from msgspec import Struct, json
 
@@ -27,8 +29,9 @@ from hocket.agent.events import (
 from hocket.agent.loops import summarise, timing_of
 from hocket.gate.channel import Loop
 from hocket.gate.rule import NO_TURN, next_turn
-from hocket.model.flows import MOST_DESTINATIONS, flows_from
+from hocket.model.flows import MOST_DESTINATIONS
 from hocket.model.job import BYTES_PER_GBIT_MS, Outflows, Profile
+from hocket.model.mesh import Mesh, edges, mesh_of
 from hocket.model.messages import (
     CheckRack,
     Exit,
@@ -85,9 +88,18 @@ class _Rank:
         return Loop(number, version, *times_ms, skips, sent_bytes, took_turn=period_ms > 0)
 
 
+@cache
+def _by_source(mesh: Mesh) -> dict[int, list[tuple[int, float]]]:
+    sent = defaultdict(list)
+    for source, destination, share in edges(mesh):
+        sent[source].append((destination, share))
+    return sent
+
+
 def _flows_of(launch: Launch) -> Flows | None:
     peers, here = launch.peers, launch.peers[launch.rank]
-    sent = flows_from(launch.rank, launch.spec.pattern, len(peers), launch.spec.stages)
+    mesh = mesh_of(launch.spec.pattern or "ring", len(peers), launch.spec.stages)
+    sent = _by_source(mesh)[launch.rank]
     shares = {peers[rank]: share for rank, share in sent[:MOST_DESTINATIONS]}
     if not shares:
         return None

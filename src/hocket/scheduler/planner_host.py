@@ -6,12 +6,14 @@ import sys
 from typing import BinaryIO
 
 from msgspec import convert, msgpack
+from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
-from hocket.model.planning import Policy
+from hocket.model.planning import JobAdopted, JobQueued, Policy
 from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
+from hocket.scheduler.core.thrift import thrifty_request
 from hocket.scheduler.planner_process import Outcome, Round
 
 
@@ -27,7 +29,10 @@ class PlannerHost:
             )
         planner = self._planner
         for fact in round_.facts:
-            planner.tell(fact)
+            if isinstance(fact, JobQueued | JobAdopted):
+                planner.tell(replace(fact, request=thrifty_request(fact.request)))
+            else:
+                planner.tell(fact)
         decisions = [] if round_.decide_at_s is None else planner.decide(round_.decide_at_s)
         explanation = planner.explain(round_.explain) if round_.explain else None
         return Outcome(decisions, planner.busy, explanation)

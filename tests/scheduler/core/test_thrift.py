@@ -1,9 +1,10 @@
 from msgspec import msgpack
 
-from hocket.model.job import Profile
+from hocket.model.job import Profile, Request
+from hocket.model.mesh import mesh_of
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.thrift import thrifty
+from hocket.scheduler.core.thrift import thrifty, thrifty_request
 
 
 def test_jobs_stay_equal_and_share_their_words() -> None:
@@ -15,3 +16,12 @@ def test_jobs_stay_equal_and_share_their_words() -> None:
     assert one.spec.command[0] is other.spec.command[0]
     assert one.spec.env["MODE"] is other.spec.env["MODE"]
     assert one.spec.command[1] is not other.spec.command[1]
+
+
+def test_requests_that_are_alike_share_their_values_and_stay_equal() -> None:
+    profile = Profile(400.0, 1.0, 1.0, gated=True)
+    sent = Request("1", 32, declared=profile, user="alice", mesh=mesh_of("ring", 4), ran_s=1.0)
+    data = msgpack.encode(sent)
+    one, other = (thrifty_request(msgpack.decode(data, type=Request)) for _ in range(2))
+    assert msgpack.encode(one) == data  # 1.0 has not become True
+    assert one.user is other.user and one.mesh is other.mesh

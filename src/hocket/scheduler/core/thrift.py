@@ -1,9 +1,12 @@
 """Jobs that are alike share their words. A sweep repeats nearly all of them, thousands of times."""
 
+from collections.abc import Hashable
 from functools import lru_cache
+from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from hocket.model.job import Profile, Request
 from hocket.scheduler.core.records import Job
 
 WORDS_KEPT = 8192
@@ -25,11 +28,30 @@ def thrifty(job: Job) -> Job:
     )
 
 
+def thrifty_request(request: Request) -> Request:
+    """An equal request. A planner keeps one for every job."""
+    return replace(
+        request,
+        user=_first_equal(request.user),
+        tenant=_first_equal(request.tenant),
+        declared=request.declared and _thrifty_profile(request.declared),
+        time_limit_s=_first_equal(request.time_limit_s),
+        mesh=_first_equal(request.mesh),
+        ran_s=_first_equal(request.ran_s),
+        grace_s=_first_equal(request.grace_s),
+        save_limit_s=_first_equal(request.save_limit_s),
+    )
+
+
+def _thrifty_profile(profile: Profile) -> Profile:
+    return Profile(*map(_first_equal, astuple(profile)))
+
+
 def _shared(word: str) -> str:
     return _first_equal(word) if len(word) <= LONGEST_WORD else word
 
 
-@lru_cache(WORDS_KEPT)
-def _first_equal(word: str) -> str:
+@lru_cache(WORDS_KEPT, typed=True)
+def _first_equal(value: Hashable) -> Any:
     """Unlike `sys.intern` in Python 3.12, this lets go of what it no longer sees."""
-    return word
+    return value
