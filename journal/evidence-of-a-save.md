@@ -48,3 +48,15 @@ sees a change is enough, since the others may leave before the writer has finish
 
 A recipe whose save failed is noted in the replicated state, so a new leader spares it too. The planner
 then never gives it a chance to show that it is mended. Hence `hocket requeue`.
+
+## Results
+
+The five recipes, each stopped four times a run on a loaded machine, passed 14 of 15 times in three runs.
+In the other, a Trainer had saved, and then aborted as Python exited, so its stop was shown as failed.
+The cause was ours: gloo's thread was the last to hold the tensor of `save_signal`, and needed Python
+to free it. A plain loop of 120 exits did not show it. With gloo's threads at idle priority, 23 of 190
+exits aborted, and none of 190 once the caller keeps its last calls. Any other crash in a framework's
+teardown is still taken for a failed save, which errs on the safe side. A fourth run passed 5 of 5.
+
+Two fault runs of the nine schedules for stops had 61 stops and no violation. With failed saves planted
+as "saved", and with the recipe not spared, the new checker reported each.

@@ -1,5 +1,7 @@
 """`SaveSignal` for a job that uses torch.distributed."""
 
+from collections import deque
+
 import torch
 from torch import distributed
 
@@ -15,10 +17,15 @@ def save_signal() -> SaveSignal:
     if not distributed.is_initialized():
         return SaveSignal()
     group = distributed.new_group(backend="gloo")
+    # Were gloo's thread the last to hold a call's tensor, it would need Python to free it. While
+    # Python exits that aborts the process, and a good save would be taken for a failed one.
+    recent_calls: deque[object] = deque(maxlen=2)
 
     def any_of(flag: bool) -> bool:
         flags = torch.tensor([flag], dtype=torch.uint8, device="cpu")
-        distributed.all_reduce(flags, distributed.ReduceOp.MAX, group)
+        call = distributed.all_reduce(flags, distributed.ReduceOp.MAX, group, async_op=True)
+        call.wait()
+        recent_calls.append(call)
         return bool(flags)
 
     return SaveSignal(any_of)

@@ -1,0 +1,31 @@
+"""A process that exits straight after it has asked whether to save."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.installed import needs
+
+# Gloo's threads get the processor only when the main one sleeps, which it does as Python exits.
+EXITS = """import os, time
+from torch import distributed
+from hocket.gate.pytorch_saving import save_signal
+class SlowToFree:
+    def __del__(self, sleep=time.sleep): sleep(0.05)
+for _ in range(60):
+    if os.fork() == 0:
+        os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+        distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
+        time_to_save, slow = save_signal(), SlowToFree()
+        for thread in set(map(int, os.listdir("/proc/self/task"))) - {os.getpid()}:
+            os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        time_to_save()
+        raise SystemExit
+    assert os.wait()[1] == 0"""
+
+
+@pytest.mark.slow
+@needs("torch")
+def test_it_exits_cleanly() -> None:
+    subprocess.run([sys.executable, "-c", EXITS], check=True)
