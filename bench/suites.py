@@ -32,14 +32,11 @@ class Source(NamedTuple):
     tenant_share: float = 1.0  # each site keeps a sample of them, so that a short log gives many
 
 
+# Theta's smallest jobs have 128 nodes. ThetaGPU's log counts servers, of which it has 24.
 SOURCES = {
     "itp": Source("itp-*", 8, (1, 2, 4, 8), (64,), 0.6),
-    "the": Source(
-        "theta-*", 9, (1 / 4, 1 / 2, 1), (1024, 1024, 2048, 4096)
-    ),  # its smallest jobs have 128 nodes
-    "gpu": Source(
-        "thetagpu-*", 5, (8, 32, 64, 128, 256), (4, 8, 24)
-    ),  # it counts servers, of which it has 24,
+    "the": Source("theta-*", 9, (1 / 4, 1 / 2, 1), (1024, 1024, 2048, 4096)),
+    "gpu": Source("thetagpu-*", 5, (8, 32, 64, 128, 256), (4, 8, 24)),
 }
 
 
@@ -53,17 +50,16 @@ def write(folder: Path, logs: Path | None, held_out: bool) -> dict[str, int]:
 
 
 def _suite(logs: Path | None, held_out: bool) -> Iterator[tuple[str, Workload]]:
-    for number in range(GENERATED):
-        yield f"gen-{number:02}", random_site(held_out * HELD_OUT_SEED + number)
+    first = held_out * HELD_OUT_SEED
+    for seed in range(first, first + GENERATED):
+        yield f"gen-{seed:02}", random_site(seed)
     for prefix, source in SOURCES.items():
         read = [read_log(path) for path in sorted(logs.glob(source.files))] if logs else []
         for number in range(source.sites if read else 0):
-            seed = held_out * HELD_OUT_SEED + number
+            seed = first + number
             random, log = Random(f"{prefix} {seed}"), read[number % len(read)]
-            yield (
-                f"{prefix}-{number:02}",
-                _week(log, source, Site.draw(random, seed), held_out, random),
-            )
+            site = Site.draw(random, seed)
+            yield f"{prefix}-{seed:02}", _week(log, source, site, held_out, random)
 
 
 def _week(log: Log, source: Source, site: Site, held_out: bool, random: Random) -> Workload:
@@ -82,8 +78,9 @@ def _week(log: Log, source: Source, site: Site, held_out: bool, random: Random) 
         from_s = first_s + held_out * half_s + random.uniform(0, half_s - days * DAY_S)
         if sum(0 <= job.submit_s - from_s <= days * DAY_S for job in logged) < JOBS[0]:
             continue
+        drawn = site.buildable()._asdict()
         assumed = Assumptions(
-            **{name: value for name, value in site._asdict().items() if name != "no_limit_share"},
+            **{name: value for name, value in drawn.items() if name != "no_limit_share"},
             from_day=max(0, from_s - logged[0].submit_s) / DAY_S,
             days=days,
             scale=random.choice(source.scales),

@@ -33,5 +33,6 @@ def test_random_sites_differ_are_repeatable_and_stay_small() -> None:
     assert len({site.cluster for site in sites}) == 6
     for site in sites:
         assert site.cluster.servers <= SERVERS[1]
+        assert min(site.cluster.link_gbps) >= 50
         assert len(site.jobs) <= MOST_JOBS
         assert all(bool(job.mesh) == (job.accelerators > 8) for job in site.jobs)

@@ -15,6 +15,7 @@ from hocket.sim.workload import Workload
 SERVERS = (120, 800)
 FEWEST_RACKS = 4
 RACK_SIZES = (4, 4, 6, 8, 10, 10, 16, 16, 18, 25, 32, 64)
+THINNEST_LINK = 1 / 8  # of a server's speed
 MOST_JOBS = 5000
 ROOMY_EVERY = 3  # one site in so many is only 60 to 90% full
 MIXED_EVERY = 4  # and one in so many mixes jobs of minutes with jobs of days
@@ -53,6 +54,11 @@ class Site(NamedTuple):
             unusual_share=0.8 if unusual else 0.1,
         )
 
+    def buildable(self) -> Self:
+        """With no more spines than leave its links a speed at which links are made."""
+        most = int(self.servers_per_rack / self.oversubscription / THINNEST_LINK)
+        return self._replace(spines=min(self.spines, most))
+
 
 def random_site(seed: int) -> Workload:
     return generate(random_preset(seed), seed)
@@ -73,7 +79,7 @@ def random_preset(seed: int) -> Preset:
 
 def _drawn_preset(seed: int) -> Preset:
     random = Random(f"site {seed}")
-    site = Site.draw(random, seed)
+    site = Site.draw(random, seed).buildable()
     racks = max(FEWEST_RACKS, int(_log_uniform(random, *SERVERS) / site.servers_per_rack))
     preset = Preset(
         **site._asdict(),
