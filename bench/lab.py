@@ -41,6 +41,7 @@ STRETCH_LOOPS = 100
 CORES_FOR_A_LAB = 2
 
 Result = TypeVar("Result")
+Figures = dict[str, float]
 Placements = Mapping[Emulation, tuple[int, ...]]
 
 
@@ -86,6 +87,19 @@ def side_by_side(*runs: Callable[[], Result]) -> list[Result]:
     """As many at once as there are cores for."""
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_LAB)) as pool:
         return list(pool.map(operator.call, runs))
+
+
+def report_parts(
+    runs: Mapping[str, Callable[[], Figures]],
+    headlines: Callable[[dict[str, Figures]], Figures],
+    seed: int,
+) -> None:
+    """Runs them side by side, and prints a line for each and then the headlines."""
+    results = dict(zip(runs, side_by_side(*runs.values()), strict=True))
+    for name, each in results.items():
+        print(f"{name:9}", *(f"{key} {value:.3f}" for key, value in each.items()))
+    rounded = {key: round(value, 4) for key, value in headlines(results).items()}
+    print(json.dumps({"seed": seed} | rounded))
 
 
 def run(policy: Policy, timing: bool, jobs: list[Emulation], loops: int) -> Run:

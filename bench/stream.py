@@ -20,7 +20,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bench.lab import open_trial, side_by_side
+from bench.lab import Figures, open_trial, side_by_side
 from bench.tiny import add_tiny
 from hocket.lab.lab import lab_cluster
 from hocket.lab.trial import GBPS, Emulation, Trial
@@ -36,8 +36,6 @@ RATE_SCALE = GBPS / 300
 TIME_SCALE = 1 / 60
 GAINS: dict[Policy, str] = {"best-fit": "goodput_gain", "switches": "switches_gain"}
 SIMULATIONS = 5
-
-Figures = dict[str, float]
 
 
 def draw_workload(seed: int, warm_up_minutes: float, minutes: float) -> Workload:

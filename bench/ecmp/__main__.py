@@ -5,19 +5,16 @@ the spines. The parts are described in `seeing.py`, `steering.py` and `turns.py`
 """
 
 import argparse
-import json
 from collections.abc import Callable
 from functools import partial
 from typing import get_args
 
 from bench.ecmp import seeing, steering, turns
-from bench.lab import side_by_side
+from bench.lab import Figures, report_parts
 from bench.tiny import add_tiny
 
 PARTS = ("seeing", "steering", "timing", "troubles")
 WORST_OF = ("jitter", "overload", "heedless", "clock")
-
-Figures = dict[str, float]
 
 
 def runs_for(parts: list[str], seed: int, loops: int) -> dict[str, Callable[[], Figures]]:
@@ -53,11 +50,7 @@ def main() -> None:
     add_tiny(parser, loops=5, parts=["seeing", "steering", "timing"])
     options = parser.parse_args()
     runs = runs_for(options.parts, options.seed, options.loops)
-    results = dict(zip(runs, side_by_side(*runs.values()), strict=True))
-    for name, figures in results.items():
-        print(f"{name:9}", *(f"{key} {value:.3f}" for key, value in figures.items()))
-    rounded = {key: round(value, 4) for key, value in headlines(results).items()}
-    print(json.dumps({"seed": options.seed} | rounded))
+    report_parts(runs, headlines, options.seed)
 
 
 if __name__ == "__main__":

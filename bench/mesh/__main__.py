@@ -6,19 +6,16 @@ There are 8 flows between two servers, and jobs declare nothing: they only call 
 """
 
 import argparse
-import json
 import sys
 from collections.abc import Callable
 from functools import partial
 from importlib.util import find_spec
 
-from bench.lab import side_by_side
+from bench.lab import Figures, report_parts
 from bench.mesh import matrix, placing, turns
 from bench.tiny import add_tiny
 
 PARTS = ("matrix", "placing", "turns")
-
-Figures = dict[str, float]
 
 
 def runs_for(parts: list[str], seed: int, steps: int) -> dict[str, Callable[[], Figures]]:
@@ -55,11 +52,7 @@ def main() -> None:
     if not find_spec("torch"):
         sys.exit("This needs PyTorch: see docs/pytorch.md.")
     runs = runs_for(options.parts, options.seed, options.steps)
-    results = dict(zip(runs, side_by_side(*runs.values()), strict=True))
-    for name, figures in results.items():
-        print(f"{name:9}", *(f"{key} {value:.3f}" for key, value in figures.items()))
-    rounded = {key: round(value, 4) for key, value in headlines(results).items()}
-    print(json.dumps({"seed": options.seed} | rounded))
+    report_parts(runs, headlines, options.seed)
 
 
 if __name__ == "__main__":
