@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from hocket.model.job import Outflows, Pattern, Profile, RecipeStats, Report, Request
+from hocket.model.job import Outflows, Profile, RecipeStats, Report, Request
 from hocket.model.plan import Placement, Plan
 
 Policy = Literal["hocket", "hocket-untimed", "cassini", "switches", "best-fit", "first-fit"]
@@ -81,6 +81,15 @@ class RoomKept(Struct, frozen=True, tag=True):
     servers: tuple[int, ...]  # none: the room is given up
 
 
+class Standing(Struct, frozen=True, tag=True):
+    """What a queued job has earned by waiting. Kept like `RecipeLearned`, until it starts."""
+
+    job: str
+    held_s: float | None = None  # when servers were first held for it
+    first_s: float | None = None  # when it became first in the queue
+    latest_start_s: float | None = None  # promised since then; none while limits bound nothing
+
+
 class ServerChanged(Struct, frozen=True, tag=True):
     """Every server is usable until this says otherwise. An unusable one keeps its jobs."""
 
@@ -121,6 +130,7 @@ Fact = (
     | FlowsMeasured
     | RecipeLearned
     | RoomKept
+    | Standing
     | ServerChanged
     | LinkChanged
     | TimingSwitched
@@ -159,7 +169,7 @@ class Stop(Struct, frozen=True, tag=True):
     for_job: str | None = None
 
 
-Decision = Start | Replan | Stop | RoomKept | RecipeLearned
+Decision = Start | Replan | Stop | RoomKept | Standing | RecipeLearned
 
 
 class Waiting(Struct, frozen=True, tag=True):
@@ -176,6 +186,8 @@ class Waiting(Struct, frozen=True, tag=True):
     behind: str | None = None
     loss: float | None = None
     until_s: float | None = None  # when it stops waiting for a better fit
+    first: bool = False  # in the queue
+    latest_start_s: float | None = None  # if it is first, and time limits bound its wait
 
 
 Source = Literal["measured", "remembered", "declared", "guess"]
@@ -189,8 +201,6 @@ class Running(Struct, frozen=True, tag=True):
     free_loss: float = 0.0  # from collisions, if it and its neighbours ran free
     planned_loss: float = 0.0  # from collisions, padding and skips, under the plans in force
     profile_source: Source = "guess"
-    pattern_source: Source = "guess"
-    pattern: Pattern | None = None
     spines_known: bool = False
     traffic: str = ""  # who sends to whom, as `description.describe` says it
     traffic_source: Source = "guess"

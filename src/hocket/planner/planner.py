@@ -95,8 +95,10 @@ class Planner(ABC):
                 self.slots.set_link(link, gbps)
             case QuotaSet(tenant, None):
                 self._quotas.pop(tenant, None)
+                self.queue.set_apart(set(self._quotas))
             case QuotaSet(tenant, int(accelerators)):
                 self._quotas[tenant] = accelerators
+                self.queue.set_apart(set(self._quotas))
             case TimingSwitched(None, on):
                 self.timing_on = on
             case TimingSwitched(str(name), on):

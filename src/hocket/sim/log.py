@@ -20,6 +20,7 @@ from hocket.model.planning import (
     RecipeLearned,
     Replan,
     RoomKept,
+    Standing,
     Start,
     Stop,
 )
@@ -64,12 +65,12 @@ class Log:
                 self._site[user, recipe] = decision
             case RoomKept(name, ()) if name in self._jobs:
                 self._jobs[name].kept.pop(RoomKept, None)
-            case RoomKept(name) if name in self._jobs:
-                self._jobs[name].kept[RoomKept] = decision
+            case RoomKept(name) | Standing(name) if name in self._jobs:
+                self._jobs[name].kept[type(decision)] = decision
             case Start(name, placement, plan, profile):
                 job = self._jobs[name]
                 job.running = JobAdopted(job.request, placement, now_s, plan, profile)
-                job.kept.pop(RoomKept, None)
+                job.kept.clear()
             case Replan(name, plan, profile) if running := self._jobs[name].running:
                 self._jobs[name].running = replace(running, plan=plan, profile=profile)
             case Stop(name):

@@ -1,47 +1,67 @@
-"""The jobs that wait, in the order they are owed: by priority, then by arrival."""
+"""The jobs that wait, in order: by priority, then by submission.
 
-from collections import OrderedDict
-from collections.abc import Iterator
-from itertools import chain, islice, takewhile
+They are kept in *lines* of jobs that differ only in their place, so that the few at the front of
+each line stand for a queue of any length.
+"""
+
+import heapq
+from bisect import bisect_left, insort
+from collections.abc import Container, Iterator
+from itertools import count
 
 from hocket.model.job import Request
 
-_Level = int  # twice the priority, and one more for a job that has come back
+_Place = tuple[int, float, int, int, str]  # ends with the name
+_Line = tuple[int, int, str]  # a priority, a size, and a tenant if it has a quota
 
 
 class Queue:
     def __init__(self) -> None:
-        self._levels: dict[_Level, OrderedDict[str, Request]] = {}
-        self._level_of: dict[str, _Level] = {}
+        self._jobs: dict[str, tuple[_Place, Request]] = {}
+        self._lines: dict[_Line, list[_Place]] = {}
+        self._apart: Container[str] = ()
+        self._arrivals = count()
+        self.accelerators = 0  # that all of them ask for
 
     def __len__(self) -> int:
-        return len(self._level_of)
+        return len(self._jobs)
 
     def __iter__(self) -> Iterator[Request]:
-        levels = sorted(self._levels, reverse=True)
-        return chain.from_iterable(self._levels[level].values() for level in levels)
+        return (self._jobs[place[-1]][1] for place in heapq.merge(*self._lines.values()))
+
+    def front(self, depth: int) -> list[Request]:
+        """The first jobs of every line, in order."""
+        places = sorted(place for line in self._lines.values() for place in line[:depth])
+        return [self._jobs[place[-1]][1] for place in places]
 
     def get(self, name: str) -> Request | None:
-        level = self._level_of.get(name)
-        return None if level is None else self._levels[level][name]
+        return self._jobs[name][1] if name in self._jobs else None
 
     def add(self, request: Request) -> None:
-        """Add a job behind its equals, or change a waiting job's request in place.
-
-        A job older than all of its equals has had its turn and come back, and goes before them.
-        """
-        equals = self._levels.get(2 * request.priority)
-        returning = equals is not None and request.submit_s < next(iter(equals.values())).submit_s
-        level = self._level_of.setdefault(request.name, 2 * request.priority + returning)
-        jobs = self._levels.setdefault(level, OrderedDict())
-        is_new, jobs[request.name] = request.name not in jobs, request
-        if is_new and request.ran_s:  # it was stopped, and keeps its place
-            behind = islice(reversed(jobs.values()), 1, None)
-            for other in [*takewhile(lambda each: each.submit_s > request.submit_s, behind)][::-1]:
-                jobs.move_to_end(other.name)
+        """Or change a waiting job's request."""
+        name = request.name
+        arrival = self._jobs[name][0][3] if name in self._jobs else next(self._arrivals)
+        self.discard(name)
+        place = -request.priority, request.submit_s, request.number, arrival, name
+        self._jobs[name] = place, request
+        self.accelerators += request.accelerators
+        insort(self._lines.setdefault(self._line_of(request), []), place)
 
     def discard(self, name: str) -> None:
-        if (level := self._level_of.pop(name, None)) is not None:
-            del self._levels[level][name]
-            if not self._levels[level]:
-                del self._levels[level]
+        if name in self._jobs:
+            place, request = self._jobs.pop(name)
+            self.accelerators -= request.accelerators
+            line = self._lines[key := self._line_of(request)]
+            del line[bisect_left(line, place)]
+            if not line:
+                del self._lines[key]
+
+    def set_apart(self, tenants: Container[str]) -> None:
+        """Give these lines of their own, so that jobs that wait for a quota hide no others."""
+        self._apart, self._lines = tenants, {}
+        for place, request in sorted(self._jobs.values(), key=lambda job: job[0]):
+            self._lines.setdefault(self._line_of(request), []).append(place)
+
+    def _line_of(self, request: Request) -> _Line:
+        tenant = request.tenant if request.tenant in self._apart else ""
+        return request.priority, request.accelerators, tenant

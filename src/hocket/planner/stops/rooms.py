@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from hocket.model.job import Request
 from hocket.model.planning import RoomKept
 from hocket.planner.planner import Job
 from hocket.planner.queueing.queue import Queue
@@ -45,9 +44,10 @@ class Rooms:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 
     def slots_being_left(self) -> Counter[int]:
-        """By server."""
+        """By server. A job with a server that is not usable may never be seen to leave."""
         placements = (leaving.job.placement for leaving in self.leaving.values())
-        return Counter(server for at in placements for server in at.servers for _ in at.slots)
+        leaving = (at for at in placements if self._slots.are_usable(at.servers))
+        return Counter(server for at in leaving for server in at.servers for _ in at.slots)
 
     def keep(self, name: str, servers: tuple[int, ...], logged: bool = False) -> None:
         self._drop(name)
@@ -61,10 +61,8 @@ class Rooms:
             self._given_up.append(name)
         return self._drop(name)
 
-    def release(
-        self, queue: Queue, now_s: float
-    ) -> Iterator[tuple[Request | None, tuple[int, ...]]]:
-        """The rooms that are ready, each with its job, and those that are given up."""
+    def release(self, queue: Queue, now_s: float) -> Iterator[tuple[str, tuple[int, ...]]]:
+        """The rooms that are ready, each with its job. Those that cannot be are given up."""
         slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()
         for name, room in list(self._rooms.items()):
             request, leaving = queue.get(name), self.leaving.get(name)
@@ -76,9 +74,9 @@ class Rooms:
                 or abs(now_s - room.since_s) > LONGEST_S
                 or any(slots.free_on(s) + being_left[s] < wanted for s in room.servers)
             ):
-                yield None, self.give_up(name)
+                self.give_up(name)
             elif request and all(slots.free_on(server) >= wanted for server in room.servers):
-                yield request, self.give_up(name)
+                yield name, self.give_up(name)
 
     def holder_of_free_slots(self) -> str | None:
         """Some job for which slots are kept that are free already."""

@@ -142,8 +142,6 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             name=self.id,
             accelerators=self.spec.accelerators,
             submit_s=self.requeued_s or self.submitted_s,
-            pattern=self.spec.pattern,
-            stages=self.spec.stages,
             declared=self.profile,
             time_limit_s=self.time_left_s and self.time_left_s + self.ran_s,
             priority=self.spec.priority,

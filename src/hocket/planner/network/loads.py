@@ -16,11 +16,11 @@ EXACT_SENDERS = 4
 STATES = 2**EXACT_SENDERS
 _GOLDEN = 0.6180339887  # spreads a sampled sender's bursts evenly over the states
 
-# The columns of `Traffic.jobs`.
+# The columns of `Loads.jobs`.
 SERVERS, GROUP_SERVERS, PERIOD_MS, BURST_MS, MAY_TIME, LEFT_S = range(6)
 
 
-class Traffic(NamedTuple):
+class Loads(NamedTuple):
     """Loads are shares of a lane. A job has a row for as long as it sends between racks."""
 
     jobs: Floats  # [row, column]
@@ -35,8 +35,8 @@ class Traffic(NamedTuple):
     scratch: Floats  # three rows for `collisions` to work in, so that it allocates nothing
 
 
-def empty_traffic(racks: int, lanes: int, most_senders: int, rows: int) -> Traffic:
-    return Traffic(
+def no_loads(racks: int, lanes: int, most_senders: int, rows: int) -> Loads:
+    return Loads(
         jobs=np.ones((rows, LEFT_S + 1)),
         senders=np.zeros(racks, np.int64),
         row=np.zeros((racks, most_senders), np.int64),
@@ -51,75 +51,75 @@ def empty_traffic(racks: int, lanes: int, most_senders: int, rows: int) -> Traff
 
 
 @compiled
-def enter(traffic: Traffic, row: int, racks: Ints, sent: Floats) -> None:
+def enter(loads: Loads, row: int, racks: Ints, sent: Floats) -> None:
     for piece, rack in enumerate(racks):
-        sender = traffic.senders[rack]
-        traffic.row[rack, sender] = row
+        sender = loads.senders[rack]
+        loads.row[rack, sender] = row
         for lane in range(sent.shape[1]):
-            traffic.sent[rack, sender, lane] = sent[piece, lane]
-        traffic.senders[rack] += 1
-        _find_states(traffic, rack)
+            loads.sent[rack, sender, lane] = sent[piece, lane]
+        loads.senders[rack] += 1
+        _find_states(loads, rack)
 
 
 @compiled
-def leave(traffic: Traffic, row: int, racks: Ints) -> None:
+def leave(loads: Loads, row: int, racks: Ints) -> None:
     for rack in racks:
-        traffic.senders[rack] -= 1
-        last = traffic.senders[rack]
+        loads.senders[rack] -= 1
+        last = loads.senders[rack]
         for sender in range(last):
-            if traffic.row[rack, sender] == row:
-                traffic.row[rack, sender] = traffic.row[rack, last]
-                for lane in range(traffic.sent.shape[2]):
-                    traffic.sent[rack, sender, lane] = traffic.sent[rack, last, lane]
-        _find_states(traffic, rack)
+            if loads.row[rack, sender] == row:
+                loads.row[rack, sender] = loads.row[rack, last]
+                for lane in range(loads.sent.shape[2]):
+                    loads.sent[rack, sender, lane] = loads.sent[rack, last, lane]
+        _find_states(loads, rack)
 
 
 @compiled
-def clashes(traffic: Traffic, racks: Ints, sent: Floats) -> dict[int, float]:
+def clashes(loads: Loads, racks: Ints, sent: Floats) -> dict[int, float]:
     """By row, the most by which it and a job that sends this would overload a lane."""
     clash: dict[int, float] = {}
     for piece, rack in enumerate(racks):
-        for sender in range(traffic.senders[rack]):
-            row = traffic.row[rack, sender]
+        for sender in range(loads.senders[rack]):
+            row = loads.row[rack, sender]
             excess = clash[row] if row in clash else 0.0  # noqa: SIM401
             for lane in range(sent.shape[1]):
-                excess = max(excess, sent[piece, lane] + traffic.sent[rack, sender, lane] - 1)
+                excess = max(excess, sent[piece, lane] + loads.sent[rack, sender, lane] - 1)
             clash[row] = excess
     return clash
 
 
 @compiled
-def _find_states(traffic: Traffic, rack: int) -> None:
-    senders, lanes = traffic.senders[rack], traffic.sent.shape[2]
+def _find_states(loads: Loads, rack: int) -> None:
+    senders, lanes = loads.senders[rack], loads.sent.shape[2]
     states = 1 << min(senders, EXACT_SENDERS)
-    traffic.chance[rack] = 0
-    traffic.chance[rack, :states] = 1
-    traffic.peak[rack], traffic.bursting[rack] = 0, 0
-    traffic.load[rack], traffic.exposed[rack] = 0, 0
+    loads.chance[rack] = 0
+    loads.chance[rack, :states] = 1
+    loads.peak[rack], loads.bursting[rack] = 0, 0
+    loads.load[rack], loads.exposed[rack] = 0, 0
     for sender in range(senders):
-        sent, job = traffic.sent[rack, sender], traffic.jobs[traffic.row[rack, sender]]
+        sent, job = loads.sent[rack, sender], loads.jobs[loads.row[rack, sender]]
         duty = min(0.999, job[BURST_MS] / job[PERIOD_MS])
-        place = _heavier_than(traffic, rack, sender)
+        place = _heavier_than(loads, rack, sender)
         for state in range(states):
             if place < EXACT_SENDERS:
                 bursts = state >> place & 1 == 1
-                traffic.chance[rack, state] *= duty if bursts else 1 - duty
+                loads.chance[rack, state] *= duty if bursts else 1 - duty
             else:
                 bursts = state > 0 and (state * place * _GOLDEN) % 1 < duty
             if bursts:
-                traffic.bursting[rack, state] += job[SERVERS]
+                loads.bursting[rack, state] += job[SERVERS]
                 for lane in range(lanes):
-                    traffic.load[rack, state, lane] += sent[lane]
-                    traffic.exposed[rack, state, lane] += job[SERVERS] * (sent[lane] > 0)
+                    loads.load[rack, state, lane] += sent[lane]
+                    loads.exposed[rack, state, lane] += job[SERVERS] * (sent[lane] > 0)
         for lane in range(lanes):
-            traffic.peak[rack, lane] += sent[lane]
+            loads.peak[rack, lane] += sent[lane]
 
 
 @compiled
-def _heavier_than(traffic: Traffic, rack: int, sender: int) -> int:
+def _heavier_than(loads: Loads, rack: int, sender: int) -> int:
     """How many of a rack's senders send more than this one."""
-    own, heavier = traffic.sent[rack, sender].sum(), 0
-    for other in range(traffic.senders[rack]):
-        theirs = traffic.sent[rack, other].sum()
+    own, heavier = loads.sent[rack, sender].sum(), 0
+    for other in range(loads.senders[rack]):
+        theirs = loads.sent[rack, other].sum()
         heavier += theirs > own or (theirs == own and other < sender)
     return heavier

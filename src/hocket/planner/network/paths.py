@@ -1,0 +1,124 @@
+"""Which links a job's bytes take: as chosen, as seen, or as well as can be told.
+
+Jobs can only be timed on links that they are known to share. That is so when their spines are
+known, and also when they have so many flows that they load all of a rack's links about evenly,
+whatever the hash does. Then they take turns by rack.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from hocket.model.plan import Pin
+from hocket.planner.compiled import Ints
+from hocket.planner.network.fabric import CHOSEN, Fabric
+from hocket.planner.network.features import flows_in
+from hocket.planner.network.loads import Loads
+from hocket.planner.network.routes import (
+    BALANCE,
+    HASH,
+    PACK,
+    SPREAD,
+    UNSET,
+    Flows,
+    Route,
+    flows_of,
+    route,
+)
+from hocket.planner.traffic.belief import Belief
+from hocket.planner.traffic.cuts import cuts_of
+from hocket.planner.traffic.matrix import Matrix
+
+MOSTLY = 0.9  # of a job's bytes must be on known spines for its route to be exact
+MANY = 2  # flows for each spine, from which a rack's links count as evenly loaded
+MOST_PINS = 1024  # beyond which unlikely matrices get none
+
+Pins = dict[tuple[int, int], tuple[int, ...]]  # the spines, by source and destination server
+
+
+@dataclass(frozen=True, slots=True)
+class Paths:
+    servers: Ints  # by node rank
+    flows: Flows
+    route: Route
+    pins: Pins
+    exact: bool  # the route is the true one, not a stand-in for it
+    timeable: bool  # it is exact, or even
+
+    def is_like(self, other: "Paths") -> bool:
+        same_load = np.allclose(self.route.sent, other.route.sent, rtol=0.1, atol=0.02)
+        return (self.exact, self.timeable) == (other.exact, other.timeable) and same_load
+
+    def plan_pins(self) -> tuple[Pin, ...]:
+        return tuple(Pin(*pair, spines) for pair, spines in self.pins.items())
+
+
+class Router:
+    def __init__(self, fabric: Fabric, loads: Loads) -> None:
+        self._fabric, self._loads = fabric, loads
+
+    def expected(self, gbps: float, belief: Belief, servers: Ints, pins: Pins) -> Paths:
+        """If the job has its likeliest matrix."""
+        fabric, flows = self._fabric, self._pinned(belief.likeliest, servers, pins)
+        routed = fabric.width == 1 or fabric.hash_known or _mostly_set(flows)
+        even = not routed and self._is_even(belief.likeliest, servers)
+        if even:
+            flows = flows._replace(spine=np.where(flows.spine == UNSET, SPREAD, flows.spine))
+        way, exact = self._route(gbps, flows, servers), routed and belief.is_sure
+        return Paths(servers, flows, way, pins, exact, timeable=routed or even)
+
+    def measured(self, gbps: float, belief: Belief, old: Paths, seen: Flows) -> Paths:
+        """On the spines that were seen, if they were."""
+        servers, racks = old.servers, self._fabric.rack_of[old.servers]
+        crossing = racks[seen.source] != racks[seen.destination]
+        flows = Flows(*(column[crossing] for column in seen[:-1]), seen.even)  # type: ignore[call-arg,index]
+        if self._fabric.width == 1 or not _mostly_set(flows):
+            return self.expected(gbps, belief, servers, old.pins)
+        return Paths(servers, flows, self._route(gbps, flows, servers), old.pins, True, True)
+
+    def redrawn(self, gbps: float, old: Paths) -> Paths:
+        """At another rate, or on links of another size."""
+        return replace(old, route=self._route(gbps, old.flows, old.servers))
+
+    def chosen(self, gbps: float, belief: Belief, servers: Ints, rate_known: bool) -> Paths:
+        """With spines named, where the fabric allows, for every matrix that the job may well have.
+
+        Each flow goes where it loads the links least, so the result is no worse than a hash's.
+        """
+        pins: Pins = {}
+        how = PACK if rate_known and belief.is_sure else BALANCE
+        for matrix in belief.chances if self._fabric.steering == CHOSEN else ():
+            flows = self._pinned(matrix, servers, pins)
+            new = flows.spine == UNSET
+            if pins and len(pins) + new.sum() // self._fabric.flows_per_pair > MOST_PINS:
+                continue
+            spines = self._route(gbps, flows, servers, how).spines[new]
+            by_pair = map(tuple, spines.reshape(-1, self._fabric.flows_per_pair).tolist())
+            pins.update(zip(self._pairs(flows, servers, new), by_pair, strict=True))
+        return self.expected(gbps, belief, servers, pins)
+
+    def _route(self, gbps: float, flows: Flows, servers: Ints, how: int = HASH) -> Route:
+        return route(self._fabric, self._loads, gbps, flows, servers, how)
+
+    def _pinned(self, matrix: Matrix, servers: Ints, pins: Pins) -> Flows:
+        flows, each = flows_of(self._fabric, matrix, servers), self._fabric.flows_per_pair
+        if pins:
+            named = flows.spine == UNSET
+            lists = (pins.get(pair) or (UNSET,) for pair in self._pairs(flows, servers, named))
+            flows.spine[named] = [spine for spines in lists for spine in (spines * each)[:each]]
+        return flows
+
+    def _pairs(self, flows: Flows, servers: Ints, among: np.ndarray) -> list[tuple[int, int]]:
+        each = self._fabric.flows_per_pair
+        ends = (servers[end[among][::each]].tolist() for end in (flows.source, flows.destination))
+        return list(zip(*ends, strict=True))
+
+    def _is_even(self, matrix: Matrix, servers: Ints) -> bool:
+        """Judged by the rack that sends most."""
+        cuts = cuts_of(matrix, np.unique(self._fabric.rack_of[servers], return_inverse=True)[1])
+        flows, _, _ = flows_in(cuts[cuts[:, 0].argmax()], self._fabric.flows_per_pair)
+        return flows >= MANY * self._fabric.width
+
+
+def _mostly_set(flows: Flows) -> bool:
+    return bool(flows.share[flows.spine == UNSET].sum() <= (1 - MOSTLY) * flows.share.sum())

@@ -1,0 +1,133 @@
+"""What leaves a rack that holds some of a job's servers.
+
+A *cut* is the traffic between a piece of a job and the rest, as three sums over the pairs that
+cross: of their shares, squares and cubes. The first is the load. The other two say whether it
+comes as a few large flows, which a hash may put on one link, or as many small ones.
+
+A *cut curve* gives the cut for each size of piece, so that racks can be priced before ranks are
+assigned. It is the best over a few *orders* of the ranks, in which pieces are runs.
+"""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from hocket.planner.compiled import Floats, Ints, compiled
+from hocket.planner.traffic.matrix import Graph, Matrix
+
+MOST_ORDERS = 4  # that are kept
+MOST_TILINGS = 24  # that are tried
+WINDOWS = 4  # pieces of each size whose cuts are averaged
+_ON_THE_GRID = 0.97  # of the bytes, since a measured matrix has some strays
+
+
+class Orders(NamedTuple):
+    orders: Ints  # [order, position]: a node rank
+    curve: Floats  # [servers in the piece, power]
+
+
+def weight(cuts: Floats, lumpiness: float) -> Floats:
+    """The even load that would fill a rack's links as far as each cut fills the fullest."""
+    return np.asarray(cuts[..., 0] + lumpiness * np.sqrt(cuts[..., 1]))
+
+
+@lru_cache(maxsize=4096)
+def in_rank_order(matrix: Matrix, most: int) -> Orders:
+    """For pieces of up to `most` servers."""
+    order = np.arange(matrix.servers)
+    return Orders(order[None], _curve_of(matrix, order, most))
+
+
+@lru_cache(maxsize=1024)
+def best_orders(matrix: Matrix, most: int, lumpiness: float) -> Orders:
+    orders = [np.arange(matrix.servers), _grown(matrix.graph), *_tilings(matrix)]
+    curves = np.array([_curve_of(matrix, order, most) for order in orders])
+    best = np.round(weight(curves, lumpiness), 6).argmin(axis=0)
+    sizes = np.arange(len(best))
+    merit = np.bincount(best, sizes, len(orders))
+    kept = [index for index in np.argsort(-merit, kind="stable")[:MOST_ORDERS] if merit[index]]
+    return Orders(np.array([orders[index] for index in kept]), curves[best, sizes])
+
+
+def cuts_of(matrix: Matrix, piece_of: Ints) -> Floats:
+    """[piece, power], given each node rank's piece."""
+    sizes = np.bincount(piece_of)
+    cuts = _even_cuts(matrix, sizes)
+    _add_cuts(matrix.source, matrix.destination, matrix.share, piece_of, cuts)
+    return cuts
+
+
+def _even_cuts(matrix: Matrix, sizes: Ints) -> Floats:
+    each = matrix.even / max(1, matrix.servers - 1)
+    return np.outer(sizes * (matrix.servers - sizes), each ** np.arange(1.0, 4.0))
+
+
+def _curve_of(matrix: Matrix, order: Ints, most: int) -> Floats:
+    curve = _even_cuts(matrix, np.arange(min(most, matrix.servers) + 1))
+    first = np.searchsorted(matrix.source, np.arange(matrix.servers + 1))
+    _add_curve(first, matrix.destination, matrix.share, order, curve)
+    return curve
+
+
+def _tilings(matrix: Matrix) -> list[Ints]:
+    """Where the matrix is a grid, the orders that go through it in tiles and not row by row."""
+    servers, source, destination = matrix.servers, matrix.source, matrix.destination
+    divisors = np.flatnonzero(servers % np.arange(1, servers + 1) == 0) + 1
+    strides = [
+        stride
+        for stride in divisors[:-1].tolist()
+        if matrix.share
+        @ ((source // stride == destination // stride) | (source % stride == destination % stride))
+        > _ON_THE_GRID * matrix.share.sum()
+    ]
+    tiles = [
+        (height, row // width, width)
+        for height in divisors[1:].tolist()
+        for row in strides
+        for width in strides
+        if row > width and row % width == 0 and servers % (row * height) == 0
+    ]
+    ranks = np.arange(servers)
+    return [ranks.reshape(-1, *tile).transpose(0, 2, 1, 3).ravel() for tile in tiles[:MOST_TILINGS]]
+
+
+@compiled
+def _grown(graph: Graph) -> Ints:
+    """The order that always goes on to the server that talks most to those so far."""
+    servers = len(graph.first) - 1
+    pull, order = np.zeros(servers), np.zeros(servers, np.int64)
+    for position in range(servers):
+        order[position] = rank = np.argmax(pull)
+        pull[rank] = -np.inf
+        for edge in range(graph.first[rank], graph.first[rank + 1]):
+            pull[graph.peer[edge]] += graph.share[edge]
+    return order
+
+
+@compiled
+def _add_curve(first: Ints, destination: Ints, share: Floats, order: Ints, curve: Floats) -> None:
+    """Pieces begin where the job divides evenly, since that is where its groups begin."""
+    servers, position = len(order), np.empty_like(order)
+    for index in range(servers):
+        position[order[index]] = index
+    for taken in range(1, len(curve)):
+        step = taken
+        while servers % step:
+            step += 1
+        windows = min(WINDOWS, servers // step)
+        for window in range(windows):
+            begin = window * (servers // step) // windows * step
+            for rank in order[begin : begin + taken]:
+                for edge in range(first[rank], first[rank + 1]):
+                    if not 0 <= position[destination[edge]] - begin < taken:
+                        for power in range(3):
+                            curve[taken, power] += share[edge] ** (power + 1) / windows
+
+
+@compiled
+def _add_cuts(source: Ints, destination: Ints, share: Floats, piece_of: Ints, cuts: Floats) -> None:
+    for edge in range(len(share)):
+        if piece_of[source[edge]] != piece_of[destination[edge]]:
+            for power in range(3):
+                cuts[piece_of[source[edge]], power] += share[edge] ** (power + 1)
