@@ -8,7 +8,7 @@ import pytest
 
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial, at_least
-from hocket.model.flows import link_shares
+from hocket.model.flows import seen_link_shares
 from hocket.model.job import Profile
 from tests.end_to_end.terminal import Terminal
 
@@ -72,7 +72,7 @@ def test_the_schedulers_pins_steer_the_packets(tmp_path: Path) -> None:
         pinned: set[int] = set()
         for job, job_id in trial.ids.items():
             pins = client.status(job_id).plan.pins
-            hashed.update(link_shares(cluster, trial.servers(job), "ring"))
-            pinned.update(link_shares(cluster, trial.servers(job), "ring", pins=pins))
+            hashed.update(seen_link_shares(cluster, trial.servers(job), (), (), ()))
+            pinned.update(seen_link_shares(cluster, trial.servers(job), (), pins, ()))
     assert pinned != hashed
     assert {link for link, sent in enumerate(after) if sent - before[link] > 200_000} == pinned

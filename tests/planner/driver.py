@@ -1,13 +1,16 @@
 """Runs a planner by hand, and checks what every decision must satisfy."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import islice
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
+from hocket.model.flows import seen_link_shares
 from hocket.model.job import Profile, Request
-from hocket.model.plan import Placement, Plan, Turns
+from hocket.model.mesh import Mesh, mesh_of
+from hocket.model.plan import Pin, Placement, Plan, Turns
 from hocket.model.planning import (
     Fact,
     JobAdopted,
@@ -19,6 +22,8 @@ from hocket.model.planning import (
     Start,
     Stop,
 )
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.network.fabric import fabric_of
 from hocket.planner.policies import make_planner
 
 LINK_GBPS = 400.0
@@ -29,8 +34,19 @@ def one_spine(racks: int, servers_per_rack: int) -> Cluster:
     return Cluster.regular(racks, servers_per_rack, oversubscription=servers_per_rack)
 
 
+def new_estimator(cluster: Cluster) -> Estimator:
+    return Estimator(cluster, fabric_of(cluster))
+
+
 def loop(iteration_ms: float, comm_fraction: float = 0.45, jitter: float = 0.02) -> Profile:
     return Profile(iteration_ms, comm_fraction, LINK_GBPS, jitter)
+
+
+def link_shares(
+    cluster: Cluster, servers: Sequence[int], mesh: Mesh, pins: Iterable[Pin] = ()
+) -> dict[int, float]:
+    """What a job truly puts on each link, whether or not the planner knows the hash."""
+    return seen_link_shares(replace(cluster, hash_known=True), servers, mesh, pins, ())
 
 
 class Driver:
@@ -79,9 +95,10 @@ class Driver:
         profile: Profile | None,
         limit_s: float | None = None,
     ) -> None:
-        """A job that is already running free on whole servers."""
+        """A job that is already running free on whole servers, and is known to be a ring."""
         placement = Placement(tuple(servers), tuple(range(8)))
-        request = Request(name, 8 * len(placement.servers), declared=profile, time_limit_s=limit_s)
+        size = len(placement.servers)
+        request = Request(name, 8 * size, 0.0, profile, limit_s, mesh=mesh_of("ring", size))
         self.tell(JobAdopted(request, placement, self.now_s, Plan(), profile))
 
     def end(self, name: str, after_s: float = 0.0) -> list[Start | Replan]:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.job import Outflows, Pattern, Profile, Report, Request
+from hocket.model.mesh import mesh_of
 from hocket.model.planning import (
     Fact,
     FlowsMeasured,
@@ -69,7 +70,8 @@ class AnyFacts(RuleBasedStateMachine):
     ) -> None:
         name, stages = str(len(self.sizes)), 2 if pattern == "grid" and accelerators > 8 else 1
         self.sizes[name] = accelerators
-        request = Request(name, accelerators, 0.0, pattern, stages, profile, limit_s, priority)
+        mesh = mesh_of(pattern, accelerators // 8, stages) if pattern and accelerators > 8 else ()
+        request = Request(name, accelerators, 0.0, profile, limit_s, priority, mesh=mesh)
         self.tell(JobQueued(replace(request, recipe=name[-1], stoppable=name[-1] != "1")))
 
     @precondition(lambda self: self.driver.stops)

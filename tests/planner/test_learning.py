@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
-from hocket.model.flows import flows, link_shares
 from hocket.model.job import Outflows, Pattern, Report, Request
+from hocket.model.mesh import edges, mesh_of
 from hocket.model.planning import (
     FlowsMeasured,
     JobAdopted,
@@ -19,22 +19,21 @@ from hocket.model.planning import (
     Running,
 )
 from hocket.planner.estimation import recipes
-from hocket.planner.estimation.estimator import Estimator
-from tests.planner.driver import Driver, loop, one_spine
+from tests.planner.driver import Driver, link_shares, loop, new_estimator, one_spine
 
 HOUR_S = 3600.0
 REPORT = Report(100, 275.0, 5.0, 225.0, 225.0, sent_bytes=400 * 225 * 125_000)
 
 
 def unknown(name: str, servers: int, user: str = "alice", recipe: str = "model") -> Request:
-    return Request(name, 8 * servers, pattern=None, user=user, recipe=recipe)
+    return Request(name, 8 * servers, user=user, recipe=recipe)
 
 
 def seen(
     name: str, servers: Sequence[int], pattern: Pattern = "ring", stages: int = 1, spine: int = 0
 ) -> FlowsMeasured:
     sent: dict[int, list[tuple[int, float]]] = {}
-    for source, destination, share in flows(pattern, len(servers), stages):
+    for source, destination, share in edges(mesh_of(pattern, len(servers), stages)):
         sent.setdefault(servers[source], []).append((servers[destination], share))
     outflows = (
         Outflows(source, tuple(p for p, _ in to), tuple(s for _, s in to), (spine,) * len(to))
@@ -52,10 +51,10 @@ def why(driver: Driver, name: str) -> Running:
 def after_a_grid() -> Driver:
     driver = Driver(Cluster.regular(2, 8, spines=2, hash_known=False))
     driver.tell(JobQueued(unknown("first", 16)))
-    assert why(driver, "first").pattern_source == why(driver, "first").profile_source == "guess"
+    assert why(driver, "first").traffic_source == why(driver, "first").profile_source == "guess"
     driver.tell(seen("first", driver.placements["first"].servers, "grid", 2))
     driver.tell(JobMeasured("first", REPORT))
-    assert why(driver, "first").pattern_source == why(driver, "first").profile_source == "measured"
+    assert why(driver, "first").traffic_source == why(driver, "first").profile_source == "measured"
     driver.end("first", after_s=100)
     return driver
 
@@ -63,9 +62,9 @@ def after_a_grid() -> Driver:
 def assert_is_laid_as_a_grid(driver: Driver) -> None:
     driver.tell(JobQueued(unknown("second", 16)))
     sprayed = replace(driver.cluster, routing="sprayed")
-    shares = link_shares(sprayed, driver.placements["second"].servers, "grid", 2)
+    shares = link_shares(sprayed, driver.placements["second"].servers, mesh_of("grid", 16, 2))
     assert max(shares.values()) == 0.5  # in rank order it would be over 2
-    assert why(driver, "second").pattern_source == "remembered"
+    assert why(driver, "second").traffic_source == "remembered"
     assert why(driver, "second").profile_source == "remembered"
 
 
@@ -143,7 +142,7 @@ def test_probed_spines_suit_a_new_job_whichever_pattern_it_has(
     driver = Driver(replace(cluster, hash_known=False))
     driver.tell(JobQueued(unknown("new", 32)))
     servers, pins = driver.placements["new"].servers, driver.plans["new"].pins
-    assert max(link_shares(cluster, servers, pattern, stages, pins).values()) <= 1
+    assert max(link_shares(cluster, servers, mesh_of(pattern, 32, stages), pins).values()) <= 1
 
 
 def test_a_job_that_reached_its_limit_teaches_a_run_time_and_no_save_time() -> None:
@@ -165,7 +164,7 @@ def test_a_start_that_was_handed_back_teaches_nothing() -> None:
 
 
 def run_once(driver: Driver, name: str, user: str, recipe: str, pattern: Pattern) -> None:
-    driver.tell(JobQueued(Request(name, 48, pattern=None, user=user, recipe=recipe)))
+    driver.tell(JobQueued(Request(name, 48, user=user, recipe=recipe)))
     driver.tell(seen(name, driver.placements[name].servers, pattern))
     driver.end(name, after_s=5)
 
@@ -180,12 +179,12 @@ def test_what_is_remembered_of_a_recipe_does_not_depend_on_other_users() -> None
     for n in range(100):
         run_once(driver, f"o{n}", "mallory", f"s{n}", "all_to_all")
         run_once(driver, f"p{n}", "mallory", f"s{n}", "ring")
-    driver.tell(JobQueued(Request("next", 48, pattern=None, user="ann", recipe="train")))
-    assert why(driver, "next").pattern == "ring"
+    driver.tell(JobQueued(Request("next", 48, user="ann", recipe="train")))
+    assert why(driver, "next").traffic.startswith("one ring")
 
 
 def test_one_user_cannot_set_the_run_time_of_a_newcomer() -> None:
-    estimator = Estimator(one_spine(1, 1))
+    estimator = new_estimator(one_spine(1, 1))
     for n in range(510):
         estimator.learn_run(
             Request("", 8, user="mallory" if n >= 10 else str(n)), 1 + HOUR_S * (n < 10)

@@ -5,35 +5,41 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster, Routing
-from hocket.model.flows import link_shares
 from hocket.model.job import Pattern, Profile, Request
+from hocket.model.mesh import mesh_of
 from hocket.model.planning import JobAdopted, JobQueued, LinkChanged, Policy, Running, ServerChanged
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.network.collisions import cost_of, meet_in_rack
 from hocket.planner.network.fabric import fabric_of, hashed_spine
-from hocket.planner.network.features import RING
 from hocket.planner.network.senders import Network
-from tests.planner.driver import Driver, loop, one_spine
+from tests.planner.driver import Driver, link_shares, loop, one_spine
 
 
 def test_the_compiled_hash_is_the_fabrics() -> None:
     cluster = Cluster.regular(480, 25, spines=8)
-    fabric = fabric_of(cluster, seed=0)
+    fabric = fabric_of(cluster)
     random = np.random.default_rng(0)
     for source, destination in (12_000 ** random.random((500, 2))).astype(int).tolist():
-        assert hashed_spine(fabric, source, destination) == cluster.hashed_spine(
-            source, destination
-        )
+        for flow in range(4):
+            ends = source, destination, flow
+            assert hashed_spine(fabric, *ends) == cluster.hashed_spine(*ends)
 
 
 def loads(driver: Driver, pattern: Pattern, stages: int = 1) -> dict[int, float]:
     total: dict[int, float] = {}
     for name, placement in driver.placements.items():
         pins = driver.plans[name].pins
-        shares = link_shares(driver.cluster, placement.servers, pattern, stages, pins)
+        mesh = mesh_of(pattern, len(placement.servers), stages)
+        shares = link_shares(driver.cluster, placement.servers, mesh, pins)
         for link, share in shares.items():
             total[link] = total.get(link, 0.0) + share
     return total
+
+
+def sending(
+    name: str, servers: int, pattern: Pattern, profile: Profile, stages: int = 1
+) -> Request:
+    return Request(name, 8 * servers, declared=profile, mesh=mesh_of(pattern, servers, stages))
 
 
 def open_servers(driver: Driver, usable: set[int]) -> None:
@@ -45,28 +51,28 @@ def test_rings_through_the_same_racks_find_spines_of_their_own(routing: Routing)
     driver = Driver(Cluster.regular(2, 24, spines=6, oversubscription=4, routing=routing))
     for job in range(4):
         open_servers(driver, {rack * 24 + job * 6 + n for rack in range(2) for n in range(6)})
-        driver.tell(JobQueued(Request(f"ring{job}", 96, declared=loop(300 * 1.4**job))))
+        driver.tell(JobQueued(sending(f"ring{job}", 12, "ring", loop(300 * 1.4**job))))
     assert len(driver.placements) == 4
     assert max(loads(driver, "ring").values()) == 1
 
 
 def test_a_grid_is_cut_between_its_columns() -> None:
     driver = Driver(Cluster.regular(2, 8))
-    driver.tell(JobQueued(Request("grid", 128, pattern="grid", stages=2, declared=loop(500))))
+    driver.tell(JobQueued(sending("grid", 16, "grid", loop(500), stages=2)))
     assert max(loads(driver, "grid", stages=2).values()) == 1  # between its rows it would be 4
 
 
 def test_an_all_to_all_job_is_spread_where_packing_would_overload_its_links() -> None:
     driver = Driver(Cluster.regular(12, 16, spines=4, routing="sprayed"))
     profile = Profile(500, 0.6, 300)
-    driver.tell(JobQueued(Request("experts", 256, pattern="all_to_all", declared=profile)))
-    packed = link_shares(driver.cluster, range(32), "all_to_all")
+    driver.tell(JobQueued(sending("experts", 32, "all_to_all", profile)))
+    packed = link_shares(driver.cluster, range(32), mesh_of("all_to_all", 32))
     assert max(loads(driver, "all_to_all").values()) < 0.7 * max(packed.values())
 
 
 def test_pinned_flows_leave_a_link_that_goes_down() -> None:
     driver = Driver(Cluster.regular(2, 4, spines=2, oversubscription=2, routing="pinned"))
-    driver.tell(JobQueued(Request("ring", 64, declared=loop(500))))
+    driver.tell(JobQueued(sending("ring", 8, "ring", loop(500))))
     link = min(loads(driver, "ring"))
     driver.tell(LinkChanged(link, 0.0))
     assert link not in loads(driver, "ring")
@@ -74,7 +80,7 @@ def test_pinned_flows_leave_a_link_that_goes_down() -> None:
 
 def test_a_new_planner_moves_the_flows_that_the_last_left_on_a_dead_link() -> None:
     old = Driver(Cluster.regular(2, 4, spines=2, oversubscription=2, routing="pinned"))
-    old.tell(JobQueued(request := Request("ring", 64, declared=loop(500))))
+    old.tell(JobQueued(request := sending("ring", 8, "ring", loop(500))))
     link, new = min(loads(old, "ring")), Driver(old.cluster)
     adopted = JobAdopted(request, old.placements["ring"], 0, old.plans["ring"], request.declared)
     new.tell(LinkChanged(link, 0.0), adopted)
@@ -112,7 +118,7 @@ def test_two_free_jobs_are_expected_to_lose_f_squared() -> None:
 
 def test_where_the_hash_is_unknown_every_flow_between_racks_is_pinned() -> None:
     driver = Driver(Cluster.regular(2, 4, spines=2, routing="pinned", hash_known=False))
-    driver.tell(JobQueued(Request("all", 64, pattern="all_to_all", declared=loop(500))))
+    driver.tell(JobQueued(sending("all", 8, "all_to_all", loop(500))))
     assert len(driver.plans["all"].pins) == 2 * 4 * 4
 
 
@@ -121,21 +127,27 @@ def test_a_job_too_large_to_pin_is_laid_by_the_hash_only_where_that_is_known(
     hash_known: bool,
 ) -> None:
     cluster = Cluster.regular(13, 5, spines=4, routing="pinned", hash_known=hash_known)
-    network, servers = Network(cluster, seed=0), np.arange(65)
-    job = Estimator(cluster).features(Request("all", 520, pattern="all_to_all", declared=loop(500)))
-    paths = network.expected_paths(job, servers, network.choose_pins(job, servers))
-    shares = link_shares(replace(cluster, routing="hashed"), range(65), "all_to_all")
+    network, servers = Network(cluster), np.arange(65)
+    estimator, request = (
+        Estimator(cluster, network.fabric),
+        sending("all", 65, "all_to_all", loop(500)),
+    )
+    job = estimator.features(request)
+    paths = network.router.chosen(job.gbps, estimator.belief(request), servers, rate_known=True)
+    shares = link_shares(replace(cluster, routing="hashed"), range(65), request.mesh)
     sent = dict(enumerate(paths.route.sent.ravel() * cluster.link_gbps[0] / job.gbps))
-    assert paths.known == hash_known == (sent == pytest.approx(shares))
+    assert paths.exact == hash_known == (sent == pytest.approx(shares))
 
 
 def test_under_an_unknown_hash_a_meeting_costs_its_chance() -> None:
     """Two rings meet if they draw one spine of four on the way up, or one on the way down."""
     cluster = Cluster.regular(2, 4, spines=4, oversubscription=1, hash_known=False)
-    network = Network(cluster, seed=0)
-    job = Estimator(cluster).features(Request("ring", 16, declared=loop(500)))
-    network.add("first", job, network.expected_paths(job, np.array([0, 4]), {}), None)
+    network, request = Network(cluster), sending("ring", 2, "ring", loop(500))
+    estimator = Estimator(cluster, network.fabric)
+    job, belief = estimator.features(request), estimator.belief(request)
+    paths = network.router.expected(job.gbps, belief, np.array([0, 4]), {})
+    network.add("first", job, belief, paths, None)
     job = job._replace(run_s=0.0)
-    cost = cost_of(job, meet_in_rack(network.fabric, network.traffic, job, RING, 0, 1))
+    cost = cost_of(job, meet_in_rack(network.fabric, network.loads, job, belief.curves[0, 1], 0, 1))
     slower = (1 - 0.75**2) * 0.45**2
     assert cost.suffered == pytest.approx(2 * slower / (1 + slower))

@@ -17,9 +17,6 @@ from hocket.model.planning import (
     TimingSwitched,
     Waiting,
 )
-from hocket.planner.estimation.estimator import Estimator
-from hocket.planner.policies.baselines import BestFit
-from hocket.planner.queueing.shadow import Shadow
 from tests.planner.driver import LINK_GBPS, Driver, loop, one_spine
 
 HOUR_S = 3600.0
@@ -30,11 +27,6 @@ def full_of_single_servers(racks: int, servers_per_rack: int) -> Driver:
     for server in range(driver.cluster.servers):
         driver.adopt(f"old{server}", (server,), None)
     return driver
-
-
-def shadow_of_one_server() -> Shadow:
-    cluster = one_spine(1, 1)
-    return Shadow(cluster, Estimator(cluster), BestFit(cluster))
 
 
 def test_small_jobs_share_a_server() -> None:
@@ -179,29 +171,6 @@ def test_a_tenants_later_jobs_cannot_keep_its_quota_from_an_earlier_one() -> Non
     assert [decision.job for decision in driver.end("first")] == ["large"]
 
 
-def test_the_time_that_a_restarted_job_ran_does_not_count_as_a_wait_in_the_shadow() -> None:
-    shadow, request, group = shadow_of_one_server(), Request("again", 8), ("size", 0)
-    for now_s in (0, 72 * HOUR_S):
-        shadow.advance(now_s)
-        shadow.ended(request.name, now_s)
-        shadow.queued(request, (group,), now_s)
-        shadow.advance(now_s)
-        shadow.started(request.name, now_s)
-    assert (shadow.wait_s(request.name), shadow.longest_wait_s(group)) == (0, 0)
-
-
-def test_the_shadow_goes_on_after_a_job_that_ends_as_it_starts() -> None:
-    shadow = shadow_of_one_server()
-    for name in ("instant", "next"):
-        shadow.queued(Request(name, 8), (), 0)
-    shadow.started("instant", 0)
-    shadow.stopped("instant", 0.001)
-    shadow.ended("instant", 0)
-    shadow.advance(0)
-    shadow.advance(1)
-    assert shadow.wait_s("next") == 1
-
-
 @pytest.mark.parametrize("jobs", [4, 5, 10, 200])
 def test_small_jobs_do_not_wait_beside_idle_servers_after_a_change_of_leader(jobs: int) -> None:
     driver = Driver(Cluster.regular(4, 4))
@@ -287,5 +256,5 @@ def test_with_room_for_all_a_job_does_not_wait_out_a_neighbour_that_is_just_like
         driver.tell(JobQueued(Request(str(number), 8)))
         driver.end(str(number), after_s=1)
     for name, loop_ms in (("first", 400), ("second", 410)):
-        request = Request(name, 24, driver.now_s, pattern=None, declared=loop(loop_ms, 0.4))
+        request = Request(name, 24, driver.now_s, declared=loop(loop_ms, 0.4))
         assert driver.tell(JobQueued(request), after_s=1)

@@ -11,7 +11,7 @@ from hocket.model.plan import Placement
 from hocket.model.planning import JobQueued
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import SAMPLES, Departures
-from tests.planner.driver import Driver, loop, one_spine
+from tests.planner.driver import Driver, loop, new_estimator, one_spine
 
 HOUR_S = 3600.0
 
@@ -21,7 +21,7 @@ def job(limit_s: float | None = None, user: str = "alice", recipe: str | None = 
 
 
 def after(runs: Iterable[tuple[Request, float]], running_s: Iterable[float] = ()) -> Estimator:
-    estimator = Estimator(one_spine(1, 1))
+    estimator = new_estimator(one_spine(1, 1))
     for request, ran_s in runs:
         estimator.learn_run(request, ran_s)
     estimator.review(np.array(list(running_s)))

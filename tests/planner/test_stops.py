@@ -120,7 +120,7 @@ def test_a_room_that_cannot_serve_is_given_up(spoiler: JobGone | ServerChanged) 
 
 def test_a_job_that_turned_out_to_be_a_grid_is_moved_into_columns() -> None:
     driver = Driver(Cluster.regular(2, 8, routing="sprayed"))
-    run(driver, Request("grid", 128, pattern=None, declared=loop(500), stoppable=True), range(16))
+    run(driver, Request("grid", 128, declared=loop(500), stoppable=True), range(16))
     driver.tell(seen("grid", range(16), "grid", 2), after_s=HOUR_S)
     assert driver.stops == [Stop("grid", "placement")]
     assert save(driver, "grid") == ["grid"]
@@ -136,7 +136,7 @@ def test_a_job_whose_stop_was_refused_can_end() -> None:
     job = driver.planner.running["pair"]
     again = JobAdopted(job.request, job.placement, job.started_s, Plan(), None)
     driver.tell(JobGone("pair", driver.now_s, finished=False), again)
-    driver.end("pair", after_s=60)  # KeyError in Shadow.stopped
+    driver.end("pair", after_s=60)
 
 
 def test_a_room_whose_stop_was_refused_is_given_up() -> None:
@@ -231,7 +231,7 @@ def test_a_stopped_job_goes_before_all_that_came_after_it() -> None:
 
 def test_the_room_of_a_job_that_is_being_moved_is_in_the_log_while_it_saves() -> None:
     driver = Driver(Cluster.regular(2, 8, routing="sprayed"))
-    run(driver, Request("grid", 128, pattern=None, declared=loop(500), stoppable=True), range(16))
+    run(driver, Request("grid", 128, declared=loop(500), stoppable=True), range(16))
     driver.tell(seen("grid", range(16), "grid", 2), after_s=HOUR_S)
     assert driver.stops == [Stop("grid", "placement")]
     driver.tell(JobStopping("grid", HOUR_S), after_s=1)

@@ -125,7 +125,7 @@ def test_the_usual_preset_declares_nothing_and_its_recipes_mostly_tell_the_truth
     workload = generate(PRESETS["tallow-blind"])
     requests = [job.request(workload.cluster) for job in workload.jobs]
     assert not workload.cluster.hash_known
-    assert {(each.pattern, each.stages, each.declared) for each in requests} == {(None, 1, None)}
+    assert {(each.mesh, each.declared) for each in requests} == {((), None)}
     assert sum(each.stoppable for each in requests) / len(requests) == pytest.approx(0.7, abs=0.03)
     [(commonest, _)] = Counter(job.recipe for job in workload.jobs).most_common(1)
     traffic = Counter((j.comm_fraction, j.gbps) for j in workload.jobs if j.recipe == commonest)

@@ -142,6 +142,7 @@ def _summary(view: ClusterView) -> dict[str, object]:
         f"{view.routing} routing",
         "Policy": f"{view.policy}, with timing {'on' if view.timing else 'off'}",
         "Stops": f"allowed after {words.duration(view.min_run_s)}" if view.stops else "off",
+        "Max delay": f"{words.duration(view.max_delay_s)}, for the first job in the queue",
         "Epoch": str(view.epoch),
     }
 

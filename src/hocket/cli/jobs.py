@@ -17,6 +17,7 @@ from hocket.client import Client
 from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, JobQuery, JobState, JobSummary
 from hocket.model.errors import HocketError
+from hocket.model.planning import Explanation, Waiting
 
 JOBS_A_PAGE = 1000
 
@@ -65,14 +66,16 @@ def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None
     """Show a job: its state, its servers, its plan and its history."""
     with Client.for_site(site) as client:
         detail = client.status(job)
-    if as_json:
-        print_json(detail)
-        return
-    print_fields(_job_fields(detail) | _loop_fields(detail) | _stop_fields(detail))
+        if as_json:
+            print_json(detail)
+            return
+        waiting = None if detail.first_s is None else client.why(job).explanation
+    print_fields(
+        _job_fields(detail) | _queue_fields(waiting) | _loop_fields(detail) | _stop_fields(detail)
+    )
     typer.secho("\nHistory", bold=True)
     for event in detail.history:
-        moment = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(event.at_s))
-        typer.echo(f"{moment}  {_printable(event.what)}")
+        typer.echo(f"{_moment(event.at_s)}  {_printable(event.what)}")
 
 
 def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -209,6 +212,20 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),
         "Silent": words.listing(silent),
     }
+
+
+def _queue_fields(waiting: Explanation | None) -> dict[str, object]:
+    if not (isinstance(waiting, Waiting) and waiting.first):
+        return {}
+    if (latest_s := waiting.latest_start_s) is None:
+        latest = "none, because it needs servers whose jobs have no time limit"
+    else:
+        latest = f"{_moment(latest_s)}, in {words.duration(latest_s - time.time())}"
+    return {"Queue": "first", "Latest start": latest}
+
+
+def _moment(at_s: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(at_s))
 
 
 def _stop_fields(job: JobDetail) -> dict[str, object]:

@@ -31,6 +31,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "link",
             "timing",
             "stops",
+            "max-delay",
             "quota",
             "priority-limit",
             "members",

@@ -141,6 +141,16 @@ def stops(
         _report(client.call(routes.STOPS, settings), as_json)
 
 
+def max_delay(
+    delay: Annotated[float, Argument(parser=duration_s, metavar="DURATION", help="At first 12h.")],
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Bound how long packing may delay the first job in the queue. 0s is plain backfill."""
+    with Client.for_site(site) as client:
+        _report(client.call(routes.MAX_DELAY, api.MaxDelay(delay)), as_json)
+
+
 def quota(
     tenant: str,
     accelerators: Annotated[str, Argument(help="The most that it may hold at once, or none.")],

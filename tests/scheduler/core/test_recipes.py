@@ -53,7 +53,7 @@ def test_the_planner_hears_of_user_and_recipe_and_whether_a_job_ran_to_its_end(
         (queued,) = site.state.changes.facts
         assert isinstance(queued, JobQueued)
         request = queued.request
-        assert (request.user, request.recipe, request.pattern) == ("alice", "llama", None)
+        assert (request.user, request.recipe, request.mesh) == ("alice", "llama", ())
         site.place(job, 0)
         site.report(0, job, end)
         assert JobGone(job, site.now_s, finished=end == OK) in site.state.changes.facts

@@ -68,6 +68,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         hung_jobs=len(state.hung),
         stops=ledger.stops,
         min_run_s=ledger.cluster.min_run_s,
+        max_delay_s=ledger.cluster.max_delay_s,
     )
 
 

@@ -110,10 +110,12 @@ async def status(call: Call[api.Input]) -> api.JobDetail:
 async def why(call: Call[api.Input]) -> api.Why:
     replica, job = call.replica, await call.job()
     explanation = None if job.is_finished else await replica.explain(job.id)
+    seems_alone = isinstance(explanation, Running) and not explanation.neighbours
+    overloaded = await _overloaded(call, job) if seems_alone else {}
     job, cluster = replica.state.job(job.id), replica.state.ledger.cluster
     if isinstance(explanation, Running) != job.is_placed or job.is_finished:
-        explanation = None
-    neighbours = explanation.neighbours if isinstance(explanation, Running) else {}
+        explanation, overloaded = None, {}
+    neighbours = overloaded | (explanation.neighbours if isinstance(explanation, Running) else {})
     servers = job.placement.servers if job.is_placed else ()
     answer = api.Why(
         job=detail(replica, job),
@@ -122,14 +124,31 @@ async def why(call: Call[api.Input]) -> api.Why:
         shared_links=[
             api.SharedLink(link, cluster.link_name(link), jobs)
             for link, jobs in sorted(neighbours.items())
+            if jobs
         ],
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
+        overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
     )
     census, ledger, policy = replica.state.census, replica.state.ledger, call.services.policy
     now = Circumstances(
         replica.clock(), census.free_slots, policy, ledger.timing, ledger.quotas, census.by_state
     )
     return replace(answer, words=tuple(explain(answer, now)))
+
+
+async def _overloaded(call: Call[api.Input], job: Job) -> dict[int, tuple[str, ...]]:
+    """The job's links that `hocket links` shows as overloaded, with the other jobs on each.
+
+    Until a job's spines are seen, the planner's idea of its links is a guess that may miss these.
+    """
+    if len({peer.rack for peer in job.peers}) < 2:
+        return {}
+    survey = await call.services.link_loads.survey(call.replica.state)
+    return {
+        link.link: tuple(other for other in link.jobs if other != job.id)
+        for link in survey.links
+        if link.peak_gbps > link.gbps and job.id in link.jobs
+    }
 
 
 @handlers.of(routes.LOOPS)
@@ -219,6 +238,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         backoff_s=max(0.0, job.backoff_until_s - replica.state.ledger.uptime_s),
         avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
         room=tuple(map(replica.state.server_name, job.room)),
+        first_s=job.standing.first_s if job.standing and job.state == "queued" else None,
     )
 
 

@@ -33,6 +33,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.state == "queued":
         yield _backoff(job) if job.backoff_s else _waiting(job, why.explanation, cluster)
+        yield from _promise(why.explanation, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
         yield from _servers_in_view(job)
     elif job.state == "held" and job.cancelled:
@@ -67,6 +68,22 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
 def _backoff(job: JobDetail) -> str:
     left = words.duration(math.ceil(job.backoff_s))
     return f"Job {job.job} failed, and waits {left} more before restart {job.restarts_used}."
+
+
+def _promise(explanation: Waiting | Running | None, now_s: float) -> Iterator[str]:
+    if not (isinstance(explanation, Waiting) and explanation.first):
+        return
+    if explanation.latest_start_s is None:
+        yield (
+            "It is first in the queue, but it has no latest start, because it needs servers "
+            "whose jobs have no time limit."
+        )
+    else:
+        left = words.duration(explanation.latest_start_s - now_s)
+        yield (
+            f"It is first in the queue, and will start within {left} at the latest, unless "
+            "servers fail or a job with a higher priority comes."
+        )
 
 
 def _out_of_service(
@@ -199,6 +216,8 @@ def _knowledge(job: JobDetail, expected: Running) -> str:
 
 def _company(why: Why) -> str:
     if not why.shared_links:
+        if why.overloaded_alone:
+            return f"It overloads {words.listing(why.overloaded_alone, LINKS_NAMED)} by itself."
         return "It competes with no other job for a link."
     links = [link.name for link in why.shared_links]
     jobs = sorted({job for link in why.shared_links for job in link.jobs}, key=int)
@@ -256,6 +275,8 @@ def _running_free(why: Why, cluster: Circumstances) -> str:
         cause = f"the scheduler's policy, {cluster.policy}, times nobody"
     elif not why.job.profile:
         cause = "its loop is not known yet, from its gate or from its traffic"
+    elif isinstance(why.explanation, Running) and not why.explanation.neighbours:
+        cause = "the planner has not seen it meet them on a link"
     else:
         cause = "taking turns with these neighbours would not pay"
     return f"It runs free, because {cause}."

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
-from hocket.model.planning import RecipeLearned, Replan, RoomKept, Start, Stop, StopReason
+from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start, Stop, StopReason
 from hocket.scheduler.core import backoff, checkpoints, lifecycle, recipes
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
@@ -41,6 +41,8 @@ def carry_out(state: State, command: Decided) -> None:
             _stop(state, job, stop)
         case RoomKept(_, servers), Job(state="queued") | Job(state="stopping") as job:
             state.put_job(replace(job, room=servers))
+        case Standing() as standing, Job(state="queued") as job:
+            state.put_job(replace(job, standing=standing))
 
 
 def objection(state: State, accelerators: int, placement: Placement) -> str | None:

@@ -62,6 +62,10 @@ class SetStops(_Command, frozen=True):
     settings: StopSettings
 
 
+class SetMaxDelay(_Command, frozen=True):
+    max_delay_s: float
+
+
 class Decided(_Command, frozen=True):
     generation: int  # of the planner that decided
     decision: Decision
@@ -191,6 +195,7 @@ Command = (
     | Requeue
     | SwitchTiming
     | SetStops
+    | SetMaxDelay
     | Decided
     | AbortGang
     | RestartHung

@@ -12,6 +12,8 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
     facts: list[Fact] = []
     if job.state == "queued" and not job.backoff_until_s:
         facts.append(JobQueued(_request(job, ledger)))
+        if job.standing:
+            facts.append(job.standing)
     elif job.is_placed and not job.disbanded:
         request = _request(job, ledger)
         facts.append(JobAdopted(request, job.placement, job.placed_s, job.plan, job.profile))

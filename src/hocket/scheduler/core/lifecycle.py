@@ -95,7 +95,7 @@ def _doubt(state: State, job: Job) -> str | None:
 def rank_started(state: State, number: int, rank: Rank) -> None:
     put_rank(state, number, rank, replace(rank, started=True))
     job = state.jobs[rank.job]
-    job = replace(job, started_ranks=job.started_ranks + 1)
+    job = replace(job, started_ranks=job.started_ranks + 1, standing=None)
     if job.state == "starting" and job.started_ranks == len(job.placement.servers):
         move(state, job, "run", "is running")
     else:
@@ -270,7 +270,7 @@ def requeue(state: State, command: Requeue) -> Done:
 
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
-    job = replace(job, peers=())
+    job = replace(job, peers=(), standing=job.standing if job.stop_cause == "withdrawal" else None)
     if checkpoints.is_under_way(job):
         job = checkpoints.conclude(state, job)
     if job.stop_cause == "checkpoint" and job.stops[-1].outcome == "finished":
@@ -327,7 +327,7 @@ def _queue(state: State, job: Job, event: Event, sentence: str) -> None:
 
 
 def _finish(state: State, job: Job, event: Event) -> None:
-    job = replace(job, plan=Plan(job.plan.turns), room=(), backoff_until_s=0.0)
+    job = replace(job, plan=Plan(job.plan.turns), room=(), standing=None, backoff_until_s=0.0)
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
     move(state, job, event, _OUTCOMES[event])
 

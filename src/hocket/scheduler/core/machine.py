@@ -64,6 +64,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetMembers: operations.set_members,
     commands.SwitchTiming: operations.switch_timing,
     commands.SetStops: operations.set_stops,
+    commands.SetMaxDelay: operations.set_max_delay,
     commands.HandOver: operations.hand_over,
     commands.Once: _once,
 }

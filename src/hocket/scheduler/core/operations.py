@@ -162,6 +162,16 @@ def set_stops(state: State, command: commands.SetStops) -> Done:
     )
 
 
+def set_max_delay(state: State, command: commands.SetMaxDelay) -> Done:
+    ledger = state.ledger
+    if command.max_delay_s != ledger.cluster.max_delay_s:
+        ledger.cluster = replace(ledger.cluster, max_delay_s=command.max_delay_s)
+        ledger.generation += 1
+    return Done(
+        f"Packing may delay the first job in the queue by {words.duration(command.max_delay_s)}."
+    )
+
+
 def hand_over(state: State, command: commands.HandOver) -> Done:
     if command.to != state.ledger.leader:
         state.ledger.successor = command.to

@@ -15,6 +15,7 @@ from hocket.model.job import Profile, RecipeStats, Request
 from hocket.model.mesh import Mesh
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Standing
 from hocket.model.spec import JobSpec
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
@@ -66,6 +67,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
+    standing: Standing | None = None  # what it has earned by waiting, until a rank of it has run
 
     backoff_s: float = 0.0  # the wait before its latest restart
     backoff_until_s: float = 0.0  # the uptime when that ends; 0 once it has
@@ -154,6 +156,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             avoid=self.avoid,
             grace_s=self.spec.grace_s,
             save_limit_s=self.spec.save_limit_s if self.spec.stoppable else 0.0,
+            number=int(self.id),
         )
 
 

@@ -37,6 +37,10 @@ function jobFacts(job, explanation) {
     Mesh: spec.mesh && h("code", spec.mesh),
     Traffic: explanation?.traffic && `${explanation.traffic} (${explanation.traffic_source})`,
     Time: jobTime(job),
+    Queue: explanation?.first && "first",
+    "Latest start": explanation?.first && (explanation.latest_start_s === null
+      ? "none, because it needs servers whose jobs have no time limit"
+      : format.date(explanation.latest_start_s)),
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s),
     Attempt: job.attempt > 1 && `${job.attempt}`,
     Restarts: spec.restarts && `${job.restarts_used} of ${spec.restarts} used`,
