@@ -29,7 +29,9 @@ def warm_up() -> None:
     planner.tell(TimingSwitched("first", on=False))
     planner.decide(2e5)
     planner.tell(TimingSwitched("first", on=True))
-    planner.tell(FlowsMeasured("first", (Outflows(0, (2,), (1.0,), (0,)), Outflows(2, (0,), (1.0,), (0,)))))
+    planner.tell(
+        FlowsMeasured("first", (Outflows(0, (2,), (1.0,), (0,)), Outflows(2, (0,), (1.0,), (0,))))
+    )
     planner.decide(2e5)
     planner.explain("first")
     planner.tell(JobGone("first", 2e5))

@@ -27,7 +27,7 @@ FASTER = np.linspace(0, 2.4, 81)  # the rates that are considered, above the fas
 def infer(
     belief: Belief, speeds: tuple[SeenSpeed, ...], rack_gbps: float, server_gbps: float
 ) -> tuple[Chances, float]:
-    """The chances and the expected rate. Beforehand, any rate that a server can send is as likely."""
+    """The chances and the expected rate. Beforehand, every possible rate is as likely."""
     fastest = max(speed.gbps for speed in speeds)
     rates = math.log(fastest) + FASTER
     possible = np.exp(rates) <= max(fastest * 1.001, server_gbps)

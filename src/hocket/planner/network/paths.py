@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from hocket.model.plan import Pin
-from hocket.planner.compiled import Ints
+from hocket.planner.compiled import Flags, Ints
 from hocket.planner.network.fabric import CHOSEN, Fabric
 from hocket.planner.network.features import flows_in
 from hocket.planner.network.loads import Loads
@@ -70,8 +70,7 @@ class Router:
     def measured(self, gbps: float, belief: Belief, old: Paths, seen: Flows) -> Paths:
         """On the spines that were seen, if they were."""
         servers, racks = old.servers, self._fabric.rack_of[old.servers]
-        crossing = racks[seen.source] != racks[seen.destination]
-        flows = Flows(*(column[crossing] for column in seen[:-1]), seen.even)  # type: ignore[call-arg,index]
+        flows = seen.at(racks[seen.source] != racks[seen.destination])
         if self._fabric.width == 1 or not _mostly_set(flows):
             return self.expected(gbps, belief, servers, old.pins)
         return Paths(servers, flows, self._route(gbps, flows, servers), old.pins, True, True)
@@ -108,7 +107,7 @@ class Router:
             flows.spine[named] = [spine for spines in lists for spine in (spines * each)[:each]]
         return flows
 
-    def _pairs(self, flows: Flows, servers: Ints, among: np.ndarray) -> list[tuple[int, int]]:
+    def _pairs(self, flows: Flows, servers: Ints, among: Flags) -> list[tuple[int, int]]:
         each = self._fabric.flows_per_pair
         ends = (servers[end[among][::each]].tolist() for end in (flows.source, flows.destination))
         return list(zip(*ends, strict=True))

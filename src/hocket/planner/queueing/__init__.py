@@ -1,1 +1,1 @@
-"""Which job goes next, and how long the others may be kept waiting."""
+"""Who is first among the waiting jobs, and what that job is promised."""

@@ -40,6 +40,9 @@ class Rooms:
     def __contains__(self, name: object) -> bool:
         return name in self._rooms
 
+    def __len__(self) -> int:
+        return len(self._rooms)
+
     def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 

@@ -65,7 +65,9 @@ class Belief:
         order = weight(cuts, self.lumpiness).argsort(axis=0)
         chances = np.array([*self.chances.values()])[order]
         below, edges = chances.cumsum(axis=0), BANDS.cumsum()[:, None, None]
-        inside = np.minimum(below, edges) - np.maximum(below - chances, edges - BANDS[:, None, None])
+        inside = np.minimum(below, edges) - np.maximum(
+            below - chances, edges - BANDS[:, None, None]
+        )
         ordered = np.take_along_axis(cuts, order[..., None], axis=0)
         banded = np.einsum("bmp,mpk->bpk", inside.clip(0) / BANDS[:, None, None], ordered)
         return np.ascontiguousarray(banded)
