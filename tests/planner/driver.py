@@ -19,6 +19,7 @@ from hocket.model.planning import (
     RecipeLearned,
     Replan,
     RoomKept,
+    Standing,
     Start,
     Stop,
 )
@@ -58,6 +59,7 @@ class Driver:
         self.plans: dict[str, Plan] = {}
         self.stops: list[Stop] = []
         self.rooms: list[RoomKept] = []
+        self.standings: list[Standing] = []
         self.learned: list[RecipeLearned] = []
 
     def tell(self, *facts: Fact, after_s: float = 0.0) -> list[Start | Replan]:
@@ -79,6 +81,7 @@ class Driver:
         msgpack.encode([decisions, *(self.planner.explain(request.name) for request in waiting)])
         self.stops += (each for each in decisions if isinstance(each, Stop))
         self.rooms += (each for each in decisions if isinstance(each, RoomKept))
+        self.standings += (each for each in decisions if isinstance(each, Standing))
         self.learned += (each for each in decisions if isinstance(each, RecipeLearned))
         plans = [decision for decision in decisions if isinstance(decision, Start | Replan)]
         for decision in plans:

@@ -180,7 +180,7 @@ def test_what_is_remembered_of_a_recipe_does_not_depend_on_other_users() -> None
         run_once(driver, f"o{n}", "mallory", f"s{n}", "all_to_all")
         run_once(driver, f"p{n}", "mallory", f"s{n}", "ring")
     driver.tell(JobQueued(Request("next", 48, user="ann", recipe="train")))
-    assert why(driver, "next").traffic.startswith("one ring")
+    assert why(driver, "next").traffic.startswith("1 group of 6, in a ring")
 
 
 def test_one_user_cannot_set_the_run_time_of_a_newcomer() -> None:

@@ -8,11 +8,10 @@ from hocket.model.cluster import Cluster, Routing
 from hocket.model.job import Pattern, Profile, Request
 from hocket.model.mesh import mesh_of
 from hocket.model.planning import JobAdopted, JobQueued, LinkChanged, Policy, Running, ServerChanged
-from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.network.collisions import cost_of, meet_in_rack
 from hocket.planner.network.fabric import fabric_of, hashed_spine
 from hocket.planner.network.senders import Network
-from tests.planner.driver import Driver, link_shares, loop, one_spine
+from tests.planner.driver import LINK_GBPS, Driver, link_shares, loop, new_estimator, one_spine
 
 
 def test_the_compiled_hash_is_the_fabrics() -> None:
@@ -123,27 +122,21 @@ def test_where_the_hash_is_unknown_every_flow_between_racks_is_pinned() -> None:
 
 
 @pytest.mark.parametrize("hash_known", [True, False])
-def test_a_job_too_large_to_pin_is_laid_by_the_hash_only_where_that_is_known(
-    hash_known: bool,
-) -> None:
+def test_a_job_too_large_to_pin_is_taken_to_load_its_racks_links_evenly(hash_known: bool) -> None:
     cluster = Cluster.regular(13, 5, spines=4, routing="pinned", hash_known=hash_known)
-    network, servers = Network(cluster), np.arange(65)
-    estimator, request = (
-        Estimator(cluster, network.fabric),
-        sending("all", 65, "all_to_all", loop(500)),
-    )
-    job = estimator.features(request)
-    paths = network.router.chosen(job.gbps, estimator.belief(request), servers, rate_known=True)
-    shares = link_shares(replace(cluster, routing="hashed"), range(65), request.mesh)
-    sent = dict(enumerate(paths.route.sent.ravel() * cluster.link_gbps[0] / job.gbps))
-    assert paths.exact == hash_known == (sent == pytest.approx(shares))
+    network, request = Network(cluster), sending("all", 65, "all_to_all", loop(500))
+    belief = new_estimator(cluster).belief(request)
+    paths = network.router.chosen(LINK_GBPS, belief, np.arange(65), rate_known=True)
+    shares = link_shares(replace(cluster, routing="sprayed"), range(65), request.mesh)
+    sent = dict(enumerate(paths.route.sent.ravel() * cluster.link_gbps[0] / LINK_GBPS))
+    assert not paths.pins and sent == pytest.approx(shares)
 
 
 def test_under_an_unknown_hash_a_meeting_costs_its_chance() -> None:
     """Two rings meet if they draw one spine of four on the way up, or one on the way down."""
     cluster = Cluster.regular(2, 4, spines=4, oversubscription=1, hash_known=False)
     network, request = Network(cluster), sending("ring", 2, "ring", loop(500))
-    estimator = Estimator(cluster, network.fabric)
+    estimator = new_estimator(cluster)
     job, belief = estimator.features(request), estimator.belief(request)
     paths = network.router.expected(job.gbps, belief, np.array([0, 4]), {})
     network.add("first", job, belief, paths, None)

@@ -40,7 +40,7 @@ def test_a_lower_priority_does_not_take_what_a_higher_one_is_gathering() -> None
     driver = full_of_single_servers(1, 4)
     driver.tell(JobQueued(Request("low", 8)), JobQueued(Request("high", 16, priority=1)))
     assert driver.end("old0") == []
-    assert driver.planner.explain("high") == Waiting("slots")
+    assert driver.planner.explain("high") == Waiting("slots", first=True)
     assert driver.planner.explain("low") == Waiting("behind", behind="high")
     assert [decision.job for decision in driver.end("old1")] == ["high"]
 
@@ -125,7 +125,7 @@ def test_the_idle_servers_of_a_rack_that_is_cut_off_are_no_room_for_a_wider_job(
     driver = Driver(one_spine(3, 4))
     driver.adopt("old", range(4, 10), None)
     driver.tell(LinkChanged(0, 0.0), LinkChanged(1, 0.0), JobQueued(Request("wide", 48)))
-    assert driver.planner.explain("wide") == Waiting("slots")
+    assert driver.planner.explain("wide") == Waiting("slots", first=True)
     assert [decision.job for decision in driver.end("old")] == ["wide"]
     assert min(driver.placements["wide"].servers) >= 4
 

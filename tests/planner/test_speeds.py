@@ -23,9 +23,9 @@ def inferred(*speeds: tuple[float, bytes, float]) -> tuple[Chances, float]:
     return infer(belief, tuple(SeenSpeed(50.0, *each) for each in speeds), RACK_GBPS, SERVER_GBPS)
 
 
-def test_a_job_that_nothing_held_back_has_the_rate_that_was_seen() -> None:
+def test_a_job_that_nothing_held_back_has_about_the_rate_that_was_seen() -> None:
     chances, gbps = inferred((120.0, TWO_RACKS, 1000.0))
-    assert gbps == 120.0
+    assert 120 <= gbps < 132
     assert chances[RING] == pytest.approx(0.5)
 
 

@@ -85,17 +85,25 @@ def test_a_job_is_not_stopped_for_its_equal() -> None:
     assert driver.stops == []
 
 
-def test_a_smaller_job_gives_way_once_idle_servers_have_cost_more_than_its_stop() -> None:
+def test_a_smaller_job_gives_way_if_idle_servers_would_cost_more_than_its_stop() -> None:
     driver = full()
     driver.end("fixed", after_s=HOUR_S)
     driver.tell(JobQueued(Request("larger", 16, driver.now_s)))
-    assert driver.stops == []
-    driver.tell(after_s=1800)
     assert driver.stops == [Stop("single", "room", for_job="larger")]
     assert save(driver, "single") == ["larger"]
 
 
-def test_the_room_is_kept_for_its_job_by_the_next_planner() -> None:
+def test_a_smaller_job_that_will_soon_have_left_is_not_stopped() -> None:
+    driver = Driver(one_spine(1, 2))
+    run(driver, Request("single", 8, time_limit_s=HOUR_S + 120, stoppable=True), (0,))
+    driver.tell(JobQueued(Request("larger", 16, HOUR_S)), after_s=HOUR_S)
+    assert driver.stops == []
+
+
+@pytest.mark.parametrize(("priority", "winner"), [(1, "urgent"), (2, "first")])
+def test_the_next_planner_keeps_a_room_from_all_but_a_higher_priority(
+    priority: int, winner: str
+) -> None:
     old = full()
     old.end("fixed")
     old.tell(JobQueued(URGENT), after_s=HOUR_S)
@@ -103,10 +111,12 @@ def test_the_room_is_kept_for_its_job_by_the_next_planner() -> None:
     new = Driver(old.cluster)
     for job in old.planner.running.values():
         run(new, job.request, job.placement.servers)
-    first = Request("first", 8, priority=2)
-    new.tell(JobStopping("single", 0), JobQueued(URGENT), *old.rooms, JobQueued(first))
+    first = Request("first", 8, priority=priority)
+    new.tell(
+        JobStopping("single", 0), JobQueued(URGENT), *old.standings, *old.rooms, JobQueued(first)
+    )
     assert set(new.placements) == {"pair", "single"} and new.stops == []
-    assert save(new, "single") == ["urgent"]
+    assert save(new, "single")[0] == winner
 
 
 @pytest.mark.parametrize("spoiler", [JobGone("urgent", HOUR_S, False), ServerChanged(2, False)])

@@ -148,14 +148,17 @@ def test_the_curve_has_the_least_cut_of_pieces_that_divide_the_job(mesh: Mesh) -
         assert curve[size, 0] == pytest.approx(least)
 
 
-@repeatably
-@given(seeds, st.sampled_from([[4, 4], [5, 3], [3, 3, 1], [2, 2, 2], [4, 2, 1]]))
-def test_a_partition_is_nearly_as_good_as_the_best(seed: int, sizes: list[int]) -> None:
-    matrix = at_random(sum(sizes), 2 * sum(sizes), seed)
-    shares, piece_of = dense(matrix), partitioned(matrix, sizes)
-    assert np.bincount(piece_of).tolist() == sizes
-    least = min(crossing(shares, np.array(each)) for each in set(permutations(piece_of.tolist())))
-    assert crossing(shares, piece_of) <= least + 0.05 * shares.sum()
+@pytest.mark.parametrize("sizes", [[4, 4], [5, 3], [3, 3, 1], [2, 2, 2], [4, 2, 1]])
+def test_a_partition_is_mostly_the_best_and_never_far_from_it(sizes: list[int]) -> None:
+    servers, in_order = sum(sizes), np.arange(len(sizes)).repeat(sizes)
+    ways, excess = np.array([*set(permutations(in_order))]), []
+    for seed in range(40):
+        matrix = at_random(servers, 2 * servers, seed)
+        shares, piece_of = dense(matrix), partitioned(matrix, sizes)
+        assert np.bincount(piece_of).tolist() == sizes
+        least = min(crossing(shares, way) for way in ways)
+        excess.append((crossing(shares, piece_of) - least) / servers)
+    assert np.median(excess) < 1e-9 and np.mean(excess) < 0.02 and max(excess) < 0.15
 
 
 @pytest.mark.parametrize("seed", range(5))

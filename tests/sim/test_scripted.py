@@ -173,7 +173,7 @@ def test_a_planner_is_told_only_what_a_scheduler_could_know() -> None:
         save_s=5,
         load_s=6,
     )
-    allowed = Request("a", 32, pattern=None, recipe="r", stoppable=True, save_limit_s=300)
+    allowed = Request("a", 32, recipe="r", stoppable=True, save_limit_s=300)
     for each in (job, other):
         waiting, running = Script({}), Script({0: [start(0, 2, 1, 3)]})
         for planner in (waiting, running):

@@ -38,6 +38,7 @@ def warm_up() -> None:
     planner.decide(2e5)
     _make_room()
     _join_a_group()
+    _lend()
 
 
 def _join_a_group() -> None:
@@ -56,6 +57,16 @@ def _make_room() -> None:
     planner.tell(JobQueued(Request("small", 8, stoppable=True)))
     planner.decide(0.0)
     planner.tell(JobQueued(Request("large", 16, priority=1)))
+    planner.decide(86_400.0)
+
+
+def _lend() -> None:
+    planner = make_planner("hocket", Cluster.regular(1, 3))
+    planner.tell(JobQueued(Request("running", 8)))
+    planner.decide(0.0)
+    planner.tell(JobQueued(Request("large", 24, priority=1)))
+    planner.decide(0.0)
+    planner.tell(JobQueued(Request("borrower", 8, time_limit_s=60.0)))
     planner.decide(86_400.0)
 
 
