@@ -62,6 +62,12 @@ def crossing(shares: Floats, piece_of: Ints) -> float:
     return float(shares[piece_of[:, None] != piece_of].sum())
 
 
+def strain(shares: Floats, piece_of: Ints) -> float:
+    """What a partition minimises: a norm of the pieces' cuts, in which the largest counts most."""
+    by_server = ((shares + shares.T) / 2 * (piece_of[:, None] != piece_of)).sum(axis=1)
+    return float(np.linalg.norm(np.bincount(piece_of, by_server), 3))
+
+
 def partitioned(matrix: Matrix, sizes: list[int]) -> Ints:
     belief, nobody = belief_of({matrix: 1.0}, max(sizes), 0.0), np.zeros(len(sizes))
     return partition(belief.graph, belief.orders, np.array(sizes), nobody, 0.0, 200_000, 0)
@@ -156,9 +162,8 @@ def test_a_partition_is_mostly_the_best_and_never_far_from_it(sizes: list[int]) 
         matrix = at_random(servers, 2 * servers, seed)
         shares, piece_of = dense(matrix), partitioned(matrix, sizes)
         assert np.bincount(piece_of).tolist() == sizes
-        least = min(crossing(shares, way) for way in ways)
-        excess.append((crossing(shares, piece_of) - least) / servers)
-    assert np.median(excess) < 1e-9 and np.mean(excess) < 0.02 and max(excess) < 0.15
+        excess.append(strain(shares, piece_of) - min(strain(shares, way) for way in ways))
+    assert np.median(excess) < 1e-9 and np.mean(excess) < 0.05 and max(excess) < 1  # a server sends 1
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -75,6 +75,18 @@ def test_a_wait_is_explained(waiting: Waiting, expected: str) -> None:
     assert expected in told("queued", waiting)
 
 
+@pytest.mark.parametrize(
+    ("latest_start_s", "expected"),
+    [(7300.0, "will start within 2h00m at the latest"), (None, "jobs have no time limit")],
+)
+def test_the_first_job_is_told_its_latest_start(
+    latest_start_s: float | None, expected: str
+) -> None:
+    words = told("queued", Waiting("slots", first=True, latest_start_s=latest_start_s))
+    assert "It is first in the queue" in words and expected in words
+    assert "first in the queue" not in told("queued", Waiting("slots"))
+
+
 @pytest.mark.parametrize(("quota", "never"), [(8, True), (16, False)])
 def test_a_job_is_told_if_its_quota_could_never_hold_it(quota: int, never: bool) -> None:
     words = told("queued", Waiting("quota"), now=NOW._replace(quotas={"speech": quota}))

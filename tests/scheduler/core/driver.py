@@ -88,9 +88,11 @@ class Driver:
         boot: str = "boot",
         replaces: str = "",
         attempt: int = 1,
+        problem: str = "",
     ) -> None:
         ranks = (RankStatus(job, attempt, end),) if job else ()
-        self.do(commands.Reported(server, 0, Status(boot, replaces, f"host{server}", 9000, ranks)))
+        status = Status(boot, replaces, f"host{server}", 9000, ranks, problem=problem)
+        self.do(commands.Reported(server, 0, status))
 
     def fence(self, number: int) -> None:
         self.do(commands.Detached(0, (number,)))

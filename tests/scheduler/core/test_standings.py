@@ -1,0 +1,56 @@
+"""What a waiting job has earned is kept in its record, for every planner that comes to know it."""
+
+import pytest
+
+from hocket.model.messages import Exit
+from hocket.model.planning import JobQueued, Standing
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.briefing import briefing
+from tests.scheduler.core.driver import START_S, Driver
+from tests.scheduler.invariants import loaded
+
+
+def first_in_the_queue(site: Driver) -> Standing:
+    job = site.submit(JobSpec(("train",), 8, restarts=1))
+    site.decide(standing := Standing(job, START_S, START_S, START_S + 3600))
+    return standing
+
+
+def test_a_new_planner_is_told_the_standing_after_the_job(site: Driver) -> None:
+    standing = first_in_the_queue(site)
+    queued, told = briefing(loaded(snapshot.encode(site.state)))
+    assert isinstance(queued, JobQueued) and queued.request.number == int(standing.job)
+    assert told == standing
+
+
+def test_a_job_that_is_handed_back_keeps_its_standing(site: Driver) -> None:
+    standing = first_in_the_queue(site)
+    site.do(commands.Detached(0, (0,)))
+    site.place(standing.job, 0)
+    assert site.state.changes.facts[-1] == standing
+
+
+def test_a_job_that_is_withdrawn_before_it_ran_keeps_its_standing(site: Driver) -> None:
+    standing = first_in_the_queue(site)
+    site.place(standing.job, 0)
+    site.report(0, problem="its disk is full")
+    site.do(commands.AbortGang(standing.job, 1))
+    site.report(0, standing.job, Exit("unstarted"))
+    assert site.state.changes.facts[-1] == standing
+
+
+@pytest.mark.parametrize("end", [None, Exit("spawn_failed")])
+def test_a_job_that_has_had_its_turn_has_no_standing(site: Driver, end: Exit | None) -> None:
+    standing = first_in_the_queue(site)
+    site.place(standing.job, 0)
+    site.decide(standing)  # late
+    site.report(0, standing.job, end)
+    assert site.state.jobs[standing.job].standing is None
+
+
+def test_a_new_maximum_delay_takes_a_new_planner(site: Driver) -> None:
+    ledger, generation = site.state.ledger, site.state.ledger.generation
+    for _ in range(2):
+        site.do(commands.SetMaxDelay(60.0))
+    assert (ledger.cluster.max_delay_s, ledger.generation) == (60.0, generation + 1)
