@@ -163,7 +163,8 @@ def test_a_partition_is_mostly_the_best_and_never_far_from_it(sizes: list[int]) 
         shares, piece_of = dense(matrix), partitioned(matrix, sizes)
         assert np.bincount(piece_of).tolist() == sizes
         excess.append(strain(shares, piece_of) - min(strain(shares, way) for way in ways))
-    assert np.median(excess) < 1e-9 and np.mean(excess) < 0.05 and max(excess) < 1  # a server sends 1
+    assert np.median(excess) < 1e-9 and np.mean(excess) < 0.05
+    assert max(excess) < 1  # which is what one server sends
 
 
 @pytest.mark.parametrize("seed", range(5))
