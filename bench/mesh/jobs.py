@@ -31,6 +31,8 @@ def unseen_lab(
         flows_seen=False,
     )
     with open_lab(cluster, policy) as lab, lab.client() as client:
+        assert lab.fabric
+        lab.fabric.limit_servers()
         yield lab, client
 
 

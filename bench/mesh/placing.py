@@ -1,7 +1,8 @@
 """What remembering a recipe's matrix gains, for a job whose heavy groups are not adjacent ranks.
 
-It has eight servers in two racks. In the order of `best-fit`, both of its heavy groups span the
-racks. Hocket has to learn from the first run that the even ranks belong in one rack.
+It has eight servers in two racks, and its heavy groups are ranks 0 and 4, 1 and 5, and so on. In
+the order of `best-fit`, they all span the racks. Hocket has to learn better from the first run.
+With nothing in its way, each job sends for about 45% of a step.
 """
 
 from statistics import fmean
@@ -12,8 +13,8 @@ from hocket.model.planning import Policy
 
 SERVERS = 8
 JOBS = {
-    "hsdp": "hsdp --heavy=4 --strided",
-    "pipeline": "pipeline --heavy=4 --strided --width=320",
+    "hsdp": "hsdp --heavy=2 --strided --width=256",
+    "pipeline": "pipeline --heavy=2 --strided --width=416 --compute-ms=240",
 }
 
 

@@ -14,7 +14,7 @@ from bench.torch import SPELLS, next_steps_ms, run_spell, use_only
 
 COMPUTES_MS = (400, 520)  # one for each pair of racks
 JOBS_A_PAIR = 3
-BYTES_A_MS = 4400  # of compute: alone, a job then sends for about 30% of its loop
+BYTES_A_MS = 3200  # of compute: alone, a job then sends for about 30% of its loop
 LAYERS = 16
 
 
@@ -27,7 +27,7 @@ def run(seed: int, steps: int) -> dict[str, float]:
                 servers = [rack * JOBS_A_PAIR + index for rack in (2 * pair, 2 * pair + 1)]
                 use_only(client, lab.cluster, servers)
                 shape = f"--layers={LAYERS} --width={width} --backward-share=0.05"
-                compute = f"--compute-ms={usual_ms * draws.uniform(0.96, 1.04):.0f}"
+                compute = f"--compute-ms={usual_ms * draws.uniform(0.97, 1.03):.0f}"
                 jobs.append(
                     submit(client, 2, f"ddp {shape} {compute} --seed={draws.getrandbits(30)}")
                 )

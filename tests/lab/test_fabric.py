@@ -11,7 +11,7 @@ from bench.fabric import BareFabric, bare_fabric
 from hocket.gate import Timing
 from hocket.lab import wiring
 from hocket.lab.fabric import NoFabricError
-from hocket.lab.lab import Lab, lab_cluster
+from hocket.lab.lab import SERVER_OVER_LINK, Lab, lab_cluster
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.flows import seen_link_shares
 from hocket.model.mesh import Dimension, Mesh, mesh_of
@@ -95,6 +95,14 @@ def test_a_pairs_flows_are_spread_over_the_spines_of_its_pin() -> None:
 
 def test_a_link_holds_a_burst_to_its_rate() -> None:
     with bare_fabric(lab_cluster(2, 1, link_gbps=0.05)) as bare:
+        bare.start("job", (0, 1), ONE_BURST, Timing())
+        (loop,) = bare.finish()["job"].loops
+    assert loop.burst_ms > 0.95 * 4 * 200
+
+
+def test_a_server_can_be_held_to_its_rate_within_a_rack() -> None:
+    with bare_fabric(lab_cluster(1, 2, link_gbps=0.05 / SERVER_OVER_LINK)) as bare:
+        bare.fabric.limit_servers()
         bare.start("job", (0, 1), ONE_BURST, Timing())
         (loop,) = bare.finish()["job"].loops
     assert loop.burst_ms > 0.95 * 4 * 200

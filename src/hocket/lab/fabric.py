@@ -78,6 +78,11 @@ class Fabric:
         script = f"sed -E '{wiring.pin_script(server)}' | {tool('ip')} -batch -"
         return [*self.enter(rack), "sh", "-c", script]
 
+    def limit_servers(self) -> None:
+        """Hold what each server sends to its own rate. Emulated jobs pace themselves without."""
+        for server in range(self._cluster.servers):
+            self._batch(f"server{server}", "tc", [wiring.server_queue(self._cluster)])
+
     def rehash(self, rack: int, spines: Iterable[int]) -> None:
         """Spread a rack's flows over these spines, in this order, as when a link comes or goes."""
         self._batch(f"rack{rack}", "ip", [wiring.multipath_route(spines)])

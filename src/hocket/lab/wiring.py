@@ -109,6 +109,11 @@ def pin_script(source: int) -> str:
     return f"{unpin}; t; {pin}; s/,/ {_NEXT_HOP} nexthop dev spine/g"
 
 
+def server_queue(cluster: Cluster) -> str:
+    limits = f"rate {_rate(cluster.server_gbps)} burst 32000 limit {_QUEUE_BYTES}"
+    return f"qdisc add dev {SERVER_INTERFACE} root tbf {limits}"
+
+
 def rack_queues(cluster: Cluster, rack: int) -> Iterator[str]:
     members = cluster.servers_by_rack()[rack]
     for spine in range(cluster.spines):
@@ -143,9 +148,13 @@ def _over(spines: Iterable[int | str]) -> str:
     return " ".join(f"nexthop dev spine{spine} {_NEXT_HOP}" for spine in spines)
 
 
+def _rate(payload_gbps: float) -> str:
+    return f"{payload_gbps * 1e9 * _FRAME_BYTES / _PAYLOAD_BYTES:.0f}bit"
+
+
 def _limit(end: str, gbps: float, sources: Sequence[int]) -> Iterator[str]:
     """Each source's class has next to no rate of its own, and borrows from the link's in turn."""
-    rate = f"{gbps * 1e9 * _FRAME_BYTES / _PAYLOAD_BYTES:.0f}bit"
+    rate = _rate(gbps)
     ceiling = f"ceil {rate} cburst 16000 quantum {_FRAME_BYTES}"
     classify = f"filter add dev {end} parent 1: protocol ip"
     yield f"qdisc add dev {end} root handle 1: htb"
