@@ -63,7 +63,8 @@ def assert_one_model_takes_turns(client: Client, job: str, ranks: int, weights: 
     lines = eventually(said)
     assert lines == [(str(rank), str(ranks), lines[0][2]) for rank in range(ranks)]
     assert "without taking turns" not in logs(client, job)
-    ring_bytes = pytest.approx(2 * (ranks - 1) / ranks * 4 * weights)  # which only a gate knows
+    # Only a gate knows these. They include the few bytes of the framework's own collectives.
+    ring_bytes = pytest.approx(2 * (ranks - 1) / ranks * 4 * weights, abs=256)
     eventually(lambda: (report := client.status(job).measured) and report.sent_bytes == ring_bytes)
 
 
