@@ -12,7 +12,7 @@ setup: .venv/ready .venv/compiled
 	@$(PYTHON) -m venv .venv
 	@$(BIN)/pip install --quiet --requirement requirements.lock
 	@$(BIN)/pip install --quiet --no-deps --editable .
-	@$(BIN)/python -m hocket.scheduler.store.programs
+	@$(BIN)/python -m hocket.store.programs
 	@touch $@
 
 .venv/compiled: .venv/ready $(shell grep -rl --include='*.py' 'planner.compiled\|numba' src/hocket/planner)

@@ -75,7 +75,7 @@ def measure_steady(scheduler: Scheduler, agent: psutil.Process, seconds: int) ->
     figures = {
         "agent_cpu_percent": agent.cpu_percent(),
         "agent_mib": round(agent.memory_info().rss / MIB, 1),
-        "keeper_mib": round(max(each.memory_full_info().uss for each in agent.children()) / MIB, 1),
+        "shim_mib": round(max(each.memory_full_info().uss for each in agent.children()) / MIB, 1),
     }
     assert all(scheduler.exit_of(job.job).code == 0 for job in jobs)
     free, timed = jobs[::2], jobs[1::2]

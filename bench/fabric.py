@@ -22,7 +22,7 @@ from hocket.lab import wiring
 from hocket.lab.emulated.record import Record, read_records
 from hocket.lab.fabric import Fabric
 from hocket.lab.lab import lab_cluster
-from hocket.lab.warden import Warden
+from hocket.lab.reaper import Reaper
 from hocket.model.cluster import Cluster
 
 EMULATE = str(Path(sysconfig.get_path("scripts")) / "hocket-emulate")
@@ -70,10 +70,10 @@ CASES: dict[str, tuple[Cluster, list[Job]]] = {
 class BareFabric:
     """A lab's network with no scheduler or agents, on which jobs are started by hand."""
 
-    def __init__(self, cluster: Cluster, folder: Path, warden: Warden) -> None:
-        self.fabric = Fabric(cluster, warden, folder / "fabric.log")
+    def __init__(self, cluster: Cluster, folder: Path, reaper: Reaper) -> None:
+        self.fabric = Fabric(cluster, reaper, folder / "fabric.log")
         self._folder = folder
-        self._warden = warden
+        self._reaper = reaper
         self._ranks: list[psutil.Process] = []
 
     def start(self, name: str, servers: Sequence[int], options: str, timing: Timing) -> None:
@@ -89,7 +89,7 @@ class BareFabric:
                 "MASTER_ADDR": wiring.address(servers[0]),
             }
             in_server = [*self.fabric.enter(f"server{server}"), *command]
-            self._ranks.append(self._warden.spawn(in_server, self._folder / "log", environment))
+            self._ranks.append(self._reaper.spawn(in_server, self._folder / "log", environment))
 
     def finish(self) -> dict[str, Record]:
         """Wait for every job. By name, the records of their first ranks."""
@@ -103,11 +103,11 @@ class BareFabric:
 @contextmanager
 def bare_fabric(cluster: Cluster) -> Iterator[BareFabric]:
     folder = Path(tempfile.mkdtemp(prefix="hocket-fabric-"))
-    warden = Warden(delete=[folder])
+    reaper = Reaper(delete=[folder])
     try:
-        yield BareFabric(cluster, folder, warden)
+        yield BareFabric(cluster, folder, reaper)
     finally:
-        warden.stop()
+        reaper.stop()
 
 
 def burst_ms(cluster: Cluster, jobs: list[Job]) -> list[float]:

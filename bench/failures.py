@@ -50,7 +50,7 @@ def jobs_lost(folder: Path, users: Sequence[str], accelerators: int, at_once: in
         clients = {user: stack.enter_context(lab.client(user)) for user in USERS}
         first = clients[users[0]]
         trial = first.wait(first.submit(JobSpec(("true",), accelerators)).job).job
-        bad = first.status(trial).ranks[0].server
+        bad = first.status(trial).tasks[0].server
         command = "sh", "-c", f"[ $HOCKET_SERVER != {bad} ] && sleep 1"
         spec = JobSpec(command, accelerators, process_per="server")
         turns = itertools.cycle(clients[user] for user in users)

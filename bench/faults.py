@@ -28,23 +28,23 @@ from tests.faults.schedules import (
     TRUSTING,
     WAIVES,
     WITH_CGROUPS,
-    WITH_TWO_PORTERS,
+    WITH_TWO_PROXIES,
 )
 from tests.faults.schedules.fencing import SHORT_SILENCE_S
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 from tests.faults.tally import tally
 
-CROWD = 3000
+FLEET = 3000
 SHOWN = 40
 
 
 def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
-    """Rounds of clusters that run side by side. The crowd needs the machine to itself."""
+    """Rounds of clusters that run side by side. The fleet needs the machine to itself."""
     apart = {"16", "half-join", "snapshot-deaths"}.union(
         RANDOM,
         WAIVES,
         FORGETTING,
-        WITH_TWO_PORTERS,
+        WITH_TWO_PROXIES,
         HOSTILE,
         WITH_CGROUPS,
         FENCING,
@@ -70,15 +70,15 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     )
     operated = Campaign([*WAIVES] * 2, seed + clusters + 1)
     forgetting = Campaign([*FORGETTING] * 2, seed + clusters + 2, history_s=SHORT_HISTORY_S)
-    staffed = Campaign(WITH_TWO_PORTERS * 2, seed + clusters + 3, 60 * minutes, two_porters=True)
+    proxied = Campaign(WITH_TWO_PROXIES * 2, seed + clusters + 3, 60 * minutes, two_proxies=True)
     attacked = Campaign(HOSTILE * 2, seed + clusters + 4, 60 * minutes)
     fenced = Campaign(FENCING, seed + clusters + 5, 60 * minutes, fence_after_s=SHORT_SILENCE_S)
     trusted = [*TRUSTING * 2, "13-empty", "snapshot-deaths"]
     trusting = Campaign(trusted, seed + clusters + 6, trust_disks=True)
     misled = Campaign([*FALSE_WORD], seed + clusters + 7)
-    crowded = Campaign(["16"], seed, crowd=CROWD)
-    special = [operated, forgetting, staffed, attacked, fenced, trusting, misled]
-    return [[*of_three, of_five, *special], [crowded]]
+    large = Campaign(["16"], seed, fleet=FLEET)
+    special = [operated, forgetting, proxied, attacked, fenced, trusting, misled]
+    return [[*of_three, of_five, *special], [large]]
 
 
 def main() -> int:
@@ -94,16 +94,16 @@ def main() -> int:
     options = parser.parse_args()
     rounds = plan(options.seed, options.clusters, options.minutes)
     if options.only:
-        crowd = CROWD * ("16" in options.only)
+        fleet = FLEET * ("16" in options.only)
         history_s = SHORT_HISTORY_S if FORGETTING.keys() & options.only else None
-        only = Campaign(options.only, options.seed, replicas=options.replicas, crowd=crowd)
+        only = Campaign(options.only, options.seed, replicas=options.replicas, fleet=fleet)
         only = replace(
             only, cgroups=has_cgroups() and not set(WITH_CGROUPS).isdisjoint(options.only)
         )
         if set(FENCING).intersection(options.only):
             only = replace(only, fence_after_s=SHORT_SILENCE_S)
         only = replace(only, trust_disks=not set(TRUSTING).isdisjoint(options.only))
-        rounds = [[replace(only, history_s=history_s, two_porters="lost-porter" in options.only)]]
+        rounds = [[replace(only, history_s=history_s, two_proxies="lost-proxy" in options.only)]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
     result = run(rounds, folder)

@@ -11,8 +11,8 @@ from collections.abc import Awaitable
 from pathlib import Path
 
 from bench.tiny import add_tiny
-from hocket.scheduler.store.client import Put
-from tests.scheduler.store.members import Members, running_members
+from hocket.store.client import Put
+from tests.store.members import Members, running_members
 
 
 async def seconds(action: Awaitable[None]) -> float:
@@ -31,7 +31,7 @@ async def measure(size_mb: int, runs: int) -> dict[str, list[float]]:
     with tempfile.TemporaryDirectory() as folder:
         async with running_members(Path(folder)) as members:
             for chunk in range(size_mb):
-                await members.insist(Put(b"ballast/%d" % chunk, os.urandom(10**6)))
+                await members.insist(Put(b"filler/%d" % chunk, os.urandom(10**6)))
             for run in range(runs):
                 stalls_s = []
                 for paused in members.all:  # one of them leads, and one is the client's

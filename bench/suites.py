@@ -65,7 +65,7 @@ def _suite(logs: Path | None, held_out: bool) -> Iterator[tuple[str, Workload]]:
 def _week(log: Log, source: Source, site: Site, held_out: bool, random: Random) -> Workload:
     """From the log's first half, or its second. It is drawn again until it suits the site."""
     days = WARM_UP_DAYS + MEASURED_DAYS
-    first_s = log.jobs[len(log.jobs) // 100].submit_s  # a log may begin with a few strays
+    first_s = log.jobs[len(log.jobs) // 100].submit_s  # a log may begin with a few outliers
     half_s = (log.jobs[-1].submit_s - first_s) / 2
     largest = random.choice(source.largest)
     jobs = [  # without their waits, or the logged site's backlog would come too

@@ -28,7 +28,7 @@ def run(policy: Policy, seed: int, steps: int) -> dict[str, float]:
                 job = submit(client, SERVERS, f"{options} {length}")
                 status = client.wait(job)
                 its_steps_ms = steps_ms(client, job, may_have_succeeded=True)
-                order = " ".join(str(rank.server) for rank in status.ranks)
+                order = " ".join(str(task.server) for task in status.tasks)
                 print(f"{policy}: the {which} {name} job ran on servers {order}", flush=True)
                 figures[f"{name}_{which}_ms"] = fmean(its_steps_ms[WARM_UP_STEPS:])
     return figures

@@ -70,12 +70,12 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
 async def measure(part: str, options: argparse.Namespace) -> Figures:
     """On a new site."""
     folder = options.keep / part if options.keep else Path(tempfile.mkdtemp(prefix="hocket-scale"))
-    warden = claim_folder(folder, keep_folder=bool(options.keep))
+    reaper = claim_folder(folder, keep_folder=bool(options.keep))
     try:
         site = make_site(folder, options.servers, local_replicas(options.replicas))
-        replicas = Replicas(site, range(options.replicas), folder, warden)
+        replicas = Replicas(site, range(options.replicas), folder, reaper)
         replicas.start()
-        rig = Rig(site, options.servers, folder, warden, options.seed, options.load)
+        rig = Rig(site, options.servers, folder, reaper, options.seed, options.load)
         figures = await rig.fill()
         say(f"{part} begins with {figures}")
         figures |= await PARTS[part](rig, replicas)
@@ -84,7 +84,7 @@ async def measure(part: str, options: argparse.Namespace) -> Figures:
         rig.users.close()
         return figures | {f"{name}_mib": mib for name, mib in replicas.peak_mib.items()}
     finally:
-        warden.stop()
+        reaper.stop()
 
 
 def main() -> None:

@@ -19,15 +19,15 @@ from bench.scale.replicas import Replicas
 from bench.scale.rig import Rig, make_site, use_all_files
 from bench.scale.users import Users
 from bench.scale.verdict import violations
-from hocket.lab.warden import Warden
+from hocket.lab.reaper import Reaper
 from hocket.site.cluster_file import load_cluster
-from hocket.site.config import Replica, Site, load_site
+from hocket.site.config import ReplicaAddress, Site, load_site
 
 LINGER_S = 75.0  # for the load to finish and check its answers
 
 
-async def _replica(site: Site, folder: Path, warden: Warden, number: int, first_s: float) -> object:
-    replicas = Replicas(site, [number], folder, warden)
+async def _replica(site: Site, folder: Path, reaper: Reaper, number: int, first_s: float) -> object:
+    replicas = Replicas(site, [number], folder, reaper)
     replicas.start()
     await failovers.inflict(replicas, Users(site), first_s)
     await asyncio.sleep(LINGER_S)
@@ -35,10 +35,10 @@ async def _replica(site: Site, folder: Path, warden: Warden, number: int, first_
     return replicas.peak_mib
 
 
-async def _load(site: Site, folder: Path, warden: Warden, first_s: float) -> object:
+async def _load(site: Site, folder: Path, reaper: Reaper, first_s: float) -> object:
     gc.disable()
     servers = load_cluster(site.cluster_file).servers
-    rig = Rig(site, servers, folder, warden, secrets.randbelow(10**6))
+    rig = Rig(site, servers, folder, reaper, secrets.randbelow(10**6))
     figures = await rig.fill()
     await floods.queue_up(rig, floods.QUEUED)
     figures |= await floods.steady_acks(rig)
@@ -60,19 +60,19 @@ def main() -> None:
     parser.add_argument("--first-fault", type=float, default=0.0, help="a Unix time")
     options = parser.parse_args()
     if options.make:
-        make_site(options.site, options.servers, [Replica(host) for host in options.make])
+        make_site(options.site, options.servers, [ReplicaAddress(host) for host in options.make])
         return
     use_all_files()
-    site, warden = load_site(options.site), Warden()
+    site, reaper = load_site(options.site), Reaper()
     folder = Path(tempfile.mkdtemp(dir=options.site))
     try:
         if options.load:
-            work = _load(site, folder, warden, options.first_fault)
+            work = _load(site, folder, reaper, options.first_fault)
         else:
-            work = _replica(site, folder, warden, options.replica, options.first_fault)
+            work = _replica(site, folder, reaper, options.replica, options.first_fault)
         print(json.dumps(uvloop.run(work)))
     finally:
-        warden.stop()
+        reaper.stop()
 
 
 main()

@@ -74,7 +74,7 @@ async def observe(rig: Rig, first_s: float) -> dict[str, float]:
     stormed = await _recovery(rig, storm_s)
     if not rig.stale_leader.always_refused:
         raise RuntimeError("the stale leader ended; see its log")
-    if not (rejections := rig.witness.rejections(storm_s)):
+    if not (rejections := rig.observer.rejections(storm_s)):
         raise RuntimeError("no agent heard the stale leader")
     return {
         "failover_s": max(killed.next_ack_s, paused.next_ack_s),
@@ -94,23 +94,23 @@ async def observe(rig: Rig, first_s: float) -> dict[str, float]:
 async def _recovery(rig: Rig, struck_s: float) -> Recovery:
     await _until(struck_s - NOTICE_S)
     load = asyncio.create_task(rig.submissions(STEADY_PER_S, LOAD_S))
-    witness, epoch = rig.witness, (await rig.view()).epoch
-    await witness.until(lambda: len(witness.under_epoch_above(epoch)) == rig.servers, PATIENCE_S)
+    observer, epoch = rig.observer, (await rig.view()).epoch
+    await observer.until(lambda: len(observer.under_epoch_above(epoch)) == rig.servers, PATIENCE_S)
     await rig.until_up(rig.servers)
     all_up_s = time.time()
-    accepted_s = witness.under_epoch_above(epoch).values()
+    accepted_s = observer.under_epoch_above(epoch).values()
     converged_s = max(accepted_s) if len(accepted_s) == rig.servers else all_up_s
     calls = await load
     acks_s = sorted(call.answered_s for call in calls if call.succeeded)
     silence_s = max(pairwise([*acks_s, max(call.answered_s for call in calls)]), key=_length)
     await _until(struck_s + APART_S - 2 * NOTICE_S)
-    witness.catch_up()
+    observer.catch_up()
     recovery = Recovery(
         next_ack_s=round(silence_s[1] - min(struck_s, silence_s[0]), 2),
         slowest_ack_s=round(max(call.latency_ms for call in calls) / 1000, 2),
         converged_s=round(converged_s - struck_s, 2),
         all_up_s=round(all_up_s - struck_s, 2),
-        disturbed=witness.disturbed(struck_s, time.time()),
+        disturbed=observer.disturbed(struck_s, time.time()),
     )
     say(f"recovered in {recovery[:-1]} s, with {len(recovery.disturbed)} jobs disturbed")
     return recovery

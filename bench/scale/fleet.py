@@ -12,7 +12,7 @@ from pathlib import Path
 import uvloop
 from msgspec import Struct, json
 
-from bench.scale.pretence import PretendRunner
+from bench.scale.fake_jobs import FakeRunner
 from bench.scale.records import Audited, Recorder
 from hocket.agent.agent import Agent
 from hocket.model.messages import PING_EVERY_S
@@ -34,7 +34,7 @@ async def serve(orders: Orders) -> None:
     site, recorder = load_site(Path(orders.site)), Recorder(Path(orders.records))
 
     def make(server: int) -> Agent:
-        runner = PretendRunner(server, recorder)
+        runner = FakeRunner(server, recorder)
         return Agent(
             orders.replicas,
             client_context(site, Identity.server(server)),

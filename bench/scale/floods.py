@@ -5,7 +5,7 @@ import json
 import sys
 import time
 
-from bench.scale import pests
+from bench.scale import abusive_clients
 from bench.scale.rig import Rig, in_bulk, percentile, say
 from hocket.model import routes
 
@@ -31,13 +31,13 @@ async def steady_acks(rig: Rig) -> dict[str, float]:
     first, began_s = len(rig.users.calls), time.time()
     waits_ms = [call.latency_ms for call in await rig.submissions(STEADY_PER_S, HELD_S)]
     reads = [call for call in rig.users.calls[first:] if call.route is routes.STATUS]
-    rig.witness.catch_up()
+    rig.observer.catch_up()
     return {
         "ack_p50_ms": percentile(waits_ms, 0.5),
         "ack_p99_ms": percentile(waits_ms, 0.99),
         "ack_max_ms": percentile(waits_ms, 1),
         "status_p99_ms": percentile((call.latency_ms for call in reads), 0.99),
-        "replanned_without_fault": len(rig.witness.disturbed(began_s, time.time())),
+        "replanned_without_fault": len(rig.observer.disturbed(began_s, time.time())),
     }
 
 
@@ -54,7 +54,7 @@ async def most_acks(rig: Rig) -> dict[str, float]:
 async def overload(rig: Rig) -> dict[str, float]:
     """How the others fare beside a flooding user, stuck clients and a process of stuck agents."""
     epoch = (await rig.view()).epoch
-    command = sys.executable, "-m", pests.__name__, str(rig.site.folder), str(OVERLOAD_S)
+    command = sys.executable, "-m", abusive_clients.__name__, str(rig.site.folder), str(OVERLOAD_S)
     pestering = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
     rig.fleets[0].suspend()
     calls = await rig.submissions(BYSTANDERS_PER_S, OVERLOAD_S)

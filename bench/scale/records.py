@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import Struct, msgpack
 
-from hocket.agent.events import Audit
+from hocket.agent.core.events import Audit
 from hocket.model.frames import FrameReader, frame
 from hocket.model.plan import Plan
 
@@ -28,7 +28,7 @@ class Began(_Record, frozen=True):
     job: str
     attempt: int
     key: str
-    rank: int
+    node_rank: int
     servers: tuple[int, ...]
     slots: tuple[int, ...]
 
@@ -63,16 +63,16 @@ class Recorder:
             self._file.flush()
 
 
-class Witness:
+class Observer:
     """What has happened on the servers, by their own account and not the scheduler's."""
 
     def __init__(self, folder: Path) -> None:
         self.records: list[Record] = []
-        self.started_s: dict[str, float] = {}  # by job, when its last rank began
-        self.running: dict[str, Began] = {}  # by job, one of its ranks
+        self.started_s: dict[str, float] = {}  # by job, when its last task began
+        self.running: dict[str, Began] = {}  # by job, one of its tasks
         self.plans: dict[str, Plan] = {}
         self.epochs: defaultdict[int, dict[int, float]] = defaultdict(dict)  # then by server
-        self._ranks: defaultdict[str, int] = defaultdict(int)
+        self._tasks: defaultdict[str, int] = defaultdict(int)
         self._folder = folder
         self._offsets: dict[Path, int] = {}
         self._readers: dict[Path, FrameReader[Record]] = {}
@@ -121,10 +121,10 @@ class Witness:
             case Audited(at_s, server, Audit(verdict="accept", epoch=epoch)):
                 self.epochs[epoch].setdefault(server, at_s)
             case Began(job=job):
-                self._ranks[job] += 1
+                self._tasks[job] += 1
                 latest = self.running.setdefault(job, record)
-                self.running[job] = latest = max(latest, record, key=lambda rank: rank.at_s)
-                if self._ranks[job] == len(record.servers):
+                self.running[job] = latest = max(latest, record, key=lambda task: task.at_s)
+                if self._tasks[job] == len(record.servers):
                     self.started_s[job] = latest.at_s
             case Planned(job=job):
                 self.plans[job] = record.plan

@@ -11,16 +11,16 @@ import psutil
 
 from hocket.lab.node import Node
 from hocket.lab.processes import with_descendants
-from hocket.lab.warden import Warden
-from hocket.scheduler.store.member.process import Etcd
+from hocket.lab.reaper import Reaper
 from hocket.site.config import Site
+from hocket.store.managed.process import Etcd
 
 
 class Replicas:
-    def __init__(self, site: Site, numbers: Sequence[int], folder: Path, warden: Warden) -> None:
+    def __init__(self, site: Site, numbers: Sequence[int], folder: Path, reaper: Reaper) -> None:
         command = [sys.executable, "-m", "hocket", "scheduler", f"--site={site.folder}"]
         self.nodes = {
-            number: Node(folder / f"replica{number}", [*command, f"--replica={number}"], warden)
+            number: Node(folder / f"replica{number}", [*command, f"--replica={number}"], reaper)
             for number in numbers
         }
         self.peak_mib: Counter[str] = Counter()
@@ -66,7 +66,7 @@ class Replicas:
 
 def _is_planner(process: psutil.Process) -> bool:
     with suppress(psutil.Error):
-        return "hocket.scheduler.planner_host" in process.cmdline()
+        return "hocket.scheduler.planning.planner_host" in process.cmdline()
     return False
 
 

@@ -13,16 +13,16 @@ import psutil
 from msgspec import json
 
 from bench.scale import fleet
-from bench.scale.pests import FLOODER, SLEEPER
-from bench.scale.records import Witness
+from bench.scale.abusive_clients import FLOODER, SLEEPER
+from bench.scale.records import Observer
 from bench.scale.stale_leader import StaleLeader
 from bench.scale.traffic import USERS, Traffic
 from bench.scale.users import Call, Users
-from hocket.lab.warden import Warden
+from hocket.lab.reaper import Reaper
 from hocket.model import api, routes
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
-from hocket.site.config import Replica, Site
+from hocket.site.config import ReplicaAddress, Site
 from hocket.site.create import create_site
 
 T = TypeVar("T")
@@ -37,7 +37,7 @@ OVERVIEWS_PER_S = 0.5
 PATIENCE_S = 180.0
 
 
-def make_site(folder: Path, servers: int, replicas: Sequence[Replica]) -> Site:
+def make_site(folder: Path, servers: int, replicas: Sequence[ReplicaAddress]) -> Site:
     cluster = Cluster.regular(
         servers // SERVERS_PER_RACK, SERVERS_PER_RACK, spines=8, hash_known=False
     )
@@ -60,17 +60,17 @@ def percentile(values: Iterable[float], share: float) -> float:
 
 class Rig:
     def __init__(
-        self, site: Site, servers: int, folder: Path, warden: Warden, seed: int, load: float = 1.0
+        self, site: Site, servers: int, folder: Path, reaper: Reaper, seed: int, load: float = 1.0
     ) -> None:
         self.site = site
         self.servers = servers
         self.load = load  # times the usual rate of submissions, and length of the queue
         self.traffic = Traffic(seed)
         self.users = Users(site)
-        self.witness = Witness(folder)
+        self.observer = Observer(folder)
         self._folder = folder
-        self._warden = warden
-        self.stale_leader = StaleLeader(site, folder / "stale", warden)
+        self._reaper = reaper
+        self.stale_leader = StaleLeader(site, folder / "stale", reaper)
         self.fleets: list[psutil.Process] = []
 
     async def fill(self) -> dict[str, float]:
@@ -96,12 +96,12 @@ class Rig:
         await self.until_up(self.servers)
         await self.run_all([job for job in jobs if job[1].accelerators <= ACCELERATORS])
         await self.until_quiet()
-        running = self.witness.running
+        running = self.observer.running
         racks = ({server // SERVERS_PER_RACK for server in job.servers} for job in running.values())
         return {
             "running_jobs": len(running),
             "cross_rack_jobs": sum(len(some) > 1 for some in racks),
-            "timed_jobs": sum(bool(self.witness.plans[job].turns) for job in running),
+            "timed_jobs": sum(bool(self.observer.plans[job].turns) for job in running),
         }
 
     def short_job(self) -> tuple[str, JobSpec]:
@@ -115,17 +115,17 @@ class Rig:
 
     async def until_started(self, calls: Iterable[Call[api.Acknowledgement]]) -> bool:
         jobs = {call.result.job for call in calls}
-        return await self.witness.until(lambda: jobs <= self.witness.started_s.keys(), PATIENCE_S)
+        return await self.observer.until(lambda: jobs <= self.observer.started_s.keys(), PATIENCE_S)
 
     async def until_quiet(self, quiet_s: float = 5.0, limit_s: float = 60.0) -> None:
         """Until no job has been started or replanned for a while."""
         deadline_s = time.time() + limit_s
-        self.witness.catch_up()
+        self.observer.catch_up()
         while time.time() < deadline_s:
-            seen = len(self.witness.records)
+            seen = len(self.observer.records)
             await asyncio.sleep(quiet_s)
-            self.witness.catch_up()
-            if len(self.witness.records) == seen:
+            self.observer.catch_up()
+            if len(self.observer.records) == seen:
                 return
 
     async def view(self) -> api.ClusterView:
@@ -176,7 +176,7 @@ class Rig:
             records = self._folder / f"fleet{some[0]}.records"
             orders = fleet.Orders(str(self.site.folder), str(records), some, addresses)
             command = [sys.executable, "-m", fleet.__name__, json.encode(orders).decode()]
-            self.fleets.append(self._warden.spawn(command, records.with_suffix(".log")))
+            self.fleets.append(self._reaper.spawn(command, records.with_suffix(".log")))
 
 
 async def in_bulk(

@@ -15,8 +15,8 @@ MINUTE_S = 60
 
 async def soak(rig: Rig, replicas: Replicas) -> dict[str, float]:
     """Short jobs come and go, and long ones are cancelled and submitted again."""
-    traffic, witness, users = rig.traffic, rig.witness, rig.users
-    witness.catch_up()
+    traffic, observer, users = rig.traffic, rig.observer, rig.users
+    observer.catch_up()
     lasting = [call for call in users.calls if call.route is routes.SUBMIT]
 
     async def replace(at_s: float) -> None:
@@ -31,7 +31,7 @@ async def soak(rig: Rig, replicas: Replicas) -> dict[str, float]:
             rig.submissions(ARRIVALS_PER_S, MINUTE_S, rig.short_job),
             rig.paced(REPLACEMENTS_PER_S, MINUTE_S, replace),
         )
-        witness.catch_up()
+        observer.catch_up()
         jobs, memory_mib = (await rig.view()).jobs, replicas.memory_mib("VmRSS")
         sample: dict[str, float] = {
             "replica_mib": memory_mib["replica"],

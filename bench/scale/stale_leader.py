@@ -15,32 +15,32 @@ import psutil
 import uvloop
 
 from hocket.lab.processes import is_alive
-from hocket.lab.warden import Warden
+from hocket.lab.reaper import Reaper
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.records import Ledger
 from hocket.scheduler.core.state import State
-from hocket.scheduler.log import Log, encode_entry
-from hocket.scheduler.mirror import Mirror
-from hocket.scheduler.porters.listening import bind
-from hocket.scheduler.porters.staff import Entrance, Staff
-from hocket.scheduler.store.client import Store
-from hocket.scheduler.store.gateway import Gateway, OutcomeUnknown
+from hocket.scheduler.replication.log import Log, encode_entry
+from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.timeouts import RETRY_S, until
+from hocket.scheduler.transport.listening import bind
+from hocket.scheduler.transport.proxy_pool import Entrance, ProxyPool
 from hocket.site.config import Site, load_site
 from hocket.site.tls import store_context
+from hocket.store.client import Store
+from hocket.store.gateway import Gateway, OutcomeUnknown
 
 HOST = "127.0.0.2"
 LOADING_S = 120.0
 
 
 async def _read_state(log: Log) -> State:
-    mirror = Mirror(log, lambda changes: None)
-    serving = asyncio.create_task(mirror.serve_barriers())
-    await mirror.barrier()
+    log_follower = LogFollower(log, lambda changes: None)
+    serving = asyncio.create_task(log_follower.serve_barriers())
+    await log_follower.barrier()
     serving.cancel()
-    return mirror.state
+    return log_follower.state
 
 
 async def push(site: Site, port: int, folder: Path) -> None:
@@ -56,8 +56,8 @@ async def push(site: Site, port: int, folder: Path) -> None:
             assert isinstance(transport, asyncio.Transport)
             transport.write(frame(desired(state, identity.number), AGENT_PROTOCOL))
 
-    staff = Staff(site, 0, {"agents": Entrance(bind(HOST, port), Telling)})
-    telling = staff.run(len(state.servers), started=lambda: asyncio.sleep(0))
+    pool = ProxyPool(site, 0, {"agents": Entrance(bind(HOST, port), Telling)})
+    telling = pool.run(len(state.servers), started=lambda: asyncio.sleep(0))
     await asyncio.gather(telling, _append(log, state.ledger))
 
 
@@ -73,11 +73,11 @@ async def _append(log: Log, ledger: Ledger) -> None:
 class StaleLeader:
     """Its address is in every agent's list from the start, and refuses until it is unleashed."""
 
-    def __init__(self, site: Site, folder: Path, warden: Warden) -> None:
+    def __init__(self, site: Site, folder: Path, reaper: Reaper) -> None:
         self.address = HOST, site.replicas[0].agent_port
         self._site = site
         self._folder = folder
-        self._warden = warden
+        self._reaper = reaper
         self._process: psutil.Process | None = None
 
     @property
@@ -88,7 +88,7 @@ class StaleLeader:
         self._folder.mkdir()
         arguments = map(str, (self._site.folder, self.address[1], self._folder))
         command = [sys.executable, "-m", __name__, *arguments]
-        self._process = self._warden.spawn(command, self._folder / "log")
+        self._process = self._reaper.spawn(command, self._folder / "log")
         await until((self._folder / "loaded").exists, LOADING_S)
 
     def unleash(self) -> None:

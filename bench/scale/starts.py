@@ -38,16 +38,16 @@ async def burst(rig: Rig) -> dict[str, float]:
 
 def _wait_s(rig: Rig, call: Call[api.Acknowledgement]) -> float:
     """A job that has not started counts with its wait so far."""
-    return rig.witness.started_s.get(call.result.job, time.time()) - call.intended_s
+    return rig.observer.started_s.get(call.result.job, time.time()) - call.intended_s
 
 
 async def _free_exactly(rig: Rig, wanted: int) -> None:
     """Cancel the jobs on servers taken at random, so that the holes are all over the racks."""
     await rig.until_quiet()
-    running, random = rig.witness.running, rig.traffic.random
+    running, random = rig.observer.running, rig.traffic.random
     jobs_on: defaultdict[int, set[str]] = defaultdict(set)
-    for job, rank in running.items():
-        for server in rank.servers:
+    for job, task in running.items():
+        for server in task.servers:
             jobs_on[server].add(job)
     owners, doomed = dict(rig.users.jobs), list[str]()
     for server in random.sample(range(rig.servers), rig.servers):
@@ -58,7 +58,7 @@ async def _free_exactly(rig: Rig, wanted: int) -> None:
             for other in running[job].servers:
                 jobs_on.pop(other, None)
     await in_bulk(lambda job: rig.users.call(routes.CANCEL, owners[job], job=job), doomed)
-    await rig.witness.until(lambda: running.keys().isdisjoint(doomed), math.inf)
+    await rig.observer.until(lambda: running.keys().isdisjoint(doomed), math.inf)
     await rig.run_all([rig.traffic.job(8) for _ in range(rig.servers - len(jobs_on) - wanted)])
     await rig.until_quiet()
     say(f"{wanted} servers are free")

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from msgspec import json
 
-from bench.scale.pretence import Truth
+from bench.scale.fake_jobs import Truth
 from hocket.model.job import Pattern, Profile
 from hocket.model.spec import JobSpec
 

@@ -18,7 +18,8 @@ from urllib.parse import urlencode
 
 from msgspec import json, to_builtins
 
-from hocket.client.caller import FIRST_PATIENCE_S, FIRST_PAUSE_S, WORTH_ANOTHER_TRY
+from hocket.client.caller import WORTH_ANOTHER_TRY
+from hocket.client.timeouts import FIRST_PAUSE_S, FIRST_TRY_S
 from hocket.model import api, routes
 from hocket.model.routes import Gives, Route
 from hocket.model.spec import JobSpec, new_key
@@ -100,7 +101,7 @@ class Users:
     async def _insist(self, call: Call[Gives]) -> Gives | api.Problem:
         replicas, in_doubt = len(self._site.replicas), False
         for tries, replica in enumerate(itertools.count(self._preferred[call.user]), 1):
-            patience_s = FIRST_PATIENCE_S * 2 ** min(2, (tries - 1) // replicas)
+            patience_s = FIRST_TRY_S * 2 ** min(2, (tries - 1) // replicas)
             left_s = call.sent_s + WITHIN_S + routes.ANSWER_WITHIN_S - time.time()
             answer = await self.try_once(call, replica % replicas, min(patience_s, left_s))
             if not isinstance(answer, api.Problem):

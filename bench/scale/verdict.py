@@ -31,8 +31,8 @@ _VERBS: dict[object, checked.Verb] = {routes.STATUS: "status", routes.CANCEL: "c
 async def violations(rig: Rig) -> int:
     """Asks once more for every job that was ever acknowledged, and judges the whole run."""
     found = [call for user in USERS async for call in _last_look(rig, user)]
-    rig.witness.catch_up()
-    broken = judge(rig.users.calls, found, rig.witness.records)
+    rig.observer.catch_up()
+    broken = judge(rig.users.calls, found, rig.observer.records)
     for sentence in broken[:20]:
         say(sentence)
     say(f"{len(broken)} violations in {len(rig.users.calls)} calls about {len(found)} jobs")
@@ -150,7 +150,7 @@ def _server_records(all_: list[records.Record]) -> Iterator[checked.Record | che
         match one:
             case records.Began():
                 alive[place] = process = str(number)
-                rank = one.job, one.attempt, one.rank, one.server, one.servers, one.slots
+                rank = one.job, one.attempt, one.node_rank, one.server, one.servers, one.slots
                 yield checked.Started(process, one.at_s, one.key, *rank)
             case records.Planned(plan=Plan(turns)):
                 first_turn_ms = turns.shift_ms if turns else 0.0

@@ -25,7 +25,7 @@ def unstarted(site: Site, tmp_path: Path) -> Iterator[AgentProcess]:
         yield agent
 
 
-@pytest.fixture(params=["cgroups", "marks"])
+@pytest.fixture(params=["cgroups", "tags"])
 def either_way(request: pytest.FixtureRequest, unstarted: AgentProcess) -> None:
     """Of knowing a job's processes. Name it before `agent`."""
     unstarted.cgroups = request.param == "cgroups"

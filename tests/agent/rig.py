@@ -13,9 +13,9 @@ from pathlib import Path
 
 import psutil
 
-from hocket.agent.cgroups import Cgroup, own_cgroup
-from hocket.agent.marks import kill_marked, name_glob, remove_channels
-from hocket.agent.orders import agent_marks
+from hocket.agent.executor.orders import agent_tags
+from hocket.agent.shim.cgroups import Cgroup, own_cgroup
+from hocket.agent.shim.tags import kill_tagged, name_glob, remove_channels
 from hocket.model.cluster import Cluster
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
@@ -32,9 +32,9 @@ from hocket.model.messages import (
     Measurement,
     Ping,
     Pong,
-    RankStatus,
     ReadLog,
     Status,
+    TaskStatus,
     Telemetry,
     ToAgent,
 )
@@ -98,12 +98,12 @@ class Scheduler:
     def desire(self, *launches: Launch) -> None:
         self._commit(self.desired.incarnation, launches)
 
-    def rank(self, job: str) -> RankStatus | None:
-        ranks = self.status.ranks if self.status else ()
-        return next((rank for rank in ranks if rank.job == job), None)
+    def task(self, job: str) -> TaskStatus | None:
+        tasks = self.status.tasks if self.status else ()
+        return next((task for task in tasks if task.job == job), None)
 
     def exit_of(self, job: str) -> Exit:
-        return eventually(lambda: rank.exit if (rank := self.rank(job)) else None)
+        return eventually(lambda: task.exit if (task := self.task(job)) else None)
 
     def log(self, job: str) -> str:
         request = next(self._requests)
@@ -145,7 +145,7 @@ class Scheduler:
             case Status():
                 is_new = message.replaces == self.desired.incarnation != message.incarnation
                 if is_new and not message.incomplete:
-                    listed = {rank.job for rank in message.ranks}
+                    listed = {task.job for task in message.tasks}
                     adopted = (each for each in self.desired.launches if each.job in listed)
                     self._commit(message.incarnation, tuple(adopted))
                 self.status = message
@@ -171,7 +171,7 @@ class AgentProcess:
         self.cgroups = has_cgroups()
         self.prefix: list[str] = []
         self.program = "from hocket.cli.main import main; main()"
-        self.marks = agent_marks(data)
+        self.tags = agent_tags(data)
         self.process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -192,7 +192,7 @@ class AgentProcess:
         eventually(lambda: scheduler.status and before != scheduler.status.replaces)
 
     def job_cgroups(self) -> list[Cgroup]:
-        folders = own_cgroup().glob(f"{name_glob(self.marks)}-*") if has_cgroups() else []
+        folders = own_cgroup().glob(f"{name_glob(self.tags)}-*") if has_cgroups() else []
         return list(map(Cgroup, folders))
 
     def kill(self) -> None:
@@ -201,20 +201,20 @@ class AgentProcess:
             self.process.wait()
 
     def lose_power(self) -> None:
-        """Keepers are frozen first, or one could outlive its job and write down how that ended."""
+        """Shims are frozen first, or one could outlive its job and write down how that ended."""
         assert self.process
-        keepers = psutil.Process(self.process.pid).children()
-        assert keepers
-        for keeper in keepers:
-            keeper.suspend()
-        eventually(lambda: all(keeper.status() == psutil.STATUS_STOPPED for keeper in keepers))
+        shims = psutil.Process(self.process.pid).children()
+        assert shims
+        for shim in shims:
+            shim.suspend()
+        eventually(lambda: all(shim.status() == psutil.STATUS_STOPPED for shim in shims))
         self.close()
 
     def close(self) -> None:
         self.kill()
-        eventually(lambda: kill_marked(self.marks))
+        eventually(lambda: kill_tagged(self.tags))
         for cgroup in self.job_cgroups():
             eventually(cgroup.kill)
             cgroup.remove()
-        remove_channels(self.marks)
+        remove_channels(self.tags)
         shutil.rmtree(self.runtime, ignore_errors=True)

@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.agent import Agent
-from hocket.agent.events import Event, HealthChecked, RankGone, RankId, Survivor
+from hocket.agent.core.events import Event, HealthChecked, Survivor, TaskGone, TaskId
 from hocket.model.messages import Desired, Exit
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
@@ -74,8 +74,8 @@ def test_it_answers_while_its_own_output_is_stuck(
         assert scheduler.exit_of("1").code == 0
 
 
-def test_a_rank_may_end_while_the_agent_does() -> None:
-    name, told = RankId("1", 1), list[Callable[[Event], None]]()
+def test_a_task_may_end_while_the_agent_does() -> None:
+    name, told = TaskId("1", 1), list[Callable[[Event], None]]()
 
     async def adopt(tell: Callable[[Event], None]) -> Sequence[Survivor]:
         told.append(tell)
@@ -91,7 +91,7 @@ def test_a_rank_may_end_while_the_agent_does() -> None:
             try:
                 agent.state.handle(Desired(1, 1, 0, agent.state.incarnation))
                 told[0](HealthChecked(""))
-                told[0](RankGone(name, Exit("lost")))
+                told[0](TaskGone(name, Exit("lost")))
             except RuntimeError as error:
                 errors.append(error)
 

@@ -9,7 +9,7 @@ from bench.scale import verdict
 from bench.scale.records import Audited, Began, Ended, Planned, Record
 from bench.scale.users import Call
 from bench.scale.verdict import judge
-from hocket.agent.events import Audit, AuditedLaunch
+from hocket.agent.core.events import Audit, AuditedLaunch
 from hocket.model import api, routes
 from hocket.model.plan import Plan, Turns
 from hocket.model.spec import JobSpec

@@ -68,7 +68,7 @@ def test_a_long_log_comes_whole_or_by_its_tail(hocket: Shell) -> None:
     assert hocket.run(f"logs {job} --tail 2").split() == numbers[-2:]
     parts = map(json.loads, hocket.run(f"logs {job} --json").splitlines())
     assert "".join(part["text"] for part in parts).split() == numbers
-    assert "no server of rank 1" in hocket.refused(f"logs {job} --rank 1 --follow")
+    assert "no server of node rank 1" in hocket.refused(f"logs {job} --node-rank 1 --follow")
 
 
 def test_a_user_touches_only_their_own_jobs(hocket: Shell) -> None:
@@ -90,9 +90,9 @@ def test_a_log_is_followed_past_a_server_that_is_lost(hocket: Shell, lab: Lab) -
     with lab.client(within_s=2) as client:
         pages = client.follow_log(job)
         assert next(pages).data == b"try 1\n"
-        [rank] = client.status(job).ranks
-        lab.power_off(rank.server)
-        eventually(lambda: f"Nothing is heard from {rank.server_name}" in hocket.why(job))
-        hocket.run(f"fence {rank.server_name}")
+        [task] = client.status(job).tasks
+        lab.power_off(task.server)
+        eventually(lambda: f"Nothing is heard from {task.server_name}" in hocket.why(job))
+        hocket.run(f"fence {task.server_name}")
         assert [(page.data, page.missing) for page in pages] == [(b"", True), (b"try 2\n", False)]
     lab.start()

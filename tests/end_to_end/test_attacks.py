@@ -20,14 +20,14 @@ from hocket.model.messages import (
     Desired,
     Exit,
     Ping,
-    RankStatus,
     Status,
+    TaskStatus,
     ToAgent,
 )
 from hocket.scheduler.api.server import HANDLERS
-from hocket.scheduler.porters.crowds import MOST_WITHOUT_CERTIFICATE
+from hocket.scheduler.transport.rate_limiter import MOST_WITHOUT_CERTIFICATE
+from hocket.site.authenticator import revoke
 from hocket.site.authority import issue
-from hocket.site.door import revoke
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from tests.waiting import DEADLINE_S, eventually
@@ -52,7 +52,7 @@ def job(lab: Lab) -> str:
     with lab.client("alice") as client:
         job = client.submit(spec).job
         eventually(lambda: client.status(job).state == "running")
-        assert client.status(job).ranks[0].server == 0
+        assert client.status(job).tasks[0].server == 0
     return job
 
 
@@ -155,7 +155,7 @@ def test_a_captured_server_speaks_only_for_itself_until_it_is_revoked(lab: Lab, 
         desires = (message for message in heard(connection) if isinstance(message, Desired))
         desired = next(desires)
         assert (desired.server, desired.launches) == (1, ())
-        lie = RankStatus(job, 1, Exit("exited", 0))
+        lie = TaskStatus(job, 1, Exit("exited", 0))
         connection.sendall(
             frame(Status("forged", desired.incarnation, "x", 1, (lie,)), AGENT_PROTOCOL)
         )

@@ -19,13 +19,13 @@ def test_a_sick_server_is_drained_and_a_silent_one_is_switched_off(tmp_path: Pat
         assert [found.level for found in doctor._fencing(lab.site)] == ["ok"]
         breaks = f"echo GPU 3 is lost > {tmp_path}/fault-$HOCKET_SERVER-of-8"
         breaker = client.wait(client.submit(JobSpec(("sh", "-c", breaks))).job).job
-        sick = client.status(breaker).ranks[0].server
+        sick = client.status(breaker).tasks[0].server
         view = client.servers()[sick]
         assert (view.state, view.reason) == ("unready", "health check: GPU 3 is lost")
 
         job = client.submit(JobSpec(("sleep", "600"), restarts=1)).job
         eventually(lambda: client.status(job).state == "running")
-        (silent,) = (rank.server for rank in client.status(job).ranks)
+        (silent,) = (task.server for task in client.status(job).tasks)
         assert silent != sick
         lab.agents[silent].kill()
         eventually(lambda: client.servers()[silent].state == "silent")
@@ -36,4 +36,4 @@ def test_a_sick_server_is_drained_and_a_silent_one_is_switched_off(tmp_path: Pat
         (tmp_path / f"fault-{sick}-of-8").unlink()
         eventually(lambda: client.servers()[silent].state == "fenced")
         assert not power.processes_of(lab.folder, silent)
-        eventually(lambda: client.status(job).ranks[0].server == sick)
+        eventually(lambda: client.status(job).tasks[0].server == sick)

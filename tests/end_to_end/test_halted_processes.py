@@ -1,4 +1,4 @@
-"""A replica and its porter, of which one stands still while the other does not."""
+"""A replica and its proxy, of which one stands still while the other does not."""
 
 import signal
 import socket
@@ -10,8 +10,8 @@ import pytest
 
 from hocket.lab import processes
 from hocket.lab.lab import Lab, lab_cluster
-from hocket.scheduler.porters import porter
-from hocket.scheduler.porters.crowds import MOST_WITHOUT_CERTIFICATE
+from hocket.scheduler.transport import proxy
+from hocket.scheduler.transport.rate_limiter import MOST_WITHOUT_CERTIFICATE
 from tests.waiting import DEADLINE_S, eventually
 
 
@@ -41,10 +41,10 @@ def test_strangers_do_not_pile_up_in_front_of_a_paused_replica(lab: Lab) -> None
             assert first.recv(1) == b""
 
 
-def test_a_paused_porter_does_not_keep_the_ports_of_a_dead_replica(lab: Lab) -> None:
+def test_a_paused_proxy_does_not_keep_the_ports_of_a_dead_replica(lab: Lab) -> None:
     replica = lab.replicas[0]
     assert replica.process
-    (paused,) = (each for each in replica.process.children() if porter.__name__ in each.cmdline())
+    (paused,) = (each for each in replica.process.children() if proxy.__name__ in each.cmdline())
     paused.send_signal(signal.SIGSTOP)
     replica.kill()
     eventually(lambda: not processes.is_alive(paused))

@@ -84,7 +84,7 @@ def test_a_cluster_runs_with_each_machine_on_its_own_extra(
     assert not HEAVY & (packages(cli) | packages(agent))
     assert "matplotlib" not in packages(scheduler)
     assert run(cli / "hocket", "--version") == f"hocket {__version__}"
-    for module in ("hocket.scheduler.store.programs", "hocket.planner.warm"):
+    for module in ("hocket.store.programs", "hocket.planner.warm"):
         run(scheduler / "python", "-m", module)
     lab = Lab(lab_cluster(2, 1), tmp_path / "site", loopback=True)
     for nodes, programs in ((lab.replicas, scheduler), (lab.agents, agent)):

@@ -36,7 +36,7 @@ def test_a_job_runs_on_every_accelerator_and_keeps_its_logs(hocket: Terminal) ->
     job = hocket.script("-n 16", "echo $RANK of $WORLD_SIZE on $CUDA_VISIBLE_DEVICES")
     hocket.run(f"wait {job}")
     for server in (0, 1):
-        lines = hocket.run(f"logs {job} --rank {server}").splitlines()
+        lines = hocket.run(f"logs {job} --node-rank {server}").splitlines()
         assert len(lines) == 8
         for rank in range(8 * server, 8 * server + 8):
             assert any(line.endswith(f"{rank} of 16 on 0,1,2,3,4,5,6,7") for line in lines)
@@ -99,7 +99,7 @@ def test_a_failing_rank_stops_the_others(hocket: Terminal, tmp_path: Path) -> No
     job = hocket.script("-n 16 --process-per server", script)
     assert hocket.attempt(f"wait {job}").returncode == 7
     assert not psutil.pid_exists(int(pid.read_text()))
-    assert hocket.run(f"logs {job} --rank 1") == "out of memory"
+    assert hocket.run(f"logs {job} --node-rank 1") == "out of memory"
 
 
 def test_a_job_that_arrives_takes_turns_with_one_that_runs(hocket: Terminal) -> None:

@@ -27,7 +27,7 @@ def hocket(namespaces: None, tmp_path_factory: pytest.TempPathFactory) -> Iterat
 def move(hocket: Terminal, job: str, attempt: int, progress: str) -> list[str]:
     """Drains the servers of an attempt once it has got going, and waits until it has left them."""
     eventually(lambda: progress in hocket.attempt(f"logs {job} --attempt {attempt}").stdout)
-    servers = [rank["server_name"] for rank in hocket.json(f"status {job}")["ranks"]]
+    servers = [task["server_name"] for task in hocket.json(f"status {job}")["tasks"]]
     hocket.run("drain --move", *servers)
     eventually(lambda: hocket.json(f"status {job}")["stops"][-1]["took_s"] is not None)
     return servers

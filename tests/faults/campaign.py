@@ -18,7 +18,7 @@ from tests.faults import hostile
 from tests.faults.clients import PYTHON_PATH
 from tests.faults.health import await_recovery
 from tests.faults.load import Load
-from tests.faults.node import HISTORY_VARIABLE, PORTERS_VARIABLE
+from tests.faults.node import HISTORY_VARIABLE, PROXIES_VARIABLE
 from tests.faults.records import Episode
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.saboteur import Saboteur
@@ -44,13 +44,13 @@ class Campaign(Struct, frozen=True):
     random_for_s: float = 0.0  # after those, random ones until it has run this long
     replicas: int = 3
     servers: int = 22
-    crowd: int = 0  # further servers, whose agents schedule 16 brings
+    fleet: int = 0  # further servers, whose agents schedule 16 brings
     jobs_per_s: float = 9.0
     gangs: int = 6
     bug: str = "none"  # or several, with commas between
     history_s: float | None = None  # how long finished jobs are remembered; none: as in production
     cgroups: bool = False  # for its jobs, which needs root
-    two_porters: bool = False  # in each replica, however few the servers
+    two_proxies: bool = False  # in each replica, however few the servers
     fence_after_s: float | None = None  # of silence; none: there is no power command
     trust_disks: bool = False
 
@@ -67,7 +67,7 @@ def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
 
 def _run(campaign: Campaign, folder: Path) -> None:
     end_s = time.monotonic() + campaign.random_for_s
-    racks = (campaign.servers + campaign.crowd) // SERVERS_A_RACK
+    racks = (campaign.servers + campaign.fleet) // SERVERS_A_RACK
     cluster = lab_cluster(racks, SERVERS_A_RACK, accelerators_per_server=SLOTS)
     rig = Rig(
         folder, cluster, campaign.replicas, campaign.servers, campaign.bug, campaign.fence_after_s
@@ -78,8 +78,8 @@ def _run(campaign: Campaign, folder: Path) -> None:
     for replica in rig.lab.replicas:
         if campaign.history_s:
             replica.environment[HISTORY_VARIABLE] = str(campaign.history_s)
-        if campaign.two_porters:
-            replica.environment[PORTERS_VARIABLE] = str(cluster.servers)
+        if campaign.two_proxies:
+            replica.environment[PROXIES_VARIABLE] = str(cluster.servers)
     for agent in rig.lab.agents if campaign.cgroups else ():
         agent.command.append("--cgroups")
     load = Load(rig.clients, campaign.seed, campaign.jobs_per_s, campaign.gangs)

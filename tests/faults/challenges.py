@@ -13,11 +13,11 @@ from typing import Any
 
 import msgspec
 
-from hocket.client.replica import Replica
+from hocket.client.endpoint import Endpoint
 from hocket.model import api, routes
 from hocket.model.routes import Route, Takes
 from hocket.model.spec import JobSpec, new_key
-from hocket.site import door
+from hocket.site import authenticator
 from hocket.site.config import Site
 from hocket.site.tls import client_context
 from tests.faults.records import Challenge, ChallengeKind, RecordFile
@@ -33,7 +33,7 @@ class Challenger:
         self._file = RecordFile(records / "challenges.jsonl")
         self._site = site
         self._operator, self._intruder, self._outcast = (
-            [Replica(one.api_url, client_context(site, who)) for one in site.replicas]
+            [Endpoint(one.api_url, client_context(site, who)) for one in site.replicas]
             for who in (site.person(), site.person(INTRUDER), site.person(OUTCAST))
         )
 
@@ -41,8 +41,8 @@ class Challenger:
         """Challenges every replica until this process ends. `a_job` names one of the operator's."""
         for connection in self._outcast:  # which stays open
             connection.ask(routes.WHOAMI.method, routes.WHOAMI.path, None, PATIENCE_S)
-        door.revoke(self._site, [self._site.person(OUTCAST)])
-        time.sleep(door.REREAD_S)
+        authenticator.revoke(self._site, [self._site.person(OUTCAST)])
+        time.sleep(authenticator.REREAD_S)
         for replica in range(len(self._operator)):
             threading.Thread(target=self._persist, args=(replica, a_job), daemon=True).start()
 

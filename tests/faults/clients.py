@@ -135,7 +135,7 @@ def _find(key: str, client: Client) -> dict[str, Any]:
 def _shown(job: api.JobSummary) -> dict[str, Any]:
     seen = Seen(job.state, job.attempt, job.cancelled, job.reason, job.hung_since_s is not None)
     if isinstance(job, api.JobDetail):
-        servers = tuple(rank.server for rank in job.ranks)
+        servers = tuple(task.server for task in job.tasks)
         plan = {"version": job.version, "turns": job.plan.turns, "profile": job.profile}
         seen = msgspec.structs.replace(seen, servers=servers, stops=job.stops, **plan)
     return {"job": job.job, "seen": seen}

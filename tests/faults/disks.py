@@ -18,7 +18,7 @@ class Disk:
         """Whoever writes to it must be paused or dead, or the copy is of no single moment."""
         _run("umount", self._copy)
         _mount_empty(self._copy)
-        # An agent's keepers are not paused with it, so a file may go while it is being copied.
+        # An agent's shims are not paused with it, so a file may go while it is being copied.
         subprocess.run(["cp", "-a", f"{self._folder}/.", self._copy], check=False)
 
     def swap(self, for_old: bool) -> None:

@@ -5,11 +5,11 @@ import time
 from collections.abc import Callable
 
 from hocket.client import OutcomeUnknown, Refused
-from hocket.scheduler.store.gateway import Gateway
-from hocket.scheduler.store.member.peers import Peers
-from hocket.scheduler.store.member.rules import leading
 from hocket.site.config import Site
 from hocket.site.tls import store_context
+from hocket.store.gateway import Gateway
+from hocket.store.managed.peers import Supervisors
+from hocket.store.managed.rules import leading
 from tests.faults.checkers.deadlines import RECOVERY_S
 from tests.faults.clients import Clients
 
@@ -41,4 +41,4 @@ def await_recovery(look: Callable[[], str]) -> str:
 async def _voters(site: Site) -> set[int]:
     gateway = Gateway(store_context(site, 0))
     async with gateway.session:
-        return set(leading(await Peers(gateway.session, site).view()))
+        return set(leading(await Supervisors(gateway.session, site).view()))

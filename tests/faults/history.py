@@ -10,7 +10,7 @@ from typing import Any, TypeVar, get_args
 import msgspec
 from msgspec.structs import replace
 
-from hocket.agent.events import AuditedLaunch
+from hocket.agent.core.events import AuditedLaunch
 from tests.faults.records import (
     Call,
     Challenge,

@@ -21,7 +21,7 @@ import uvloop
 from hocket.client import Client
 from hocket.model import api, routes
 from hocket.model.spec import JobSpec, new_key
-from hocket.site.config import Replica, Site, load_site
+from hocket.site.config import ReplicaAddress, Site, load_site
 from hocket.site.tls import client_context
 from tests.faults.challenges import INTRUDER
 from tests.faults.clients import PYTHON_PATH
@@ -74,7 +74,7 @@ def _every_route(job: str) -> list[bytes]:
     ]
 
 
-class _Crowd(NamedTuple):
+class _Flood(NamedTuple):
     connections: int  # to each replica
     requests: Iterator[bytes]
     at_once: int = 1  # sent before any answer is read
@@ -82,7 +82,7 @@ class _Crowd(NamedTuple):
     follow_up: Callable[[bytes], bytes] | None = None  # from an answer to one more request
 
 
-def _crowds(site: Site, attack: Attack, job: str) -> list[_Crowd]:
+def _floods(site: Site, attack: Attack, job: str) -> list[_Flood]:
     def again_and_again(path: str) -> Iterator[bytes]:
         return itertools.repeat(_request("GET", path))
 
@@ -95,25 +95,25 @@ def _crowds(site: Site, attack: Attack, job: str) -> list[_Crowd]:
     match attack:
         case "pester":
             half_said = itertools.repeat(_submission(BULKY)[:-10])
-            return [_Crowd(4, everything, pause_s=0.25), _Crowd(8, half_said, pause_s=1.0)]
+            return [_Flood(4, everything, pause_s=0.25), _Flood(8, half_said, pause_s=1.0)]
         case "flood":
             return [
-                _Crowd(500, everything, at_once=PIPELINED),
-                _Crowd(500, again_and_again("/openapi.json")),
-                _Crowd(500, again_and_again("/metrics")),
+                _Flood(500, everything, at_once=PIPELINED),
+                _Flood(500, again_and_again("/openapi.json")),
+                _Flood(500, again_and_again("/metrics")),
             ]
         case "read logs":
-            return [_Crowd(60, again_and_again(routes.LOG.path.format(job=job)))]
+            return [_Flood(60, again_and_again(routes.LOG.path.format(job=job)))]
         case "queue and ask why":
             *_, waiter = (own_job(site, name) for name in ("holder", "blocker", "waiter"))
             waiting = (_submission(SPECS["waiter"]) for _ in range(20_000))
             why = again_and_again(routes.WHY.path.format(job=waiter))
-            return [_Crowd(20, waiting), _Crowd(40, why)]
+            return [_Flood(20, waiting), _Flood(40, why)]
         case "fill history":
-            return [_Crowd(4, map(_submission, itertools.repeat(BULKY)), follow_up=cancel)]
+            return [_Flood(4, map(_submission, itertools.repeat(BULKY)), follow_up=cancel)]
 
 
-async def _send(replica: Replica, tls: ssl.SSLContext, crowd: _Crowd) -> None:
+async def _send(replica: ReplicaAddress, tls: ssl.SSLContext, flood: _Flood) -> None:
     async def answer() -> bytes:
         head = (await reader.readuntil(b"\r\n\r\n")).lower()
         return await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
@@ -123,29 +123,29 @@ async def _send(replica: Replica, tls: ssl.SSLContext, crowd: _Crowd) -> None:
         with suppress(OSError, EOFError):
             reader, writer = await asyncio.open_connection(replica.host, replica.api_port, ssl=tls)
             try:
-                while requests := list(itertools.islice(crowd.requests, crowd.at_once)):
+                while requests := list(itertools.islice(flood.requests, flood.at_once)):
                     writer.write(b"".join(requests))
                     answers = [await answer() for _ in requests]
-                    if crowd.follow_up:
-                        writer.write(crowd.follow_up(answers[-1]))
+                    if flood.follow_up:
+                        writer.write(flood.follow_up(answers[-1]))
                         await answer()
-                    await asyncio.sleep(crowd.pause_s)
+                    await asyncio.sleep(flood.pause_s)
                 return
             finally:
                 writer.transport.abort()
 
 
-async def _attack(site: Site, crowds: list[_Crowd]) -> None:
+async def _attack(site: Site, floods: list[_Flood]) -> None:
     tls = client_context(site, site.person(INTRUDER))
     async with asyncio.TaskGroup() as tasks:
-        for replica, crowd in itertools.product(site.replicas, crowds):
-            for _ in range(crowd.connections):
-                tasks.create_task(_send(replica, tls, crowd))
+        for replica, flood in itertools.product(site.replicas, floods):
+            for _ in range(flood.connections):
+                tasks.create_task(_send(replica, tls, flood))
 
 
 if __name__ == "__main__":
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     attacked = load_site(Path(sys.argv[1]))
-    chosen = _crowds(attacked, msgspec.convert(sys.argv[2], Attack), sys.argv[3])
+    chosen = _floods(attacked, msgspec.convert(sys.argv[2], Attack), sys.argv[3])
     uvloop.run(_attack(attacked, chosen))

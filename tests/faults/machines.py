@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hocket.lab.lab import lab_cluster
 from hocket.site.cluster_file import load_cluster
-from hocket.site.config import Replica, load_site
+from hocket.site.config import ReplicaAddress, load_site
 from hocket.site.create import create_site
 from tests.faults import checkers, health
 from tests.faults.campaign import SERVERS_A_RACK, SLOTS
@@ -37,7 +37,7 @@ Numbers = Annotated[list[int] | None, typer.Argument()]
 def init(site: Path, servers: int, hosts: list[str]) -> None:
     """Make a site, to be copied to every machine."""
     cluster = lab_cluster(servers // SERVERS_A_RACK, SERVERS_A_RACK, accelerators_per_server=SLOTS)
-    create_site(site, cluster, [Replica(host) for host in hosts])
+    create_site(site, cluster, [ReplicaAddress(host) for host in hosts])
 
 
 @app.command()

@@ -2,7 +2,7 @@
 
 It gets a clock that can be stepped and the tripwires, and the planted bugs unless BUG is `none`. A
 replica also takes snapshots ten times as often and has a small store, so that a run of minutes
-meets both limits. It forgets finished jobs early, or has a large site's two porters, only if its
+meets both limits. It forgets finished jobs early, or has a large site's two proxies, only if its
 environment says so.
 """
 
@@ -18,19 +18,20 @@ from tests.faults.tripwires import Tripwires
 
 STORE_QUOTA_BYTES = 64 << 20
 HISTORY_VARIABLE = "FAULTS_HISTORY_S"
-PORTERS_VARIABLE = "FAULTS_SERVERS_FOR_TWO_PORTERS"
+PROXIES_VARIABLE = "FAULTS_SERVERS_FOR_TWO_PROXIES"
 
 
 def _wire_replica(wires: Tripwires, name: str) -> None:
     from hocket.model.planning import Start
-    from hocket.scheduler import compaction, service
+    from hocket.scheduler import service
     from hocket.scheduler.core import admission
     from hocket.scheduler.core.commands import Decided
-    from hocket.scheduler.log import Log, decode_entry
-    from hocket.scheduler.porters import staff
-    from hocket.scheduler.store.member.membership import Membership
-    from hocket.scheduler.store.opening import open_store
+    from hocket.scheduler.replication import compaction
+    from hocket.scheduler.replication.log import Log, decode_entry
+    from hocket.scheduler.transport import proxy_pool
     from hocket.site.power import Power
+    from hocket.store.managed.membership import Membership
+    from hocket.store.opening import open_store
 
     append, switch_off = Log.append, Power.switch_off
     put_chunk, swap_member = Log.put_chunk, Membership.replace
@@ -70,15 +71,15 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     patch.object(service, "open_store", open_small_store).start()
     compaction.LEAST_LOG_BYTES //= 10
     admission.HISTORY_S = float(os.environ.get(HISTORY_VARIABLE, admission.HISTORY_S))
-    staff.SERVERS_FOR_TWO = int(os.environ.get(PORTERS_VARIABLE, staff.SERVERS_FOR_TWO))
+    proxy_pool.SERVERS_FOR_TWO = int(os.environ.get(PROXIES_VARIABLE, proxy_pool.SERVERS_FOR_TWO))
 
 
 def _wire_agent(wires: Tripwires, name: str) -> None:
-    from hocket.agent import runner
-    from hocket.agent.disk import Disk
-    from hocket.agent.keepers import spawn_keeper
+    from hocket.agent.executor import runner
+    from hocket.agent.executor.disk import AgentDisk
+    from hocket.agent.executor.shims import spawn_shim
 
-    prepare = Disk.prepare
+    prepare = AgentDisk.prepare
 
     def wired_prepare(*arguments: Any) -> None:
         wires.cross("before recording", name, arguments)
@@ -86,12 +87,12 @@ def _wire_agent(wires: Tripwires, name: str) -> None:
 
     def wired_spawn(*arguments: Any) -> object:
         wires.cross("before spawning", name, arguments)
-        keeper = spawn_keeper(*arguments)
+        shim = spawn_shim(*arguments)
         wires.cross("after spawning", name, arguments)
-        return keeper
+        return shim
 
-    patch.object(Disk, "prepare", wired_prepare).start()
-    patch.object(runner, "spawn_keeper", wired_spawn).start()
+    patch.object(AgentDisk, "prepare", wired_prepare).start()
+    patch.object(runner, "spawn_shim", wired_spawn).start()
 
 
 def main(records: str, name: str, bug: str, *arguments: str) -> int:

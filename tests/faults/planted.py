@@ -11,17 +11,17 @@ from unittest.mock import patch
 
 import msgspec
 
-from hocket.agent.state import AgentState
+from hocket.agent.core.state import AgentState
 from hocket.model.api import Done
 from hocket.model.messages import Desired, Exit
 from hocket.scheduler.api import server, site
 from hocket.scheduler.core import admission, commands, lifecycle, machine, presence
 from hocket.scheduler.core.state import State
-from hocket.scheduler.log import Log, decode_entry
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.store.member.disk import Life
-from hocket.scheduler.store.member.process import Etcd
-from hocket.scheduler.store.member.supervisor import Supervisor
+from hocket.scheduler.replication.log import Log, decode_entry
+from hocket.store.managed.disk import Life
+from hocket.store.managed.process import Etcd
+from hocket.store.managed.supervisor import Supervisor
 
 
 class Bug(NamedTuple):
@@ -64,8 +64,8 @@ def free_slots_on_a_timeout(_: Path) -> None:
     def detach(state: State, command: commands.Detached) -> None:
         presence.detach(state, command)
         for number in command.servers:
-            for rank in state.servers[number].ranks:
-                lifecycle.rank_gone(state, number, rank, Exit("lost", detail="it timed out"))
+            for task in state.servers[number].tasks:
+                lifecycle.task_gone(state, number, task, Exit("lost", detail="it timed out"))
 
     patch.dict(machine._HANDLERS, {commands.Detached: detach}).start()
 

@@ -19,7 +19,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, field
 
-from hocket.agent.events import AuditedLaunch
+from hocket.agent.core.events import AuditedLaunch
 from hocket.model.api import JobState, JobStop
 from hocket.model.job import Profile
 from hocket.model.plan import Turns

@@ -14,8 +14,8 @@ from hocket.lab.lab import Lab
 from hocket.lab.node import Node
 from hocket.model.api import ClusterView
 from hocket.model.cluster import Cluster
-from hocket.scheduler.store.member.process import Etcd
-from hocket.site.config import Replica
+from hocket.site.config import ReplicaAddress
+from hocket.store.managed.process import Etcd
 from tests.faults import health, network, node, tap
 from tests.faults.challenges import INTRUDER, OUTCAST, Challenger
 from tests.faults.clients import PYTHON_PATH, Clients
@@ -62,7 +62,7 @@ class Rig:
         self.journal = RecordFile(self.records / "faults.jsonl")
         self.journal.append(Setup(cluster.rack_of, fencing=bool(fence_after_s)))
         self.network = network.Network(replicas)
-        addresses = [Replica(network.host_of(number)) for number in range(replicas)]
+        addresses = [ReplicaAddress(network.host_of(number)) for number in range(replicas)]
         self.lab = lab = Lab(
             cluster,
             folder / "site",

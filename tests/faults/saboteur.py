@@ -16,9 +16,9 @@ from hocket.lab import processes
 from hocket.lab.node import Node
 from hocket.model import api, routes
 from hocket.model.messages import Desired
-from hocket.scheduler import planner_process
-from hocket.scheduler.porters import porter
-from tests.faults import ballast, hostile
+from hocket.scheduler.planning import planner_process
+from hocket.scheduler.transport import proxy
+from tests.faults import filler, hostile
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
 from tests.faults.network import both_ways
@@ -30,9 +30,9 @@ from tests.faults.tripwires import Point
 
 RUNNING_S = 0.05  # between the stops of a stutter
 PLANNER = planner_process.HOST
-PORTER = porter.__name__
+PROXY = proxy.__name__
 
-Part = Literal["scheduler", "member", "machine"]  # of a replica; the last is both, and the porters
+Part = Literal["scheduler", "member", "machine"]  # of a replica; the last is both, and the proxies
 Amnesia = Literal["old disk", "empty disk"]
 
 
@@ -108,7 +108,7 @@ class Saboteur:
         self._pause(self._parts(replica, part))
 
     def resume(self, node: Node) -> None:
-        processes.send_signal(self._process_of(node) + self._children(node, PORTER), signal.SIGCONT)
+        processes.send_signal(self._process_of(node) + self._children(node, PROXY), signal.SIGCONT)
 
     def resume_member(self, replica: int) -> None:
         processes.send_signal(self._rig.member(replica), signal.SIGCONT)
@@ -117,16 +117,16 @@ class Saboteur:
         self.note("kill", replicas=[replica], detail="planner")
         processes.kill(self._children(self._lab.replicas[replica], PLANNER))
 
-    def porters(self, replica: int) -> list[psutil.Process]:
-        return self._children(self._lab.replicas[replica], PORTER)
+    def proxies(self, replica: int) -> list[psutil.Process]:
+        return self._children(self._lab.replicas[replica], PROXY)
 
-    def kill_porter(self, replica: int) -> None:
-        self.note("kill", replicas=[replica], detail="porter")
-        processes.kill(self.porters(replica)[:1])
+    def kill_proxy(self, replica: int) -> None:
+        self.note("kill", replicas=[replica], detail="proxy")
+        processes.kill(self.proxies(replica)[:1])
 
-    def pause_porter(self, replica: int) -> None:
-        self.note("pause", replicas=[replica], detail="porter")
-        self._pause(self.porters(replica)[:1])
+    def pause_proxy(self, replica: int) -> None:
+        self.note("pause", replicas=[replica], detail="proxy")
+        self._pause(self.proxies(replica)[:1])
 
     def stutter(self, replicas: Collection[int], part: Part, stopped_s: float) -> None:
         """It stands in for a slow disk or a starved machine, by running only now and then."""
@@ -183,14 +183,14 @@ class Saboteur:
 
         return victim
 
-    def signal_job(self, started: Started, action: signal.Signals, keeper: bool = False) -> None:
+    def signal_job(self, started: Started, action: signal.Signals, shim: bool = False) -> None:
         try:
             process = psutil.Process(started.pid)
-            target = (keeper and process.parent()) or process
+            target = (shim and process.parent()) or process
         except psutil.NoSuchProcess:
             raise Missed("a job that still runs") from None
         kind: FaultKind = "kill job" if action == signal.SIGKILL else "pause job"
-        self.note(kind, servers=[started.server], detail="keeper" if keeper else "")
+        self.note(kind, servers=[started.server], detail="shim" if shim else "")
         processes.send_signal([target], action)
         self._undos.append(partial(processes.send_signal, [target], signal.SIGCONT))
 
@@ -262,8 +262,8 @@ class Saboteur:
 
     def fill_store(self) -> None:
         self.note("full store")
-        self._undos.append(partial(ballast.remove, self._lab.site))
-        if not ballast.fill_store(self._lab.site):
+        self._undos.append(partial(filler.remove, self._lab.site))
+        if not filler.fill_store(self._lab.site):
             raise Missed("a full store")
 
     def step_clock(self, node: Node, by_s: float) -> None:
@@ -282,11 +282,11 @@ class Saboteur:
         self._undos.append(partial(processes.send_signal, targets, signal.SIGCONT))
 
     def _parts(self, replica: int, part: Part) -> list[psutil.Process]:
-        """A scheduler that is halted alone still has porters, which shake hands for it."""
+        """A scheduler that is halted alone still has proxies, which shake hands for it."""
         node = self._lab.replicas[replica]
         scheduler = [] if part == "member" else self._process_of(node)
-        porters = self.porters(replica) if part == "machine" else []
-        return scheduler + porters + ([] if part == "scheduler" else self._rig.member(replica))
+        proxies = self.proxies(replica) if part == "machine" else []
+        return scheduler + proxies + ([] if part == "scheduler" else self._rig.member(replica))
 
     def _children(self, node: Node, module: str) -> list[psutil.Process]:
         family = processes.with_descendants(self._process_of(node))

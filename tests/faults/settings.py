@@ -11,10 +11,10 @@ from typing import Literal
 
 from hocket.client import OutcomeUnknown, Refused
 from hocket.client.caller import Caller
-from hocket.client.replica import Replica
+from hocket.client.endpoint import Endpoint
 from hocket.model import api, routes
 from hocket.model.routes import Gives, Route, Takes
-from hocket.site import authority, door
+from hocket.site import authenticator, authority
 from hocket.site.config import Site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
@@ -30,7 +30,7 @@ class Settings:
         self._site = site
         self._file = RecordFile(records / "settings.jsonl")
         tls = client_context(site, site.person())
-        self._replicas = [Replica(one.api_url, tls) for one in site.replicas]
+        self._replicas = [Endpoint(one.api_url, tls) for one in site.replicas]
 
     def drain(self, server: int, drained: bool, first: int | None = None) -> Setting:
         if drained:
@@ -45,7 +45,7 @@ class Settings:
 
     def revoke(self, server: int, revoked: bool) -> Setting:
         """Or else issue new credentials."""
-        act = door.revoke if revoked else authority.issue
+        act = authenticator.revoke if revoked else authority.issue
         ask = partial(act, self._site, [Identity.server(server)])
         return self._change("revoked", server, int(revoked), ask)
 

@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.events import AuditedLaunch
+from hocket.agent.core.events import AuditedLaunch
 from hocket.model.api import JobState, JobStop, StopOutcome
 from hocket.model.job import Profile
 from hocket.model.plan import Turns

@@ -21,13 +21,14 @@ def run_ranks(
     command = [sys.executable, str(Path(__file__).parent / program), *arguments]
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        door = stack.enter_context(socket.socket())  # keeps the port, but lets rank 0 listen on it
-        door.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        door.bind(("127.0.0.1", 0))
+        # Keeps the port, but lets rank 0 listen on it.
+        listener = stack.enter_context(socket.socket())
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind(("127.0.0.1", 0))
         shared = os.environ | {
             "HOCKET_SERVERS": ",".join(map(str, range(servers))),
             "MASTER_ADDR": "127.0.0.1",
-            "MASTER_PORT": str(door.getsockname()[1]),
+            "MASTER_PORT": str(listener.getsockname()[1]),
             "WORLD_SIZE": str(servers * per_server),
             "OMP_NUM_THREADS": "1",
             "CUDA_VISIBLE_DEVICES": "0" if on_accelerator else "",

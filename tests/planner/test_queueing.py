@@ -11,9 +11,9 @@ from hocket.model.planning import (
     LinkChanged,
     Policy,
     QuotaSet,
-    RankLeft,
-    RankLingers,
     ServerChanged,
+    TaskLeft,
+    TaskLingers,
     TimingSwitched,
     Waiting,
 )
@@ -115,10 +115,10 @@ def test_a_tenant_at_its_quota_holds_up_nobody_else() -> None:
 
 def test_a_lingering_rank_keeps_its_server_and_a_large_job_its_claim() -> None:
     driver = Driver(one_spine(1, 4))
-    driver.tell(QuotaSet("default", 32), RankLingers(0, "default"))
+    driver.tell(QuotaSet("default", 32), TaskLingers(0, "default"))
     driver.tell(JobQueued(Request("whole", 32, priority=1)), JobQueued(Request("small", 8)))
     assert not driver.placements
-    assert [decision.job for decision in driver.tell(RankLeft(0))] == ["whole"]
+    assert [decision.job for decision in driver.tell(TaskLeft(0))] == ["whole"]
 
 
 def test_the_idle_servers_of_a_rack_that_is_cut_off_are_no_room_for_a_wider_job() -> None:

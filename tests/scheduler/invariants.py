@@ -9,28 +9,28 @@ from hocket.scheduler.core.state import State
 
 
 def validate(state: State) -> None:
-    ranks_of: Counter[str] = Counter()
+    tasks_of: Counter[str] = Counter()
     held: Counter[str] = Counter()
     for number, server in enumerate(state.servers):
-        slots = [slot for rank in server.ranks for slot in rank.slots]
+        slots = [slot for task in server.tasks for slot in task.slots]
         assert len(slots) == len(set(slots)), "P3: a slot is given to two jobs"
-        for rank in server.ranks:
-            job = state.jobs[rank.job]
-            assert (job.attempt, job.placement.servers[rank.rank]) == (rank.attempt, number)
-            ranks_of[job.id] += 1
-            held[job.spec.tenant] += job.disbanded * len(rank.slots)
+        for task in server.tasks:
+            job = state.jobs[task.job]
+            assert (job.attempt, job.placement.servers[task.node_rank]) == (task.attempt, number)
+            tasks_of[job.id] += 1
+            held[job.spec.tenant] += job.partly_released * len(task.slots)
         assert (number in state.silent) == (server.state == "silent")
         assert (number in state.with_power_orders) == bool(server.power_orders)
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
     present = [server for server in state.servers if not server.removed]
-    width, census = state.ledger.cluster.accelerators_per_server, state.census
-    assert +census.by_state == Counter(server.state for server in present)
-    assert census.busy_slots_of_rack.total() == sum(server.busy_slots for server in present)
-    assert census.free_slots == sum(width - s.busy_slots for s in present if s.usable)
-    assert ranks_of == {job.id: len(job.peers) - job.gone_ranks for job in state.placed()}
-    assert all(ranks_of[job.id] for job in state.placed())
+    width, counters = state.ledger.cluster.accelerators_per_server, state.counters
+    assert +counters.by_state == Counter(server.state for server in present)
+    assert counters.busy_slots_of_rack.total() == sum(server.busy_slots for server in present)
+    assert counters.free_slots == sum(width - s.busy_slots for s in present if s.usable)
+    assert tasks_of == {job.id: len(job.peers) - job.gone_tasks for job in state.placed()}
+    assert all(tasks_of[job.id] for job in state.placed())
     for job in state.placed():
-        held[job.spec.tenant] += 0 if job.disbanded else job.spec.accelerators
+        held[job.spec.tenant] += 0 if job.partly_released else job.spec.accelerators
     assert state.held_by == held
 
     jobs = list(state.jobs.values())

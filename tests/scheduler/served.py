@@ -25,19 +25,19 @@ from hocket.model.messages import (
     TO_AGENT,
     Desired,
     FromAgent,
-    RankStatus,
     Status,
+    TaskStatus,
     ToAgent,
 )
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
-from hocket.scheduler.log import decode_entry
-from hocket.scheduler.service import Settings, serve
-from hocket.scheduler.store.client import Guard, Operation, Outcome, Put, Range
-from hocket.scheduler.store.gateway import OutcomeUnknown
+from hocket.scheduler.replication.log import decode_entry
+from hocket.scheduler.service import ReplicaSettings, serve
 from hocket.site.create import create_site, local_replicas
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
+from hocket.store.client import Guard, Operation, Put, Range, TxnResult
+from hocket.store.gateway import OutcomeUnknown
 from tests.scheduler.invariants import contents
 from tests.scheduler.simulation.store import KeyValues, read
 from tests.waiting import DEADLINE_S, eventually
@@ -56,14 +56,14 @@ class MemoryStore:
         self.lock = threading.Lock()
         self._keys = KeyValues(self._written)
 
-    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome:
+    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
         await asyncio.sleep(0)
         if self.failure and any(isinstance(operation, Put) for operation in operations):
             raise self.failure
         return self._keys.carry_out(guards, operations)
 
-    async def peek(self, *ranges: Range) -> Outcome:
-        return Outcome(True, [read(self._keys.pasts[-1], keys) for keys in ranges])
+    async def peek(self, *ranges: Range) -> TxnResult:
+        return TxnResult(True, [read(self._keys.pasts[-1], keys) for keys in ranges])
 
     def _written(self, put: Put) -> None:
         if put.key.startswith(b"hocket/log/"):
@@ -122,7 +122,7 @@ class Served:
         return client_context(self.site, who).wrap_socket(plain)
 
     def agent(
-        self, server: int, replica: int = 0, boots_with: Sequence[RankStatus] = ()
+        self, server: int, replica: int = 0, boots_with: Sequence[TaskStatus] = ()
     ) -> "FakeAgent":
         port = self.site.replicas[replica].agent_port
         return FakeAgent(
@@ -142,7 +142,9 @@ class Served:
         stop = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
             for replica in range(len(self.site.replicas)):
-                settings = Settings(self.site, replica, Path(), "best-fit", False, self._mount)
+                settings = ReplicaSettings(
+                    self.site, replica, Path(), "best-fit", False, self._mount
+                )
                 tasks.create_task(serve(settings, CLUSTER, self.store, stop))
             await asyncio.to_thread(self._stopping.wait)
             stop.set()
@@ -163,13 +165,13 @@ def request(
 class FakeAgent:
     """Speaks the protocol by hand."""
 
-    def __init__(self, connection: ssl.SSLSocket, ranks: Sequence[RankStatus]) -> None:
+    def __init__(self, connection: ssl.SSLSocket, tasks: Sequence[TaskStatus]) -> None:
         self._connection = connection
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._unread: deque[ToAgent] = deque()
         self._replaces = self.expect(Desired).incarnation
         self._incarnation = secrets.token_hex(4)
-        self.report(*ranks)
+        self.report(*tasks)
         self.expect(Desired, lambda desired: desired.incarnation == self._incarnation)
         self._replaces = self._incarnation
 
@@ -179,8 +181,8 @@ class FakeAgent:
     def hang_up(self) -> None:
         self._connection.close()
 
-    def report(self, *ranks: RankStatus) -> None:
-        self.send(Status(self._incarnation, self._replaces, "127.0.0.1", 9000, ranks))
+    def report(self, *tasks: TaskStatus) -> None:
+        self.send(Status(self._incarnation, self._replaces, "127.0.0.1", 9000, tasks))
 
     def expect(self, kind: type[Kind], wanted: Callable[[Kind], object] = lambda _: True) -> Kind:
         while True:

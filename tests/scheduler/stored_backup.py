@@ -14,10 +14,10 @@ from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Replan
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.log import ENTRIES_SPARED, Log, Manifest
-from hocket.scheduler.store.operator import operate
+from hocket.scheduler.replication.log import ENTRIES_SPARED, Log, Manifest
+from hocket.store.operator import operate
 from tests.scheduler.core.driver import OK, Driver
-from tests.scheduler.store.members import running_members
+from tests.store.members import running_members
 
 FOLDER = Path(__file__).with_name("backups")
 TURNS = Turns(500.0, 20.0, 50.0)

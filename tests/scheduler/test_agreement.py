@@ -11,7 +11,7 @@ import pytest
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
-from hocket.model.messages import Exit, RankStatus, Status
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.planning import Fact, Policy
 from hocket.model.spec import JobSpec
 from hocket.planner.planner import Planner
@@ -36,7 +36,7 @@ class Site:
         self._names = map(str, itertools.count())
         self._facts: list[Fact] = []
         self.cluster = Cluster.regular(random.randint(1, 4), random.randint(1, 4), spines=2)
-        self.do(commands.Found(self.cluster))
+        self.do(commands.Bootstrap(self.cluster))
         self.planner, self._facts = self.briefed(self.state), []
 
     def briefed(self, state: State) -> Planner:
@@ -66,9 +66,9 @@ class Site:
 
     def report(self, number: int, ends: tuple[Exit | None, ...]) -> Command:
         server, choose = self.state.servers[number], self._random.choice
-        ranks = tuple(RankStatus(rank.job, rank.attempt, choose(ends)) for rank in server.ranks)
+        tasks = tuple(TaskStatus(task.job, task.attempt, choose(ends)) for task in server.tasks)
         boot = server.incarnation if server.state in ("up", "drained") else next(self._names)
-        return commands.Reported(number, 0, Status(boot, server.incarnation, "host", 9000, ranks))
+        return commands.Reported(number, 0, Status(boot, server.incarnation, "host", 9000, tasks))
 
     def anything(self) -> Command:
         random, choose = self._random, self._random.choice
@@ -87,7 +87,10 @@ class Site:
         options: list[Command] = [
             *[commands.Submit("alice", next(self._names), spec)] * 3,
             *[self.report(server, ENDS)] * 8,
-            *(commands.Disband(job, self.state.jobs[job].attempt) for job in self._partly_gone()),
+            *(
+                commands.PartialRelease(job, self.state.jobs[job].attempt)
+                for job in self._partly_gone()
+            ),
             commands.Cancel(choose([*self.state.jobs, "0"]), "alice"),
             commands.Detached(0, (server,)),
             commands.Fence(server, record.incarnation, "off", record.silent_since_s),
@@ -127,7 +130,7 @@ def test_the_planner_agrees_with_the_state_and_never_stalls(policy: Policy, seed
     while any(site.state.placed()):
         site.do(*(site.report(server, (OK,)) for server in range(site.cluster.servers)))
         site.settle()
-    room = site.state.census.free_slots
+    room = site.state.counters.free_slots
     assert not any(
         r.accelerators <= room and site.planner.within_quota(r) for r in site.planner.queue
     )

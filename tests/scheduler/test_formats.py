@@ -16,15 +16,15 @@ from hocket.model.routes import JOBS
 from hocket.scheduler.core import snapshot
 from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.state import State
-from hocket.scheduler.log import Log
-from hocket.scheduler.mirror import Mirror
-from hocket.scheduler.peers import Explain
-from hocket.scheduler.store.operator import operate
+from hocket.scheduler.replication.log import Log
+from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.peers import Explain
 from hocket.site.identity import Identity
+from hocket.store.operator import operate
 from tests.scheduler.invariants import loaded, validate
 from tests.scheduler.served import Served, request
-from tests.scheduler.store.members import running_members
 from tests.scheduler.stored_backup import FOLDER, TURNS
+from tests.store.members import running_members
 from tests.waiting import DEADLINE_S, eventually
 
 ENTRY = Entry(epoch=1, position=1, leader=0, at_s=0.0)
@@ -34,13 +34,13 @@ def later(format_: Format) -> Format:
     return replace(format_, version=99)
 
 
-async def follow(log: Log) -> Mirror:
-    mirror = Mirror(log, lambda _: None)
+async def follow(log: Log) -> LogFollower:
+    log_follower = LogFollower(log, lambda _: None)
     async with asyncio.timeout(DEADLINE_S), asyncio.TaskGroup() as tasks:
-        serving = tasks.create_task(mirror.serve_barriers())
-        await mirror.barrier()
+        serving = tasks.create_task(log_follower.serve_barriers())
+        await log_follower.barrier()
         serving.cancel()
-    return mirror
+    return log_follower
 
 
 @pytest.mark.parametrize("version", range(1, STATE.version + 1))
@@ -49,15 +49,15 @@ def test_a_stored_backup_can_be_restored(tmp_path: Path, version: int) -> None:
     backup = tmp_path / "backup"
     backup.write_bytes(lzma.decompress((FOLDER / f"format-{version}.db.xz").read_bytes()))
 
-    async def restore() -> Mirror:
+    async def restore() -> LogFollower:
         async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
             await operator.restore(backup, frozenset())
             return await follow(Log(members.new_client()))
 
-    mirror = asyncio.run(restore())
-    assert 0 < mirror.snapshot.position < mirror.position
-    validate(mirror.state)
-    jobs = [mirror.state.jobs[str(number)] for number in range(1, 9)]
+    log_follower = asyncio.run(restore())
+    assert 0 < log_follower.snapshot.position < log_follower.position
+    validate(log_follower.state)
+    jobs = [log_follower.state.jobs[str(number)] for number in range(1, 9)]
     assert [(job.user, job.spec.command, job.spec.accelerators, job.state) for job in jobs] == [
         ("alice", ("true",), 8, "succeeded"),
         ("bob", ("false",), 1, "cancelled"),
@@ -68,7 +68,9 @@ def test_a_stored_backup_can_be_restored(tmp_path: Path, version: int) -> None:
         assert (job.placement.servers, job.plan.turns) == (servers, TURNS)
         assert job.spec.env == {"SEED": "7"}
     assert {(job.spec.restarts, job.spec.time_limit_s) for job in jobs[3::4]} == {(2, 3600.0)}
-    assert [server.address for server in mirror.state.servers] == [f"host{n}" for n in range(4)]
+    assert [server.address for server in log_follower.state.servers] == [
+        f"host{n}" for n in range(4)
+    ]
 
 
 @pytest.mark.parametrize(

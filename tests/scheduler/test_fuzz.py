@@ -12,7 +12,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hocket.agent.state import AgentState
+from hocket.agent.core.state import AgentState
 from hocket.model import api, messages, routes
 from hocket.model.formats import AGENT_PROTOCOL, STATE
 from hocket.model.frames import FrameError, FrameReader, frame
@@ -48,7 +48,7 @@ REPORT = Report(3, 1.0, 0.1, 2.0, 1.5, 10.0)
 MESSAGES = [
     messages.Ping(1.0, 2.0),
     messages.Status(
-        "a", "", "host", 9000, (messages.RankStatus("1", 1, messages.Exit("lost", 1)),)
+        "a", "", "host", 9000, (messages.TaskStatus("1", 1, messages.Exit("lost", 1)),)
     ),
     messages.Telemetry((messages.Measurement("1", 1, 1, REPORT, 5.0),)),
     messages.LogChunk(0, 0, b"", 0),
@@ -124,7 +124,7 @@ def test_the_agent_protocol(served: Served) -> None:
     admin, honest = served.client(), served.agent(0)
     job = admin.submit(JobSpec(("train",))).job
     honest.expect(messages.Desired, lambda desired: desired.launches)
-    honest.report(messages.RankStatus(job, 1))
+    honest.report(messages.TaskStatus(job, 1))
     eventually(lambda: admin.status(job).state == "running")
     before, port = admin.status(job), served.site.replicas[0].agent_port
 
@@ -143,7 +143,7 @@ def test_the_agent_protocol(served: Served) -> None:
                 pass
 
     attack()
-    served.agent(2, boots_with=[messages.RankStatus(job, 1, messages.Exit("exited", 1))])
+    served.agent(2, boots_with=[messages.TaskStatus(job, 1, messages.Exit("exited", 1))])
     assert admin.status(job) == before
 
 

@@ -4,8 +4,8 @@ from hocket.model.plan import Pin, Placement, Plan, Turns
 from hocket.model.planning import Replan, Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.presence import desired
-from hocket.scheduler.leadership import ENTRY_BYTES
-from hocket.scheduler.planning import _bounded
+from hocket.scheduler.planning.driver import _bounded
+from hocket.scheduler.replication.leadership import ENTRY_BYTES
 from tests.scheduler.core.driver import WHOLE, Driver
 
 

@@ -9,21 +9,21 @@ import pytest
 from hocket.model.messages import Exit, Status
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
-from hocket.scheduler import log
-from hocket.scheduler.core import applier, backoff, commands, lifecycle, machine, presence
-from hocket.scheduler.core.records import Rank, Server
+from hocket.scheduler.core import backoff, commands, lifecycle, machine, presence, validator
+from hocket.scheduler.core.records import Server, Task
 from hocket.scheduler.core.state import State
-from hocket.scheduler.planner_host import PlannerHost
-from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
+from hocket.scheduler.planning.planner_host import PlannerHost
+from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.store.client import Absent
+from hocket.scheduler.replication import log
+from hocket.store.client import Absent
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World, simulate
 
 
 @pytest.mark.parametrize("seed", [*range(30), 136])
 def test_promises_hold(seed: int) -> None:
-    assert simulate(seed).counts["ranks"] > 0
+    assert simulate(seed).counts["tasks"] > 0
 
 
 @pytest.mark.parametrize("seed", [*range(4), 6])
@@ -89,7 +89,7 @@ def test_the_planner_hears_when_a_waiting_job_no_longer_avoids_a_server(
 ) -> None:
     honest, avoided = PlannerHost.play, list[tuple[int, ...]]()
 
-    def play(host: PlannerHost, round_: Round) -> Outcome:
+    def play(host: PlannerHost, round_: Round) -> PlannerReply:
         avoided.extend(fact.request.avoid for fact in round_.facts if isinstance(fact, JobQueued))
         return honest(host, round_)
 
@@ -117,7 +117,7 @@ def propose(command: commands.Command, replica: Replica) -> None:
 def test_a_job_that_crashes_the_planner_stops_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
     honest, plain = PlannerHost.play, set[PlannerHost]()
 
-    def play(host: PlannerHost, round_: Round) -> Outcome:
+    def play(host: PlannerHost, round_: Round) -> PlannerReply:
         if round_.plainly:
             plain.add(host)
         if host not in plain and any(isinstance(fact, JobQueued) for fact in round_.facts):
@@ -125,7 +125,7 @@ def test_a_job_that_crashes_the_planner_stops_nothing(monkeypatch: pytest.Monkey
         return honest(host, round_)
 
     monkeypatch.setattr(PlannerHost, "play", play)
-    assert simulate(1).counts["ranks"] > 0
+    assert simulate(1).counts["tasks"] > 0
 
 
 def append_without_a_guard(patch: pytest.MonkeyPatch) -> None:
@@ -136,8 +136,8 @@ def free_slots_on_silence(patch: pytest.MonkeyPatch) -> None:
     def detach(state: State, command: commands.Detached) -> None:
         presence.detach(state, command)
         for number in command.servers:
-            for rank in state.servers[number].ranks:
-                lifecycle.rank_gone(state, number, rank, Exit("lost"))
+            for task in state.servers[number].tasks:
+                lifecycle.task_gone(state, number, task, Exit("lost"))
 
     patch.setitem(machine._HANDLERS, commands.Detached, detach)
 
@@ -146,8 +146,8 @@ def stop_jobs_on_silence(patch: pytest.MonkeyPatch) -> None:
     def detach(state: State, command: commands.Detached) -> None:
         presence.detach(state, command)
         for number in command.servers:
-            for rank in state.servers[number].ranks:
-                lifecycle.stop(state, state.jobs[rank.job], "failure", "its server is silent")
+            for task in state.servers[number].tasks:
+                lifecycle.stop(state, state.jobs[task.job], "failure", "its server is silent")
 
     patch.setitem(machine._HANDLERS, commands.Detached, detach)
 
@@ -169,13 +169,13 @@ def register_any_boot(patch: pytest.MonkeyPatch) -> None:
 
 
 def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
-    honest = lifecycle.rank_gone
+    honest = lifecycle.task_gone
 
-    def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.0) -> None:
+    def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.0) -> None:
         if end is not presence._NOT_FOUND:
-            honest(state, number, rank, end, loss)
+            honest(state, number, task, end, loss)
 
-    patch.setattr(lifecycle, "rank_gone", rank_gone)
+    patch.setattr(lifecycle, "task_gone", task_gone)
 
 
 @pytest.mark.parametrize(
@@ -199,7 +199,7 @@ def test_a_planted_bug_is_caught(
 
 
 def stop_any_job(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(applier, "_objection_to_stop", lambda state, job: None)
+    patch.setattr(validator, "_objection_to_stop", lambda state, job: None)
 
 
 def believe_exit_codes(patch: pytest.MonkeyPatch) -> None:

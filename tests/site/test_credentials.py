@@ -7,10 +7,10 @@ from pathlib import Path
 import pytest
 
 from hocket.model.cluster import Cluster
+from hocket.site.authenticator import Authenticator
 from hocket.site.authority import issue
 from hocket.site.config import Site, load_site
 from hocket.site.create import create_site, local_replicas
-from hocket.site.door import Door
 from hocket.site.files import BadFile
 from hocket.site.identity import Credential, Identity, identity_of
 from hocket.site.tls import client_context, peer_context, server_context
@@ -103,15 +103,16 @@ def test_bad_identities(text: str) -> None:
 
 
 def test_a_token_works_until_it_expires_and_cannot_be_changed(site: Site) -> None:
-    door, credential = Door(site), Credential(ALICE, issued_ms=7, expires_s=100)
-    token = door.token_for(credential)
-    assert door.credential_in(token) == credential
-    assert door.admits(credential, now_s=99)
-    assert not door.admits(credential, now_s=100)
+    authenticator, credential = Authenticator(site), Credential(ALICE, issued_ms=7, expires_s=100)
+    token = authenticator.token_for(credential)
+    assert authenticator.credential_in(token) == credential
+    assert authenticator.admits(credential, now_s=99)
+    assert not authenticator.admits(credential, now_s=100)
     for forged in (token.replace("user", "operator"), token.replace("~100", "~999"), "", "é~é"):
-        assert door.credential_in(forged) is None
+        assert authenticator.credential_in(forged) is None
 
 
 def test_using_credentials_does_not_load_cryptography() -> None:
-    program = "import sys, hocket.site.tls, hocket.site.door; exit('cryptography' in sys.modules)"
+    modules = "hocket.site.tls, hocket.site.authenticator"
+    program = f"import sys, {modules}; exit('cryptography' in sys.modules)"
     subprocess.run([sys.executable, "-c", program], check=True)

@@ -140,7 +140,7 @@ def test_a_jobs_page_has_its_reasons_loops_and_each_servers_log(page: Page, lab:
     expect(page.get_by_role("img", name="Loop times")).to_be_visible()
     expect(page.get_by_role("img", name="Drift")).to_be_visible()
     with lab.client() as client:
-        last = client.status("1").ranks[-1]
+        last = client.status("1").tasks[-1]
     page.get_by_label("Server").select_option(label=last.server_name)
     expect(page.locator(".log")).to_have_text(f"{MARKUP} on {last.server}")
     expect(page.locator("main img")).to_have_count(0)
@@ -186,11 +186,11 @@ def test_a_stop_is_shown_with_its_reason(page: Page, lab: Lab) -> None:
         script = "trap 'echo the disk is full; exit 1' TERM; while :; do sleep 0.1; done"
         job = client.submit(JobSpec(("sh", "-c", script), stoppable=True)).job
         eventually(lambda: client.status(job).state == "running")
-        (rank,) = client.status(job).ranks
-    assert run(["drain", rank.server_name, "--move", *site]) == 0
+        (task,) = client.status(job).tasks
+    assert run(["drain", task.server_name, "--move", *site]) == 0
     visit(page, lab, "admin", f"jobs/{job}")
     stops = page.locator(".card", has=page.get_by_role("heading", name="Stops"))
-    expect(stops).to_contain_text(f"{rank.server_name} is being drained")
+    expect(stops).to_contain_text(f"{task.server_name} is being drained")
     expect(stops).to_contain_text("failed")
     expect(stops).to_contain_text("it exited with code 1")
     expect(page.get_by_text("Its last lines of output")).to_contain_text("the disk is full")

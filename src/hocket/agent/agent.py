@@ -15,24 +15,25 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import NoReturn, Protocol
 
+from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.clock import ClockError
 from hocket.agent.connection import Connection
-from hocket.agent.events import (
+from hocket.agent.core.events import (
     Audit,
     CheckHealth,
     Disconnected,
     Event,
     Leave,
-    RankId,
-    RankInstruction,
-    RankLasted,
-    RankStarted,
     Survivor,
+    TaskId,
+    TaskInstruction,
+    TaskLasted,
+    TaskStarted,
 )
-from hocket.agent.health_check import HealthCheck
-from hocket.agent.reporting import Reporting
-from hocket.agent.stalls import Stalls
-from hocket.agent.state import AgentState
+from hocket.agent.core.state import AgentState
+from hocket.agent.telemetry.reporting import Reporting
+from hocket.agent.telemetry.stalls import Stalls
+from hocket.agent.timeouts import AVOID_REPLICA_S, FIRST_RETRY_S, LONGEST_CONNECT_S, LONGEST_RETRY_S
 from hocket.model.messages import (
     PING_EVERY_S,
     REPLICA_SILENT_S,
@@ -51,10 +52,6 @@ from hocket.model.messages import (
     ToAgent,
 )
 
-FIRST_RETRY_S = 0.1
-LONGEST_RETRY_S = 1.0
-LONGEST_PATIENCE_S = 10.0  # in a storm of handshakes, giving up early only adds another
-SHUN_S = 5.0
 MOST_LOG_READS = 64
 
 log = logging.getLogger(__name__)
@@ -62,18 +59,18 @@ log = logging.getLogger(__name__)
 
 class Runner(Protocol):
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
-        """Takes the inventory. Events go to `tell`, never from inside `obey`, and those of ranks
+        """Takes the inventory. Events go to `tell`, never from inside `obey`, and those of tasks
         only after this has returned."""
 
-    def obey(self, instruction: RankInstruction) -> None: ...
+    def obey(self, instruction: TaskInstruction) -> None: ...
 
-    def measure(self, name: RankId) -> Measurement | None:
+    def measure(self, name: TaskId) -> Measurement | None:
         """Its loops since it was last asked, if it runs and has made any."""
 
     async def read_log(self, request: ReadLog) -> LogChunk: ...
 
 
-class Network(Protocol):
+class NetworkMonitor(Protocol):
     def flows(self) -> Sequence[Flows]:
         """As last measured, for each job that spans servers."""
 
@@ -90,7 +87,7 @@ class Agent:
         runner: Runner,
         audit: Callable[[Audit], None],
         launch_table: str = "",
-        network: Network | None = None,
+        network: NetworkMonitor | None = None,
         health_check: HealthCheck | None = None,
         stalls: Stalls | None = None,
         ramp_up_s: float = 0.0,
@@ -111,7 +108,7 @@ class Agent:
             ramp_up_s > 0,
         )
         self._health_check = health_check
-        self._tasks = asyncio.TaskGroup()
+        self._group = asyncio.TaskGroup()
         self._ending = False
         self._stalls = stalls
         self._ramp_up_s = ramp_up_s
@@ -125,9 +122,9 @@ class Agent:
     async def run(self) -> NoReturn:
         """Until cancelled, which leaves the jobs running."""
         self.state.adopt(await self._runner.adopt(self._handle))
-        async with self._tasks:
+        async with self._group:
             if self._health_check:
-                self._tasks.create_task(self._health_check.remind(self._handle))
+                self._group.create_task(self._health_check.remind(self._handle))
             try:
                 await self._stay_connected()
             finally:
@@ -142,7 +139,7 @@ class Agent:
 
     def _choose(self, replicas: Iterator[tuple[str, int]]) -> tuple[str, int]:
         """The next that has not just wasted a handshake, or the next if they all have."""
-        since_s = time.monotonic() - SHUN_S
+        since_s = time.monotonic() - AVOID_REPLICA_S
         in_turn = itertools.islice(replicas, len(self._replicas))
         fresh = (one for one in in_turn if self._wasted_s.get(one, since_s) <= since_s)
         return next(fresh, None) or next(replicas)
@@ -157,7 +154,7 @@ class Agent:
             log.warning("Left the replica at %s:%d: %s.", host, port, why)
         except OSError as error:
             if isinstance(error, TimeoutError):
-                self._patience_s = min(2 * self._patience_s, LONGEST_PATIENCE_S)
+                self._patience_s = min(2 * self._patience_s, LONGEST_CONNECT_S)
             if isinstance(error, TimeoutError) or connection.heard:
                 self._wasted_s[host, port] = time.monotonic()
             why = str(error) or "it does not answer"
@@ -217,9 +214,9 @@ class Agent:
     def _handle(self, event: Event) -> None:
         if self._ending:  # nothing can be begun any more, and the next agent will find out
             return
-        if isinstance(event, RankStarted) and self._ramp_up_s:
+        if isinstance(event, TaskStarted) and self._ramp_up_s:
             loop = asyncio.get_running_loop()
-            loop.call_later(self._ramp_up_s, self._handle, RankLasted(event.rank))
+            loop.call_later(self._ramp_up_s, self._handle, TaskLasted(event.task))
         for instruction in self.state.handle(event):
             match instruction:
                 case Audit():
@@ -229,7 +226,7 @@ class Agent:
                     self._connection.send(instruction)
                 case CheckHealth(accelerators):
                     assert self._health_check
-                    self._tasks.create_task(self._health_check.run(accelerators, self._handle))
+                    self._group.create_task(self._health_check.run(accelerators, self._handle))
                 case Leave(why):
                     assert self._connection
                     self._connection.close(why)

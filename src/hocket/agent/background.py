@@ -12,8 +12,9 @@ from collections.abc import Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 
+from hocket.agent.timeouts import OWN_LOG_FLUSH_S
+
 MOST_WAITING = 10_000
-FLUSH_S = 5.0
 
 
 class BackgroundHandler(logging.Handler):
@@ -28,11 +29,11 @@ class BackgroundHandler(logging.Handler):
             self._waiting.put_nowait(record)
 
     async def written(self) -> None:
-        """Returns once all lines so far are written, or after `FLUSH_S`."""
+        """Returns once all lines so far are written, or after `OWN_LOG_FLUSH_S`."""
         done = Future[None]()
         with suppress(queue.Full, TimeoutError):
             self._waiting.put_nowait(done)
-            await asyncio.wait_for(asyncio.wrap_future(done), FLUSH_S)
+            await asyncio.wait_for(asyncio.wrap_future(done), OWN_LOG_FLUSH_S)
 
     def _write(self) -> None:
         while True:

@@ -12,22 +12,22 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from hocket.agent.accounts import Accounts
 from hocket.agent.agent import Agent
 from hocket.agent.background import BackgroundHandler
-from hocket.agent.cgroups import Cgroup, own_cgroup
-from hocket.agent.disk import AuditFile, Disk, check_format, mark_format
-from hocket.agent.health_check import HealthCheck
-from hocket.agent.launch_table import LaunchTable
-from hocket.agent.launcher import find_launcher
-from hocket.agent.marks import name_of
+from hocket.agent.checks.health_check import HealthCheck
+from hocket.agent.executor.accounts import Accounts
+from hocket.agent.executor.disk import AgentDisk, AuditFile, check_format, mark_format
+from hocket.agent.executor.launcher import find_launcher
+from hocket.agent.executor.orders import Host, agent_tags
+from hocket.agent.executor.routes import Routes
+from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.runner import NetworkRunner
-from hocket.agent.orders import Host, agent_marks
-from hocket.agent.routes import Routes
-from hocket.agent.runner import ProcessRunner
-from hocket.agent.shm import new_tmpfs
-from hocket.agent.stalls import Stalls
+from hocket.agent.shim.cgroups import Cgroup, own_cgroup
+from hocket.agent.shim.launch_table import LaunchTable
+from hocket.agent.shim.shm import new_tmpfs
+from hocket.agent.shim.tags import name_of
+from hocket.agent.telemetry.stalls import Stalls
 from hocket.model.errors import HocketError
 from hocket.site.config import Site
 from hocket.site.identity import Identity
@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class Settings:
+class AgentSettings:
     site: Site
     server: int
     data_folder: Path
@@ -56,7 +56,7 @@ class Settings:
     ramp_up_s: float = 0.0
 
 
-async def serve(settings: Settings) -> None:
+async def serve(settings: AgentSettings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
     tls = client_context(site, identity)
     check_format(settings.data_folder)
@@ -65,12 +65,12 @@ async def serve(settings: Settings) -> None:
     host.disk.create()
     audit = AuditFile(settings.audit_file, settings.server)
     audit.handler = audit_lines = BackgroundHandler([audit.handler])
-    async with asyncio.TaskGroup() as tasks:
+    async with asyncio.TaskGroup() as group:
         routes = Routes(settings.route_hook)
-        tasks.create_task(routes.run())
-        processes = ProcessRunner(host, routes, audit_lines.written, tasks)
+        group.create_task(routes.run())
+        processes = ProcessRunner(host, routes, audit_lines.written, group)
         network = Namespace(settings.enter_network)
-        runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, tasks)
+        runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, group)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
         agent = Agent(
             replicas,
@@ -85,11 +85,11 @@ async def serve(settings: Settings) -> None:
             ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
         )
-        agent.state.note_begun(await asyncio.to_thread(host.disk.logged_ranks))
+        agent.state.note_begun(await asyncio.to_thread(host.disk.logged_tasks))
         await agent.run()
 
 
-async def serve_until_signalled(settings: Settings) -> None:
+async def serve_until_signalled(settings: AgentSettings) -> None:
     root = logging.getLogger()
     lines = BackgroundHandler(root.handlers)
     root.handlers = [lines]
@@ -104,22 +104,22 @@ async def serve_until_signalled(settings: Settings) -> None:
         await lines.written()
 
 
-def _host(settings: Settings, tls: ssl.SSLContext) -> Host:
+def _host(settings: AgentSettings, tls: ssl.SSLContext) -> Host:
     if not Path("/proc/thread-self/children").exists():
         raise HocketError("the agent needs Linux 5.4 or later, built with CONFIG_PROC_CHILDREN")
-    marks = agent_marks(settings.data_folder)
+    tags = agent_tags(settings.data_folder)
     return Host(
-        disk=Disk(settings.data_folder),
-        marks=marks,
-        table=_launch_table(settings, marks, tls),
-        cgroups=_cgroups_folder(marks) if settings.cgroups else None,
+        disk=AgentDisk(settings.data_folder),
+        tags=tags,
+        table=_launch_table(settings, tags, tls),
+        cgroups=_cgroups_folder(tags) if settings.cgroups else None,
         private_shm=settings.private_shm and _can_mount(),
         accounts=_accounts(settings),
         launcher=find_launcher(settings.launcher),
     )
 
 
-def _launch_table(settings: Settings, marks: range, tls: ssl.SSLContext) -> LaunchTable:
+def _launch_table(settings: AgentSettings, tags: range, tls: ssl.SSLContext) -> LaunchTable:
     folder = settings.runtime_folder
     site_digest = hashlib.sha256(b"".join(tls.get_ca_certs(binary_form=True))).hexdigest()
     try:
@@ -128,7 +128,7 @@ def _launch_table(settings: Settings, marks: range, tls: ssl.SSLContext) -> Laun
             raise HocketError(f"other accounts can write to {folder}; name another with --runtime")
         mark_format(folder)
         _lock_server(folder / f"{site_digest[:16]}-{settings.server}.lock", settings.server)
-        return LaunchTable(folder / f"{marks.start:x}.launches", f"{site_digest} {settings.server}")
+        return LaunchTable(folder / f"{tags.start:x}.launches", f"{site_digest} {settings.server}")
     except BlockingIOError:
         raise HocketError(f"an agent is already running on {settings.data_folder}") from None
     except OSError as error:
@@ -143,9 +143,9 @@ def _lock_server(path: Path, server: int) -> None:
         raise HocketError(f"an agent of server {server} is already running here") from None
 
 
-def _cgroups_folder(marks: range) -> Path:
+def _cgroups_folder(tags: range) -> Path:
     try:
-        trial = Cgroup(own_cgroup() / name_of(marks.start))
+        trial = Cgroup(own_cgroup() / name_of(tags.start))
         trial.create()
     except OSError as error:
         raise HocketError(
@@ -164,7 +164,7 @@ def _can_mount() -> bool:
     return True
 
 
-def _accounts(settings: Settings) -> Accounts | None:
+def _accounts(settings: AgentSettings) -> Accounts | None:
     if settings.accounts is None:
         log.warning("Single-user: every job runs under this agent's account, and can act as it.")
         return None

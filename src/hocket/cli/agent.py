@@ -92,12 +92,12 @@ def agent(
     """Run this server's agent. Its jobs outlive it, and the next agent adopts them."""
     import uvloop
 
-    from hocket.agent.health_check import HealthCheck
-    from hocket.agent.service import Settings, serve_until_signalled
+    from hocket.agent.checks.health_check import HealthCheck
+    from hocket.agent.service import AgentSettings, serve_until_signalled
 
     found, uid = find_site(site), os.geteuid()
     check = _words(health_check)
-    settings = Settings(
+    settings = AgentSettings(
         site=found,
         server=found.only("server") if server is None else server,
         data_folder=data,

@@ -4,8 +4,8 @@ from typing import Annotated
 
 import typer
 
-from hocket.agent import nvidia
-from hocket.agent.health_check import ACCELERATORS_VARIABLE
+from hocket.agent.checks import nvidia
+from hocket.agent.checks.health_check import ACCELERATORS_VARIABLE
 
 
 def check_nvidia(

@@ -158,6 +158,6 @@ def _role(replica: ReplicaView) -> str:
 
 
 def _server_row(server: ServerView) -> list[object]:
-    strays = "takes no jobs while a forgotten one runs" if server.strays else ""
+    orphans = "takes no jobs while a forgotten one runs" if server.orphans else ""
     state, jobs = coloured(server.state), ",".join(server.jobs)
-    return [server.name, server.rack, state, server.busy_slots, jobs, server.reason or strays]
+    return [server.name, server.rack, state, server.busy_slots, jobs, server.reason or orphans]

@@ -68,7 +68,7 @@ def _run(
 
 
 def _etcd() -> Iterator[Finding]:
-    from hocket.scheduler.store.programs import find_programs
+    from hocket.store.programs import find_programs
 
     programs = find_programs()
     yield Finding("ok", f"{programs.etcd} is {'.'.join(map(str, programs.version))}")
@@ -135,7 +135,7 @@ def _fencing(site: Site) -> Iterator[Finding]:
 
 
 def _store(site: Site) -> Iterator[Finding]:
-    from hocket.scheduler.store.operator import MemberView, local_replica, operate
+    from hocket.store.operator import MemberView, local_replica, operate
 
     async def look() -> list[MemberView]:
         async with operate(site) as operator:

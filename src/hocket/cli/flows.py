@@ -17,7 +17,7 @@ def flows(
     """Show a job's traffic between servers, as measured or as the job reports it."""
     with Client.for_site(site) as client:
         seen = client.flows(job)
-        names = {rank.server: rank.server_name for rank in client.status(job).ranks}
+        names = {task.server: task.server_name for task in client.status(job).tasks}
     if as_json:
         print_json(seen)
     elif not seen.outflows:

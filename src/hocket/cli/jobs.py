@@ -93,7 +93,9 @@ def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
 def logs(
     job: JobId,
     follow: Annotated[bool, Option("--follow", "-f", help="Go on until the job ends.")] = False,
-    rank: Annotated[int, Option(min=0, help="Which of the job's servers, counted from 0.")] = 0,
+    node_rank: Annotated[
+        int, Option(min=0, help="Which of the job's servers, counted from 0.")
+    ] = 0,
     attempt: Annotated[int | None, Option(min=1, help="By default the latest.")] = None,
     tail: Annotated[int | None, Option(min=1, help="Begin this many lines from the end.")] = None,
     site: SiteFolder = None,
@@ -107,11 +109,11 @@ def logs(
             return
         read = client.follow_log if follow else client.read_log
         if tail and detail.attempt:
-            offset, pages = read_tail(client, job, rank, attempt, tail)
-            rest = read(job, rank, pages[-1].attempt, pages[-1].next_offset) if follow else ()
+            offset, pages = read_tail(client, job, node_rank, attempt, tail)
+            rest = read(job, node_rank, pages[-1].attempt, pages[-1].next_offset) if follow else ()
             print_log(chain(pages, rest), as_json, offset)
         else:
-            print_log(read(job, rank, attempt), as_json)
+            print_log(read(job, node_rank, attempt), as_json)
 
 
 def wait(
@@ -192,7 +194,7 @@ def _state(job: JobSummary) -> str:
 def _job_fields(job: JobDetail) -> dict[str, object]:
     spec = job.spec
     when = "after" if job.state in FINISHED else "for"
-    silent = [rank.server_name for rank in job.ranks if rank.silent]
+    silent = [task.server_name for task in job.tasks if task.silent]
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
         "State": f"{coloured(job.state)} {when} {_time(job)}",
@@ -209,7 +211,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Accelerators": f"{job.accelerators}, one process for each {spec.one_process_for_each()}",
         "Time limit": spec.time_limit_s
         and words.duration(spec.time_limit_s) + ", then requeued" * spec.requeue_at_limit,
-        "Servers": words.listing([rank.server_name for rank in job.ranks], most=12),
+        "Servers": words.listing([task.server_name for task in job.tasks], most=12),
         "Silent": words.listing(silent),
     }
 

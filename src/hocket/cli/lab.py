@@ -101,7 +101,7 @@ def demo(
     from hocket.lab.picture import draw
     from hocket.lab.trial import Slowdown
     from hocket.planner.warm import warm_up
-    from hocket.scheduler.store.programs import find_or_fetch_programs
+    from hocket.store.programs import find_or_fetch_programs
 
     find_or_fetch_programs(note)
     note("Loading the planner. The first time, compiling it takes about a minute.")

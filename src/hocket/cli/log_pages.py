@@ -34,12 +34,12 @@ def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
 
 
 def read_tail(
-    client: Client, job: str, rank: int, attempt: int | None, lines: int
+    client: Client, job: str, node_rank: int, attempt: int | None, lines: int
 ) -> tuple[int, list[LogPage]]:
     """Where the last lines begin, and their pages. If too few are kept, 0 and all that are."""
     back_bytes = MAX_LOG_CHUNK_BYTES
     while True:
-        pages = list(client.read_log(job, rank, attempt, -back_bytes))
+        pages = list(client.read_log(job, node_rank, attempt, -back_bytes))
         text = b"".join(page.data for page in pages).removesuffix(b"\n")
         if text.count(b"\n") >= lines:
             pages = _without_first(len(text.rsplit(b"\n", lines)[0]) + 1, pages)

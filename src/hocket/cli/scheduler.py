@@ -41,7 +41,7 @@ def scheduler(
     import uvloop
 
     from hocket.scheduler.memory import tune_memory
-    from hocket.scheduler.service import Settings, serve_until_signalled
+    from hocket.scheduler.service import ReplicaSettings, serve_until_signalled
     from hocket.web import mount
 
     found = find_site(site)
@@ -52,5 +52,7 @@ def scheduler(
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     tune_memory()
     start_logging(Identity.replica(replica))
-    settings = Settings(found, replica, data, policy, keep_store, mount, store_quota_gib << 30)
+    settings = ReplicaSettings(
+        found, replica, data, policy, keep_store, mount, store_quota_gib << 30
+    )
     uvloop.run(serve_until_signalled(settings))

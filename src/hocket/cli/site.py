@@ -11,9 +11,9 @@ from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import note
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
-from hocket.site import door
+from hocket.site import authenticator
 from hocket.site.cluster_file import format_cluster, load_cluster
-from hocket.site.config import Replica, Site, find_site, site_folder
+from hocket.site.config import ReplicaAddress, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
 from hocket.site.topology import import_topology as read_topology
 
@@ -54,7 +54,7 @@ def init(
     made = create_site(
         site_folder(site),
         shape,
-        [Replica(host) for host in hosts],
+        [ReplicaAddress(host) for host in hosts],
         operators=[_identity("operator", operator).name],
         store_endpoints=store_endpoint or (),
         trust_disks=trust_disks,
@@ -94,7 +94,7 @@ def revoke(
 ) -> None:
     """Void all the credentials and tokens that someone has now. New ones can be issued after."""
     found = find_site(site)
-    door.revoke(found, _identities(found, role, names))
+    authenticator.revoke(found, _identities(found, role, names))
     note(f"Now copy {found.revoked_file} into each replica's site folder. They need no restart.")
 
 

@@ -14,7 +14,7 @@ from hocket.model.errors import HocketError
 from hocket.site.config import find_site
 
 if TYPE_CHECKING:
-    from hocket.scheduler.store.operator import Operator
+    from hocket.store.operator import Operator
 
 T = TypeVar("T")
 
@@ -97,10 +97,10 @@ def stop(
     data: Annotated[Path, typer.Option(help="The replica's data folder.")],
 ) -> None:
     """End a member that a stopped replica has left running."""
-    from hocket.scheduler.store.member.process import GRACE_S
-    from hocket.scheduler.store.opening import stop_member
+    from hocket.store.opening import stop_member
+    from hocket.store.timeouts import ETCD_GRACE_S
 
-    if not asyncio.run(stop_member(data, GRACE_S)):
+    if not asyncio.run(stop_member(data, ETCD_GRACE_S)):
         raise HocketError(f"nothing was stopped, since no member of this account runs in {data}")
 
 
@@ -116,7 +116,7 @@ def _confirm(warning: str, absent: frozenset[int], yes: bool) -> None:
 def _run(
     site: Path | None, action: Callable[["Operator"], Awaitable[T]], replica: int | None = None
 ) -> T:
-    from hocket.scheduler.store.operator import operate
+    from hocket.store.operator import operate
 
     async def act() -> T:
         async with operate(find_site(site), replica) as operator:

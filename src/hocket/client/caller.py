@@ -15,27 +15,23 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
+from hocket.client.endpoint import Endpoint
 from hocket.client.errors import OutcomeUnknown, Refused, Unavailable
-from hocket.client.replica import Replica
+from hocket.client.timeouts import FIRST_PAUSE_S, FIRST_TRY_S, LONGEST_PAUSE_S, LONGEST_TRY_S
 from hocket.model import routes
 from hocket.model.api import MAX_BODY_BYTES, Problem
 from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import Gives, Route, Takes
 
-FIRST_PATIENCE_S = 2.5  # outlasts a failover, and is what a paused replica costs; it doubles
-FULL_PATIENCE_S = routes.ANSWER_WITHIN_S + 1
-FIRST_PAUSE_S = 0.1
-LONGEST_PAUSE_S = 0.8
-
 WORTH_ANOTHER_TRY = ("unavailable", "retry_later", "unknown")
 
 
 class Caller:
-    def __init__(self, replicas: Sequence[Replica]) -> None:
+    def __init__(self, replicas: Sequence[Endpoint]) -> None:
         self._replicas = random.sample(replicas, len(replicas))
 
     @property
-    def preferred(self) -> Replica:
+    def preferred(self) -> Endpoint:
         return self._replicas[0]
 
     def call(
@@ -70,10 +66,10 @@ class Caller:
         for replica in self._replicas:
             replica.close()
 
-    def _tries(self, within_s: float, once: bool) -> Iterator[tuple[Replica, float]]:
+    def _tries(self, within_s: float, once: bool) -> Iterator[tuple[Endpoint, float]]:
         """Each replica in turn with how long to wait for it, round after round."""
         deadline_s = time.monotonic() + within_s
-        patience_s = FULL_PATIENCE_S if once else FIRST_PATIENCE_S
+        patience_s = LONGEST_TRY_S if once else FIRST_TRY_S
         pause_s = FIRST_PAUSE_S
         replicas = self._replicas
         for replica in itertools.cycle(replicas):
@@ -83,10 +79,10 @@ class Caller:
             yield replica, min(patience_s, left_s)
             if replica is replicas[-1]:
                 time.sleep(random.uniform(pause_s / 2, pause_s))
-                patience_s = min(2 * patience_s, FULL_PATIENCE_S)
+                patience_s = min(2 * patience_s, LONGEST_TRY_S)
                 pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
-    def _prefer(self, replica: Replica) -> None:
+    def _prefer(self, replica: Endpoint) -> None:
         self._replicas = sorted(self._replicas, key=lambda other: other is not replica)
 
 

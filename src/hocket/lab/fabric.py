@@ -1,6 +1,6 @@
 """The network that a lab's jobs send over, built without root.
 
-Each namespace is held open by a sleeping process under the lab's warden, so the network vanishes
+Each namespace is held open by a sleeping process under the lab's reaper, so the network vanishes
 with the lab and never touches the machine's own. They all belong to one user namespace, in which
 whoever started the lab is root.
 """
@@ -14,7 +14,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from hocket.lab import wiring
-from hocket.lab.warden import Warden
+from hocket.lab.reaper import Reaper
 from hocket.model.cluster import Cluster
 from hocket.model.errors import HocketError
 
@@ -51,9 +51,9 @@ class NoFabricError(HocketError):
 
 
 class Fabric:
-    def __init__(self, cluster: Cluster, warden: Warden, log: Path) -> None:
+    def __init__(self, cluster: Cluster, reaper: Reaper, log: Path) -> None:
         self._cluster = cluster
-        self._holders = _hold(wiring.namespaces(cluster), warden, log)
+        self._holders = _hold(wiring.namespaces(cluster), reaper, log)
         for name in self._holders:
             self._set(name, _SERVER_SETTINGS if name.startswith("server") else _ROUTER_SETTINGS)
         self._batch("spine0", "ip", wiring.cables(cluster, self._holders))
@@ -115,16 +115,16 @@ def check_namespaces() -> None:
     _run([*_as_root(), tool("ip"), "link", "add", "type", "veth"])
 
 
-def _hold(names: list[str], warden: Warden, log: Path) -> dict[str, int]:
+def _hold(names: list[str], reaper: Reaper, log: Path) -> dict[str, int]:
     """The process that holds each namespace. The first holds the user namespace too."""
     check_namespaces()
-    (first,) = _start_holders(_as_root(), 1, warden, log)
-    others = _start_holders([*_enter(first), tool("unshare"), "--net"], len(names) - 1, warden, log)
+    (first,) = _start_holders(_as_root(), 1, reaper, log)
+    others = _start_holders([*_enter(first), tool("unshare"), "--net"], len(names) - 1, reaper, log)
     return dict(zip(names, [first, *others], strict=True))
 
 
-def _start_holders(prefix: list[str], count: int, warden: Warden, log: Path) -> list[int]:
-    holders = [warden.spawn([*prefix, *_HOLD], log) for _ in range(count)]
+def _start_holders(prefix: list[str], count: int, reaper: Reaper, log: Path) -> list[int]:
+    holders = [reaper.spawn([*prefix, *_HOLD], log) for _ in range(count)]
     deadline_s = time.monotonic() + _HOLD_TIMEOUT_S
     while not all(_is_holding(holder.pid) for holder in holders):
         if time.monotonic() > deadline_s or log.read_text():

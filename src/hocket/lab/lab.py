@@ -25,7 +25,7 @@ from hocket.lab.teardown import claim_folder
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
-from hocket.site.config import Replica
+from hocket.site.config import ReplicaAddress
 from hocket.site.create import create_site, local_replicas
 
 READY_TIMEOUT_S = 180.0
@@ -73,17 +73,17 @@ class Lab:
         *,
         policy: Policy = "hocket",
         loopback: bool = False,
-        replicas: int | Sequence[Replica] = 3,
+        replicas: int | Sequence[ReplicaAddress] = 3,
         users: Sequence[str] = (),
         keep_folder: bool = False,
     ) -> None:
         self.cluster = cluster
         self.folder = folder = folder.absolute()
-        self._warden = claim_folder(folder, keep_folder)
+        self._reaper = claim_folder(folder, keep_folder)
         try:
             addresses = local_replicas(replicas) if isinstance(replicas, int) else replicas
             self.site = create_site(folder, cluster, addresses, users=users)
-            self.fabric = None if loopback else Fabric(cluster, self._warden, folder / "fabric.log")
+            self.fabric = None if loopback else Fabric(cluster, self._reaper, folder / "fabric.log")
             self.replicas = [self._replica(number, policy) for number in range(len(addresses))]
             self.agents = [self.agent_for(server) for server in range(cluster.servers)]
         except BaseException:
@@ -108,7 +108,7 @@ class Lab:
     @property
     def running(self) -> bool:
         """False once `stop` or `hocket down` has ended it."""
-        return self._warden.running
+        return self._reaper.running
 
     def start(self) -> None:
         """Start every node that is not running, and wait until the whole cluster is up."""
@@ -124,7 +124,7 @@ class Lab:
                 time.sleep(0.2)
 
     def stop(self) -> None:
-        self._warden.stop()
+        self._reaper.stop()
 
     def client(self, user: str = "admin", within_s: float = 30.0) -> Client:
         return Client.for_site(self.folder, user, within_s)
@@ -136,7 +136,7 @@ class Lab:
 
     def processes(self) -> list[psutil.Process]:
         """All of the lab's, those of its jobs included."""
-        return self._warden.process.children(recursive=True)
+        return self._reaper.process.children(recursive=True)
 
     def power_off(self, server: int) -> None:
         """Kill a server's agent and all its jobs' processes. Its disk stays as it is."""
@@ -185,4 +185,4 @@ class Lab:
     def _node(self, name: str, command: str, **options: object) -> Node:
         flags = [f"--{option}={value}" for option, value in options.items()]
         line = [*_HOCKET, command, f"--site={self.folder}", *flags]
-        return Node(self.folder / "nodes" / name, line, self._warden)
+        return Node(self.folder / "nodes" / name, line, self._reaper)

@@ -7,14 +7,14 @@ from pathlib import Path
 import psutil
 
 from hocket.lab.processes import is_alive, kill, send_signal, with_descendants
+from hocket.lab.reaper import Reaper
 from hocket.lab.teardown import store_members
-from hocket.lab.warden import Warden
 
 
 class Node:
     """`command` and `environment` may be changed, and then hold from the next start."""
 
-    def __init__(self, folder: Path, command: Sequence[str], warden: Warden) -> None:
+    def __init__(self, folder: Path, command: Sequence[str], reaper: Reaper) -> None:
         folder.mkdir(parents=True)
         self.name = folder.name
         self.data = folder / "data"  # its disk
@@ -24,7 +24,7 @@ class Node:
         self.environment: dict[str, str] = {}
         self.process: psutil.Process | None = None
         self._pid_file = folder / "pid"
-        self._warden = warden
+        self._reaper = reaper
 
     @property
     def alive(self) -> bool:
@@ -32,7 +32,7 @@ class Node:
 
     def start(self) -> None:
         if not self.alive:
-            self.process = self._warden.spawn(self.command, self.log, self.environment)
+            self.process = self._reaper.spawn(self.command, self.log, self.environment)
             self._pid_file.write_text(f"{self.process.pid}\n")
 
     def kill(self, *, children: bool = False) -> None:

@@ -8,27 +8,27 @@ from pathlib import Path
 import psutil
 
 from hocket.lab.processes import power_off, variable_of, with_descendants
-from hocket.lab.warden import Warden
+from hocket.lab.reaper import Reaper
 from hocket.model.errors import HocketError
-from hocket.scheduler.store.member.process import Etcd
+from hocket.store.managed.process import Etcd
 
 _LAB_VARIABLE = "HOCKET_LAB"
 _MARKER = "lab"
 
 
-def claim_folder(folder: Path, keep_folder: bool) -> Warden:
-    """Mark a new folder as a lab's, and start that lab's warden."""
+def claim_folder(folder: Path, keep_folder: bool) -> Reaper:
+    """Mark a new folder as a lab's, and start that lab's reaper."""
     if (folder / _MARKER).exists():
         raise HocketError(f"{folder}: a lab is here already; `hocket down` ends it")
     if folder.exists() and any(folder.iterdir()):
         raise HocketError(f"{folder}: a lab needs a new or empty folder; name one with --site")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     (folder / _MARKER).write_text("This site is a lab. `hocket down` ends it and deletes it.\n")
-    return Warden(_lab_environment(folder), delete=[] if keep_folder else [folder])
+    return Reaper(_lab_environment(folder), delete=[] if keep_folder else [folder])
 
 
 def take_down(folder: Path) -> bool:
-    """End the lab in this folder, even one that has lost its warden. False if there is none."""
+    """End the lab in this folder, even one that has lost its reaper. False if there is none."""
     if not (folder / _MARKER).exists():
         return False
     while processes := marked_processes(folder) + store_members(folder):

@@ -116,7 +116,7 @@ class Trial:
                 raise HocketError(f"a job has not looped for {PATIENCE_S:g} s")
 
     def record(self, job: Emulation) -> Record | None:
-        """Its first rank's."""
+        """Its first task's."""
         return next(read_records(self._records, f"{self.ids[job]}.*.0"), None)
 
     def status(self, job: Emulation) -> JobDetail:
@@ -126,7 +126,7 @@ class Trial:
         return self._client.flows(self.ids[job])
 
     def servers(self, job: Emulation) -> tuple[int, ...]:
-        return tuple(rank.server for rank in self.status(job).ranks)
+        return tuple(task.server for task in self.status(job).tasks)
 
     def neighbours(self) -> Iterator[tuple[Emulation, Emulation]]:
         """Every two jobs that share a link, or may do so while their spines are not known."""

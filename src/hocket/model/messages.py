@@ -6,7 +6,7 @@ status changes. Both are whole, so neither side acknowledges or resends anything
 
 An agent's disk may be old or empty, so nothing rests on it. Instead:
 
-1. On each boot the agent draws a random *incarnation*, finds the ranks that survive, and reports
+1. On each boot the agent draws a random *incarnation*, finds the tasks that survive, and reports
    them, with `replaces` set to the incarnation in the last `Desired` that it saw.
 2. The log registers the new incarnation only if `replaces` is still the current one, so a dead
    boot's late report cannot undo its successor. Launches that the report lists are adopted. The
@@ -14,12 +14,12 @@ An agent's disk may be old or empty, so nothing rests on it. Instead:
    *launch table* as the last registration, it lists all that have begun, and the others stand.
 3. The agent acts only on a `Desired` that bears its own incarnation and is not below its floors of
    epoch and position. Such a message is newer than the registration, so it restores the floors.
-4. It starts a launch that it has no `RankStatus` for, once the launch's slots are empty. It keeps
+4. It starts a launch that it has no `TaskStatus` for, once the launch's slots are empty. It keeps
    that status until a `Desired` that it accepts omits the launch, and its processes are gone.
 5. If it has been registered, and a `Desired` that is not below its floors bears another
    incarnation (the server was fenced, or a backup restored), it goes back to step 1.
 
-A rank here is one server's part of a job, however many processes that is.
+A task here is one server's part of a job, however many processes that is.
 """
 
 from typing import Annotated, Literal
@@ -40,7 +40,7 @@ AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes th
 MAX_LOG_CHUNK_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
-MAX_RANKS = 256  # in one status
+MAX_TASKS = 256  # in one status
 MAX_RELEASED = 2000  # likewise
 MAX_LOOPS = 128  # in one measurement
 
@@ -51,7 +51,7 @@ LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(ma
 
 
 class Peer(Struct, frozen=True, array_like=True, gc=False):
-    """Where a rank listens. Rank 0's address and port are MASTER_ADDR and MASTER_PORT."""
+    """Where a task listens. The first task's address and port are MASTER_ADDR and MASTER_PORT."""
 
     server: int
     address: str
@@ -60,16 +60,16 @@ class Peer(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Launch(Struct, frozen=True, gc=False):
-    """One rank of one attempt. The agent itself enforces the spec's time limit."""
+    """One task of one attempt. The agent itself enforces the spec's time limit."""
 
     job: str
     attempt: int  # from 1
-    rank: int
+    node_rank: int
     key: str  # the submission's
     user: str
     spec: JobSpec
     slots: tuple[int, ...]
-    peers: tuple[Peer, ...]  # by rank, this one included
+    peers: tuple[Peer, ...]  # by node rank, this one included
     version: int  # of the plan; it rises with each new plan, across attempts too
     plan: Plan
     stop: bool = False  # end it; if it has not started, report it as unstarted
@@ -80,7 +80,7 @@ class Launch(Struct, frozen=True, gc=False):
 
 
 class Desired(Struct, frozen=True, tag=True, gc=False):
-    """All that a server should run. Any other rank is a stray, to be stopped unless spared."""
+    """All that a server should run. Any other task is an orphan, to be stopped unless spared."""
 
     epoch: int
     position: int
@@ -119,7 +119,7 @@ class CheckRack(Struct, frozen=True, tag=True):
 
 
 class Exit(Struct, frozen=True, omit_defaults=True):
-    """Proof that every process of a rank is gone, children included."""
+    """Proof that every process of a task is gone, children included."""
 
     cause: Literal[
         "exited",  # by itself, or because its launch said to stop
@@ -148,7 +148,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
         return (self.cause, self.code, self.save) == ("exited", 0, None)
 
 
-class RankStatus(Struct, frozen=True, omit_defaults=True, gc=False):
+class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     job: Name
     attempt: Natural
     exit: Exit | None = None  # none: it has started, and some process may still be alive
@@ -158,14 +158,14 @@ class RankStatus(Struct, frozen=True, omit_defaults=True, gc=False):
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     incarnation: Name
     replaces: Line
-    address: Name  # where the other ranks of a job reach this server
+    address: Name  # where the other tasks of a job reach this server
     first_port: Annotated[int, Meta(ge=1, le=65_000)]  # one port for each slot, from this one up
-    ranks: Annotated[tuple[RankStatus, ...], Meta(max_length=MAX_RANKS)] = ()
+    tasks: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()
     launch_table: Line = ""  # its id; empty if the agent has none
     problem: Line = ""  # why the server should get no new jobs
-    incomplete: bool = False  # ranks may be missing, so this status must not be registered
+    incomplete: bool = False  # tasks may be missing, so this status must not be registered
     # Until it is registered: the released jobs that it has begun, which a backup may not know of.
-    released: Annotated[tuple[RankStatus, ...], Meta(max_length=MAX_RELEASED)] = ()
+    released: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_RELEASED)] = ()
 
 
 class Ping(Struct, frozen=True, tag=True):
@@ -181,7 +181,7 @@ class Measurement(Struct, frozen=True, omit_defaults=True, gc=False):
     version: Natural
     report: Report
     last_burst_s: Annotated[float, Meta(ge=0, le=1e12)]  # the Unix time when the last burst began
-    rank: Natural = 0  # filled in by the replica, which knows the server
+    node_rank: Natural = 0  # filled in by the replica, which knows the server
     first_loop: Natural = 0  # the gate's number for it
     compute_ms: LoopTimes = ()  # loop by loop from that one, if the job has a gate
     burst_ms: LoopTimes = ()
@@ -192,7 +192,7 @@ class Measurement(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Telemetry(Struct, frozen=True, tag=True):
-    measurements: Annotated[tuple[Measurement, ...], Meta(max_length=MAX_RANKS)]
+    measurements: Annotated[tuple[Measurement, ...], Meta(max_length=MAX_TASKS)]
 
 
 class Flows(Struct, frozen=True, tag=True, gc=False):
@@ -207,7 +207,7 @@ class RackChecked(Struct, frozen=True, tag=True):
 
 
 class LogChunk(Struct, frozen=True, tag=True):
-    """Part of what a rank's processes wrote."""
+    """Part of what a task's processes wrote."""
 
     request: Natural
     offset: Natural  # of `data`; past the one asked for if older output has been dropped
@@ -221,3 +221,5 @@ FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk
 
 TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)
 FROM_AGENT = Decoder[FromAgent](AGENT_PROTOCOL, "the agent's message", FromAgent)
+
+RankStatus = TaskStatus  # its name before version 0.2

@@ -40,14 +40,14 @@ class JobStopping(Struct, frozen=True, tag=True):
     saving: bool = True  # it saves a checkpoint, and will be queued again
 
 
-class RankLingers(Struct, frozen=True, tag=True):
-    """A rank of a job that is otherwise gone keeps its server, and its part of a quota."""
+class TaskLingers(Struct, frozen=True, tag=True):
+    """A task of a job that is otherwise gone keeps its server, and its part of a quota."""
 
     server: int
     tenant: str
 
 
-class RankLeft(Struct, frozen=True, tag=True):
+class TaskLeft(Struct, frozen=True, tag=True):
     """The one that lingered there."""
 
     server: int
@@ -124,8 +124,8 @@ Fact = (
     | JobAdopted
     | JobGone
     | JobStopping
-    | RankLingers
-    | RankLeft
+    | TaskLingers
+    | TaskLeft
     | JobMeasured
     | FlowsMeasured
     | RecipeLearned

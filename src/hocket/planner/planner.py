@@ -19,11 +19,11 @@ from hocket.model.planning import (
     JobQueued,
     LinkChanged,
     QuotaSet,
-    RankLeft,
-    RankLingers,
     Running,
     ServerChanged,
     StoppableChanged,
+    TaskLeft,
+    TaskLingers,
     TimingSwitched,
     Waiting,
 )
@@ -77,11 +77,11 @@ class Planner(ABC):
                 if job := self.running.pop(name, None):
                     self.slots.release(job.placement)
                     self._held[job.request.tenant] -= job.request.accelerators
-            case RankLingers(server, tenant):
+            case TaskLingers(server, tenant):
                 self._lingering[server] = tenant
                 self.slots.take(self.slots.whole(server))
                 self._held[tenant] += self.slots.width
-            case RankLeft(server):
+            case TaskLeft(server):
                 self.slots.release(self.slots.whole(server))
                 self._held[self._lingering.pop(server)] -= self.slots.width
             case _:

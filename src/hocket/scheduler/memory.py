@@ -4,13 +4,14 @@ import asyncio
 import ctypes
 import gc
 
+from hocket.scheduler.timeouts import TRIM_EVERY_S
+
 # At Python's 700, requests in flight outlive the young collections and bring on full ones.
 ALLOCATIONS_A_COLLECTION = 5_000
 
 # Left alone, glibc raises this to the largest block yet freed. Hash tables and the buffers of
 # snapshots then come and go in the heap, and leave it full of holes.
 LARGEST_IN_HEAP_BYTES = 128 * 1024
-TRIM_EVERY_S = 60.0
 
 _M_MMAP_THRESHOLD = -3
 _libc = ctypes.CDLL(None)

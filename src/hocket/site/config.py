@@ -26,7 +26,7 @@ Port = Annotated[int, Meta(ge=1, le=65535)]
 MACHINE_SITE = Path("/etc/hocket")  # of a replica or a server, as the units in deploy/ have it
 
 
-class Replica(Struct, frozen=True, forbid_unknown_fields=True):
+class ReplicaAddress(Struct, frozen=True, forbid_unknown_fields=True):
     host: Annotated[str, Meta(pattern=r"^[\w.-]+$")]
     api_port: Port = 7460  # people
     agent_port: Port = 7461
@@ -49,14 +49,14 @@ class Replica(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class _File(Struct, forbid_unknown_fields=True):
-    replicas: Annotated[tuple[Replica, ...], Meta(min_length=1)]
+    replicas: Annotated[tuple[ReplicaAddress, ...], Meta(min_length=1)]
     store_endpoints: tuple[Annotated[str, Meta(pattern="^https://")], ...] = ()
     trust_disks: bool = False
 
 
 class Site(Struct, frozen=True):
     folder: Path
-    replicas: tuple[Replica, ...]
+    replicas: tuple[ReplicaAddress, ...]
     store_endpoints: tuple[
         str, ...
     ] = ()  # the site's own etcd; without, each replica runs a member

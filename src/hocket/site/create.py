@@ -13,18 +13,18 @@ from msgspec import structs
 from hocket.model.cluster import Cluster
 from hocket.site.authority import create_authorities, issue
 from hocket.site.cluster_file import format_cluster
-from hocket.site.config import Replica, Site, load_site
+from hocket.site.config import ReplicaAddress, Site, load_site
 from hocket.site.files import BadFile, write_secret
 from hocket.site.identity import Identity
 
-PORTS_PER_REPLICA = len(structs.fields(Replica)) - 1
+PORTS_PER_REPLICA = len(structs.fields(ReplicaAddress)) - 1
 LOCAL_PORTS = range(10_000, 32_000)
 
 
 def create_site(
     folder: Path,
     cluster: Cluster,
-    replicas: Sequence[Replica],
+    replicas: Sequence[ReplicaAddress],
     *,
     operators: Iterable[str] = ("admin",),
     users: Iterable[str] = (),
@@ -79,7 +79,7 @@ def _format_site(site: Site) -> str:
     return "\n".join(lines)
 
 
-def local_replicas(count: int, host: str = "127.0.0.1") -> list[Replica]:
+def local_replicas(count: int, host: str = "127.0.0.1") -> list[ReplicaAddress]:
     """Replicas that share this machine, on ports that are free now."""
     width = count * PORTS_PER_REPLICA
     # Below the ports of outgoing connections, lest one take a replica's port while it restarts.
@@ -88,7 +88,7 @@ def local_replicas(count: int, host: str = "127.0.0.1") -> list[Replica]:
     for first in random.SystemRandom().choices(firsts or LOCAL_PORTS[::width], k=100):
         ports = range(first, first + width)
         if all(map(_is_free, ports)):
-            return [Replica(host, *ports[replica::count]) for replica in range(count)]
+            return [ReplicaAddress(host, *ports[replica::count]) for replica in range(count)]
     raise OSError("too few ports are free")
 
 

@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from hocket.site.config import Site
 from hocket.site.files import bad_field, read_toml
-from hocket.site.programs import Finished, run_program
+from hocket.site.programs import ProgramResult, run_program
 
 TIMEOUT_S = 60.0
 _OFF = 2
@@ -45,7 +45,7 @@ class Power(Struct, frozen=True, forbid_unknown_fields=True):
         if not await self.is_off(server):
             raise PowerFailed("the power command says that it is still on")
 
-    async def _run(self, action: str, server: str) -> Finished:
+    async def _run(self, action: str, server: str) -> ProgramResult:
         options = {"nodename": server, **self.options, **self.servers.get(server, {})}
         lines = (f"{key}={value.replace('{name}', server)}\n" for key, value in options.items())
         return await run_program(self.command, self.timeout_s, f"{''.join(lines)}action={action}\n")

@@ -10,14 +10,14 @@ from typing import BinaryIO, NamedTuple
 OUTPUT_BYTES = 4096
 
 
-class Finished(NamedTuple):
+class ProgramResult(NamedTuple):
     code: int | None  # none: it could not be started, was killed, or ran out of time
     output: str  # the end of what it printed; if nothing, how it ended
 
 
 async def run_program(
     command: Sequence[str], limit_s: float, stdin: str = "", variables: Mapping[str, str] = {}
-) -> Finished:
+) -> ProgramResult:
     """`timeout` enforces the limit, so it holds even if this process is paused or dies."""
     loop = asyncio.get_running_loop()
     began_s = loop.time()
@@ -40,11 +40,11 @@ async def run_program(
             printed.seek(max(0, printed.seek(0, os.SEEK_END) - OUTPUT_BYTES))
             output = " ".join(printed.read().decode(errors="replace").split())
     except OSError as error:
-        return Finished(None, f"it could not be started: {error}")
+        return ProgramResult(None, f"it could not be started: {error}")
     if code >= 0:
-        return Finished(code, output or f"it exited with code {code}")
+        return ProgramResult(code, output or f"it exited with code {code}")
     late = loop.time() - began_s >= 0.9 * limit_s
-    return Finished(None, f"it did not end within {limit_s:g} s" if late else "it was killed")
+    return ProgramResult(None, f"it did not end within {limit_s:g} s" if late else "it was killed")
 
 
 def _file_in_memory() -> BinaryIO:

@@ -12,11 +12,11 @@ from tests.agent.launches import launch
 
 
 class Job:
-    """Node rank n is server 1000 + n, and this is the first."""
+    """Node task n is server 1000 + n, and this is the first."""
 
     def __init__(self) -> None:
         self.file = bytearray(CHANNEL_BYTES)
-        peers = tuple(Peer(1000 + rank, "", 1) for rank in range(200))
+        peers = tuple(Peer(1000 + task, "", 1) for task in range(200))
         self.reports = TrafficReports(launch(peers=peers), lambda: bytes(self.file))
 
     def write(self, local_rank: int, sent: Sent) -> dict[int, float]:

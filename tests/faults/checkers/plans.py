@@ -22,7 +22,7 @@ def accepts_on(history: History, server: int) -> list[Verdict]:
 
 
 class Accepted:
-    """For each rank, by server, job and attempt: when its agent first accepted what."""
+    """For each task, by server, job and attempt: when its agent first accepted what."""
 
     def __init__(self, history: History) -> None:
         self._versions: dict[tuple[int, str, int], dict[int, float]] = defaultdict(dict)
@@ -39,26 +39,26 @@ class Accepted:
     ) -> set[tuple[int, str, int]]:
         wanted = set()
         for launch in verdict.launches:
-            rank = verdict.server, launch.job, launch.attempt
-            self._versions[rank].setdefault(launch.version, verdict.at_s)
+            task = verdict.server, launch.job, launch.attempt
+            self._versions[task].setdefault(launch.version, verdict.at_s)
             if not launch.stop:
-                wanted.add(rank)
-                self._start_s.setdefault(rank, verdict.at_s)
-        for rank in before - wanted:
-            self._stop_s.setdefault(rank, verdict.at_s)
+                wanted.add(task)
+                self._start_s.setdefault(task, verdict.at_s)
+        for task in before - wanted:
+            self._stop_s.setdefault(task, verdict.at_s)
         return wanted
 
     def versions(self, process: Process) -> dict[int, float]:
-        return self._versions[_rank(process)]
+        return self._versions[_task(process)]
 
     def start_s(self, process: Process) -> float:
-        return self._start_s.get(_rank(process), math.inf)
+        return self._start_s.get(_task(process), math.inf)
 
     def stop_s(self, process: Process) -> float:
-        return self._stop_s.get(_rank(process), math.inf)
+        return self._stop_s.get(_task(process), math.inf)
 
 
-def _rank(process: Process) -> tuple[int, str, int]:
+def _task(process: Process) -> tuple[int, str, int]:
     return process.started.server, process.started.job, process.started.attempt
 
 
@@ -118,13 +118,13 @@ def versions_in_order(history: History) -> Iterator[str]:
 
 def cut_off_jobs_loop_on(history: History) -> Iterator[str]:
     """P7. Until it is told to stop, a job loops on the last plan that its agent accepted."""
-    accepted, runs_of = Accepted(history), grouped(history.processes, _rank)
+    accepted, runs_of = Accepted(history), grouped(history.processes, _task)
     for process in history.processes:
         server = [process.started.server]
         for from_s, to_s in stalls(history, process):
             if history.struck(server, from_s, to_s, {"partition", "kill", "pause"}):
                 yield f"{process} stood still for {to_s - from_s:.1f} s while it was cut off"
-        earlier_s = _earlier_run_ended_s(runs_of[_rank(process)], process)
+        earlier_s = _earlier_run_ended_s(runs_of[_task(process)], process)
         for version, at_s in accepted.versions(process).items():
             if at_s < earlier_s:
                 continue
@@ -159,7 +159,7 @@ def stalls(history: History, process: Process) -> Iterator[tuple[float, float]]:
 
 
 def _earlier_run_ended_s(namesakes: list[Process], process: Process) -> float:
-    """A rank that runs twice breaks P2. Where that is waived, each run has its own plans."""
+    """A task that runs twice breaks P2. Where that is waived, each run has its own plans."""
     it = process.started
     runs = (
         p

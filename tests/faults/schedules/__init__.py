@@ -9,9 +9,9 @@ from functools import partial
 
 from tests.faults.schedules import (
     agents,
-    crowd,
     fencing,
     fine_print,
+    fleet,
     hangs,
     hostility,
     leaders,
@@ -45,7 +45,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "14": partial(stores.blackout, full_disks=False),
     "14-full": partial(stores.blackout, full_disks=True),
     "15": stores.far_behind,
-    "16": crowd.reconnection_storm,
+    "16": fleet.reconnection_storm,
     "lost-commit": leaders.lost_commit,
     "calm-failover": leaders.calm_failover,
     "slow-leader-clock": partial(leaders.wrong_leader_clock, by_s=-2 * 3600),
@@ -57,7 +57,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "agent-restarts": servers.agent_restarts,
     "changed-credentials": servers.changed_credentials,
     "changed-data-folder": servers.changed_data_folder,
-    "forged-marks": servers.forged_marks,
+    "forged-tags": servers.forged_tags,
     "full-shm": servers.full_shm,
     "false-hang": hangs.false_hang,
     "real-hang": hangs.real_hang,
@@ -87,11 +87,11 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "false-word": vouching.false_word,
     "drains": settings.drains,
     "quotas": settings.quotas,
-    "lingering-ranks": settings.lingering_ranks,
+    "lingering-tasks": settings.lingering_tasks,
     "late-try": partial(settings.late_change, delay="replica"),
     "late-forward": partial(settings.late_change, delay="link"),
     "revoked-agent": settings.revoked_agent,
-    "lost-porter": fine_print.lost_porter,
+    "lost-proxy": fine_print.lost_proxy,
     "live-fence": fine_print.live_fence,
     "expired-keys": fine_print.expired_keys,
     "slow-read": fine_print.slow_read_lost_write,
@@ -135,17 +135,17 @@ FALSE_WORD = {"false-word": {"P1", "P2", "P4", "P5", "P6", "P9", "P10", "P11", "
 # They need a site that trusts its disks, where no other schedule may roll one back.
 TRUSTING = ["trusted-blackout", "trusted-reboot"]
 
-# They share a cluster whose replicas have two porters each, as a large site's do.
-WITH_TWO_PORTERS = [
-    *("lost-porter", "revoked-agent", "drains", "quotas"),
-    *("lingering-ranks", "late-try", "late-forward"),
+# They share a cluster whose replicas have two proxies each, as a large site's do.
+WITH_TWO_PROXIES = [
+    *("lost-proxy", "revoked-agent", "drains", "quotas"),
+    *("lingering-tasks", "late-try", "late-forward"),
 ]
 
 # They share a cluster, since they leave a long queue and a full history behind.
 HOSTILE = ["flood", "fence-behind-logs", "mistyped-tenant", "flush-history", "flood-of-whys"]
 
 # Its promise holds only with cgroups, which need root.
-WITH_CGROUPS = ["forged-marks"]
+WITH_CGROUPS = ["forged-tags"]
 
 # They need a cluster with a power command.
 FENCING = [

@@ -36,8 +36,8 @@ def lost_report(scene: Scene) -> None:
         job, (started,) = scene.run(replace(BRIEF, life_s=2.5))
 
         def reports_its_end(passage: Passage, job_id: str = job.job) -> bool:
-            ranks = passage.message.ranks if isinstance(passage.message, Status) else ()
-            return any(rank.job == job_id and rank.exit for rank in ranks)
+            tasks = passage.message.tasks if isinstance(passage.message, Status) else ()
+            return any(task.job == job_id and task.exit for task in tasks)
 
         server, agent = started.server, scene.rig.lab.agents[started.server]
         faults.hold(reports_its_end, [server])
@@ -138,19 +138,19 @@ def cancel_before_start(scene: Scene) -> None:
 
 
 def paused_and_orphaned(scene: Scene) -> None:
-    """11. A job with an orphan is paused, and so is its keeper. It is cancelled and replaced."""
-    for keeper_too in False, True:
+    """11. A job with an orphan is paused, and so is its shim. It is cancelled and replaced."""
+    for shim_too in False, True:
         job, (started,) = scene.run(replace(RESIDENT, orphan=True))
         scene.faults.signal_job(started, signal.SIGSTOP)
-        if keeper_too:
-            scene.faults.signal_job(started, signal.SIGSTOP, keeper=True)
+        if shim_too:
+            scene.faults.signal_job(started, signal.SIGSTOP, shim=True)
         scene.cancel(job)
         scene.refill(started.server, started.slots[0])
         scene.until(job, "cancelled")
 
 
 def half_a_gang(scene: Scene) -> None:
-    """12. Some ranks start. Then the leader dies, and so does the server of the last."""
+    """12. Some tasks start. Then the leader dies, and so does the server of the last."""
     job, server = _start_all_but_one(scene, restarts=scene.draws.randrange(2))
     scene.faults.cut_power([server])
     scene.depose()
@@ -189,11 +189,11 @@ def _start_all_but_one(scene: Scene, restarts: int) -> tuple[Job, int]:
 
     def starts_the_last(passage: Passage) -> bool:
         launch = launch_in(passage.message, key)
-        return launch is not None and (launch.attempt, launch.rank) == (1, 2)
+        return launch is not None and (launch.attempt, launch.node_rank) == (1, 2)
 
     scene.faults.hold(starts_the_last)
     job = scene.submit(replace(RESIDENT_GANG, life_s=4.0, restarts=restarts), key)
-    server = scene.held("the order for the last rank", starts_the_last).server
+    server = scene.held("the order for the last task", starts_the_last).server
     if len(scene.starts(key, at_least=2)) > 2:
         raise Missed("half a gang")
     return job, server

@@ -7,7 +7,7 @@ from itertools import permutations, product
 import psutil
 
 from hocket.model.spec import new_key
-from hocket.site.config import Replica
+from hocket.site.config import ReplicaAddress
 from tests.faults.network import both_ways
 from tests.faults.rig import Missed, expect
 from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
@@ -16,7 +16,7 @@ SHORT_HISTORY_S = 8.0  # for the cluster on which keys are to expire
 NOTICING_S = 3.0  # by when replicas know that they are parted
 TIDYING_S = 4.0  # by when the members have given up the space that they can
 SLOW_READ_S = 2.5
-PEER_PORT = Replica("any").peer_port
+PEER_PORT = ReplicaAddress("any").peer_port
 
 
 def live_fence(scene: Scene) -> None:
@@ -79,22 +79,22 @@ def slow_read_lost_write(scene: Scene) -> None:
         raise Missed("a change that is read and never written")
 
 
-def lost_porter(scene: Scene) -> None:
-    """One of every replica's porters hangs, until it is replaced. Then the other dies."""
+def lost_proxy(scene: Scene) -> None:
+    """One of every replica's proxies hangs, until it is replaced. Then the other dies."""
     rig, faults = scene.rig, scene.faults
 
     def are_replaced(old: list[psutil.Process]) -> bool:
-        staffs = list(map(faults.porters, rig.replicas))
-        return all(len(staff) > 1 and set(staff).isdisjoint(old) for staff in staffs)
+        pools = list(map(faults.proxies, rig.replicas))
+        return all(len(pool) > 1 and set(pool).isdisjoint(old) for pool in pools)
 
     scene.run(RESIDENT_GANG)
-    for strike in faults.pause_porter, faults.kill_porter:
-        expect("several porters", partial(are_replaced, []))
-        struck = [faults.porters(replica)[0] for replica in rig.replicas]
+    for strike in faults.pause_proxy, faults.kill_proxy:
+        expect("several proxies", partial(are_replaced, []))
+        struck = [faults.proxies(replica)[0] for replica in rig.replicas]
         for replica in rig.replicas:
             strike(replica)
         scene.carry_on()
-        expect("new porters", partial(are_replaced, struck))
+        expect("new proxies", partial(are_replaced, struck))
 
 
 def reads_when_full(scene: Scene) -> None:

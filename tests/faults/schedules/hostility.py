@@ -40,11 +40,11 @@ def fence_behind_logs(scene: Scene) -> None:
     rig, operator = scene.rig, scene.rig.clients.operator
     job = hostile.own_job(rig.lab.site, "long-log")
     expect("a long log", lambda: operator.status(job).state == "succeeded")
-    (rank,) = expect("its server", lambda: operator.status(job).ranks)
+    (task,) = expect("its server", lambda: operator.status(job).tasks)
     scene.faults.attack("read logs", job)
     scene.wait(TIMEOUTS_S)
     for replica in [*rig.replicas] * 5:
-        rig.challenger.fence(replica, rank.server)
+        rig.challenger.fence(replica, task.server)
 
 
 def flush_history(scene: Scene) -> None:

@@ -75,7 +75,7 @@ def stale_leader(scene: Scene) -> None:
 
 
 def partial_plan(scene: Scene) -> None:
-    """8. One rank gets a plan, the leader dies, and the next leader makes another."""
+    """8. One task gets a plan, the leader dies, and the next leader makes another."""
     job, seen = scene.timed_gang()
     first, *rest = seen.servers
     scene.faults.hold(lambda passage: passage.to_agent, rest)
@@ -86,7 +86,7 @@ def partial_plan(scene: Scene) -> None:
         wanted = latest and latest.version > version and timed in (False, bool(latest.plan.turns))
         return latest.version if latest and wanted else None
 
-    version = expect("a plan for one rank", partial(version_after, seen.version or 0, False))
+    version = expect("a plan for one task", partial(version_after, seen.version or 0, False))
     scene.depose()
     scene.switch(job, on=True)
     scene.faults.release()

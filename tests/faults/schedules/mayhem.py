@@ -8,13 +8,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from hocket.site.config import Replica
+from hocket.site.config import ReplicaAddress
 from tests.faults.history import read_starts
 from tests.faults.rig import Missed
 from tests.faults.saboteur import Amnesia, Part
 from tests.faults.schedules.scene import Scene
 
-_PORTS = Replica("any")
+_PORTS = ReplicaAddress("any")
 PORT_GROUPS = [
     [],
     [],
@@ -26,7 +26,7 @@ PORT_GROUPS = [
 PARTS: list[Part] = ["scheduler", "member", "machine"]
 AMNESIAS: list[Amnesia] = ["old disk", "empty disk"]
 CLOCK_STEPS_S = [0.05, 2.0, 90.0, 7200.0]
-PORTER_CHANCE = 0.25
+PROXY_CHANCE = 0.25
 
 
 class Mayhem:
@@ -42,7 +42,7 @@ class Mayhem:
         self._suspects = [self._forgetful]
         strikes = [self._kill_replica, self._pause_replica, self._forget_replica]
         strikes += [self._part] * 3 + [self._fill_disk, self._step_clock] + [self._stutter] * 2
-        for strike in self._with_porters(self._draws.choices(strikes, k=self._draws.randint(1, 2))):
+        for strike in self._with_proxies(self._draws.choices(strikes, k=self._draws.randint(1, 2))):
             strike()
         self._scene.carry_on()
 
@@ -55,15 +55,15 @@ class Mayhem:
         ]
         if self._draws.random() < 0.4:
             self._faults.remember_disk(self._lab.replicas[self._forgetful])
-        for strike in self._with_porters(self._draws.choices(strikes, k=self._draws.randint(1, 4))):
+        for strike in self._with_proxies(self._draws.choices(strikes, k=self._draws.randint(1, 4))):
             strike()
             self._scene.wait(0.0, 2.0)
         self._scene.wait(0.0, self._draws.choice([1.0, 3.0, 8.0]))
 
-    def _with_porters(self, strikes: list[Callable[[], None]]) -> list[Callable[[], None]]:
+    def _with_proxies(self, strikes: list[Callable[[], None]]) -> list[Callable[[], None]]:
         """On top of the others, so that none of those becomes rarer."""
-        for strike in (self._faults.kill_porter, self._faults.pause_porter):
-            if self._draws.random() < PORTER_CHANCE:
+        for strike in (self._faults.kill_proxy, self._faults.pause_proxy):
+            if self._draws.random() < PROXY_CHANCE:
                 place = self._draws.randint(0, len(strikes))
                 strikes.insert(place, partial(strike, self._replica()))
         return strikes
@@ -142,11 +142,11 @@ class Mayhem:
 
     def _strike_job(self) -> None:
         action = self._draws.choice([signal.SIGKILL, signal.SIGSTOP])
-        keeper, pick = self._draws.random() < 0.5, self._draws.random()
+        shim, pick = self._draws.random() < 0.5, self._draws.random()
         gangs = {job.key for job in self._scene.load.steady_gangs()}
         if starts := [one for one in read_starts(self._rig.records) if one.key in gangs]:
             with suppress(Missed):
-                self._faults.signal_job(starts[int(pick * len(starts))], action, keeper)
+                self._faults.signal_job(starts[int(pick * len(starts))], action, shim)
 
 
 def mayhem(scene: Scene) -> None:

@@ -11,11 +11,11 @@ from pathlib import Path
 from hocket.model import api, routes
 from hocket.model.errors import HocketError
 from hocket.model.messages import RELEASED_ATTEMPTS
-from hocket.scheduler.store.operator import Operator
 from hocket.site.authority import issue
 from hocket.site.config import load_site
 from hocket.site.create import export_site
 from hocket.site.identity import Identity
+from hocket.store.operator import Operator
 from tests.faults import network
 from tests.faults.load import Job
 from tests.faults.rig import Missed, expect

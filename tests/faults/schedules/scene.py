@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from hocket.model.api import FINISHED, JobState
 from hocket.model.messages import Desired, Launch
 from hocket.model.spec import new_key
-from hocket.scheduler.store.operator import Operator, operate
+from hocket.store.operator import Operator, operate
 from tests.faults.checkers.deadlines import TOLERATING_S
 from tests.faults.history import read_starts
 from tests.faults.load import Job, Load

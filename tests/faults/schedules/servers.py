@@ -64,15 +64,15 @@ def changed_data_folder(scene: Scene) -> None:
         scene.carry_on()
 
 
-def forged_marks(scene: Scene) -> None:
-    """A job sheds its mark and leaves an orphan. Its keeper dies, and once its agent as well."""
+def forged_tags(scene: Scene) -> None:
+    """A job sheds its tag and leaves an orphan. Its shim dies, and once its agent as well."""
     for agent_too in False, True:
         job, (started,) = scene.run(replace(RESIDENT, orphan=True, unmarked=True, restarts=1))
         agent = scene.rig.lab.agents[started.server]
         if agent_too:
             scene.faults.kill_agent(started.server)
             scene.faults.swap_disks([agent], "empty disk")
-        scene.faults.signal_job(started, signal.SIGKILL, keeper=True)
+        scene.faults.signal_job(started, signal.SIGKILL, shim=True)
         scene.faults.restart(agent)
         scene.starts(job.key, at_least=2)
         scene.cancel(job)
@@ -93,11 +93,11 @@ def full_shm(scene: Scene) -> None:
 
 
 def _submit_unheard(scene: Scene, order: Order) -> tuple[Job, int]:
-    """A job, and the server from which the order to start its first rank is held back."""
+    """A job, and the server from which the order to start its first task is held back."""
     key = new_key()
 
     def starts_it(passage: Passage) -> bool:
-        return (launch := launch_in(passage.message, key)) is not None and launch.rank == 0
+        return (launch := launch_in(passage.message, key)) is not None and launch.node_rank == 0
 
     scene.faults.hold(starts_it)
     job = scene.submit(order, key)

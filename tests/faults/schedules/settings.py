@@ -42,8 +42,8 @@ def quotas(scene: Scene) -> None:
         _restart_everything(scene, want_more)
 
 
-def lingering_ranks(scene: Scene) -> None:
-    """A gang fills a quota and ends in part: one rank is done early, or one server is cut off."""
+def lingering_tasks(scene: Scene) -> None:
+    """A gang fills a quota and ends in part: one task is done early, or one server is cut off."""
     for uneven in True, False:
         tenant = _new_tenant()
         _set_quota(scene, tenant, scene.rig.view().accelerators)  # so that it exists

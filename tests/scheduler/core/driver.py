@@ -5,7 +5,7 @@ import itertools
 from hocket.model.api import Acknowledgement, Problem
 from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
-from hocket.model.messages import Exit, RankStatus, Status
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
@@ -13,7 +13,7 @@ from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Command, Entry, Proposal, Result
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
-from hocket.scheduler.log import decode_entry
+from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.invariants import validate
 
 START_S = 1_800_000_000.0
@@ -35,7 +35,7 @@ class Driver:
         self.entries: list[bytes] = []
         self._keys = itertools.count()
         self._turns: dict[tuple[str, int], Turns | None] = {}  # by job and version
-        self.do(commands.Found(Cluster.regular(2, 2)))
+        self.do(commands.Bootstrap(Cluster.regular(2, 2)))
         for server in range(4):
             self.report(server)
 
@@ -90,8 +90,8 @@ class Driver:
         attempt: int = 1,
         problem: str = "",
     ) -> None:
-        ranks = (RankStatus(job, attempt, end),) if job else ()
-        status = Status(boot, replaces, f"host{server}", 9000, ranks, problem=problem)
+        tasks = (TaskStatus(job, attempt, end),) if job else ()
+        status = Status(boot, replaces, f"host{server}", 9000, tasks, problem=problem)
         self.do(commands.Reported(server, 0, status))
 
     def fence(self, number: int) -> None:

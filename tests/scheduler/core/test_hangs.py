@@ -2,7 +2,7 @@
 
 import pytest
 
-from hocket.model.messages import RankStatus, Status
+from hocket.model.messages import Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.watchdog import Watchdog
@@ -14,8 +14,8 @@ RESTARTED = JobSpec(("true",), accelerators=16, restarts=1, restart_if_hung=True
 
 def stall(site: Driver, job: str, *servers: int, stalled_s: float = 40.0) -> None:
     for server in servers:
-        ranks = (RankStatus(job, 1, stalled_s=stalled_s),)
-        site.do(commands.Reported(server, 0, Status("boot", "boot", "host", 9000, ranks)))
+        tasks = (TaskStatus(job, 1, stalled_s=stalled_s),)
+        site.do(commands.Reported(server, 0, Status("boot", "boot", "host", 9000, tasks)))
 
 
 def watch(site: Driver, seconds: int) -> None:
@@ -53,7 +53,7 @@ def test_a_hung_job_that_asked_is_restarted_with_a_clean_slate(site: Driver) -> 
     assert site.state_of(job) == "running" and not site.state.hung
 
 
-@pytest.mark.parametrize("change", ["silent", "loops again", "a rank ends"])
+@pytest.mark.parametrize("change", ["silent", "loops again", "a task ends"])
 def test_a_restart_that_is_under_way_is_judged_again(site: Driver, change: str) -> None:
     job = site.run(RESTARTED, 0, 1)
     stall(site, job, 0, 1)

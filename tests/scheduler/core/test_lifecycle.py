@@ -21,7 +21,10 @@ def test_a_job_runs_and_is_charged(site: Driver) -> None:
     job = site.submit(PAIR)
     site.place(job, 2, 0)
     (launch,) = desired(site.state, 0).launches
-    assert (launch.rank, launch.peers) == (1, (Peer(2, "host2", 9000, 1), Peer(0, "host0", 9000)))
+    assert (launch.node_rank, launch.peers) == (
+        1,
+        (Peer(2, "host2", 9000, 1), Peer(0, "host0", 9000)),
+    )
     site.report(0, job)
     assert site.state_of(job) == "starting"
     site.report(2, job)
@@ -167,7 +170,7 @@ def test_a_fence_holds_only_for_the_silence_that_it_was_meant_for(site: Driver) 
     assert site.refusal(late) == "conflict"
 
 
-def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(site: Driver) -> None:
+def test_a_server_that_returns_from_a_fence_is_used_once_its_orphans_are_gone(site: Driver) -> None:
     job = site.run(PAIR, 0, 1)
     site.fence(1)
     site.report(1, job)
@@ -175,16 +178,16 @@ def test_a_server_that_returns_from_a_fence_is_used_once_its_strays_are_gone(sit
     site.report(1, job, boot="second", replaces=desired(site.state, 1).incarnation)
     assert (site.state.servers[1].state, site.state.servers[1].usable) == ("up", False)
     site.report(1, job, OK, boot="second")
-    assert not site.state.servers[1].usable  # until the agent has forgotten the stray's exit
+    assert not site.state.servers[1].usable  # until the agent has forgotten the orphan's exit
     site.report(1, boot="second")
     assert site.state.changes.facts == [ServerChanged(1, usable=True)]
 
 
-def test_what_is_left_of_a_disbanded_gang_runs_free(site: Driver) -> None:
+def test_what_is_left_of_a_partly_released_gang_runs_free(site: Driver) -> None:
     job = site.run(PAIR, 0, 1)
     site.decide(Replan(job, TIMED, None))
     site.report(0, job, OK)
-    site.do(commands.Disband(job, 1))
+    site.do(commands.PartialRelease(job, 1))
     site.decide(Replan(job, TIMED, None))  # which was on its way
     (launch,) = desired(site.state, 1).launches
     assert (launch.plan.turns, launch.version) == (None, 3)

@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from hocket.model.messages import Exit, RankStatus, Status
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
@@ -15,9 +15,9 @@ GANG = JobSpec(("true",), accelerators=16)
 FULL = "/dev/shm is full"
 
 
-def say(site: Driver, boot: str, *ranks: RankStatus, **fields: Any) -> None:
+def say(site: Driver, boot: str, *tasks: TaskStatus, **fields: Any) -> None:
     """As the agent of server 0."""
-    status = Status(boot, site.state.servers[0].incarnation, "host0", 9000, ranks, **fields)
+    status = Status(boot, site.state.servers[0].incarnation, "host0", 9000, tasks, **fields)
     site.do(commands.Reported(0, 0, status))
 
 
@@ -42,7 +42,7 @@ def test_a_table_is_not_believed_against_better_knowledge(site: Driver, doubt: s
     if doubt == "restore":
         site.do(commands.Restored(int(site.now_s)))
     else:
-        say(site, "first", RankStatus(job, 1), launch_table="a")
+        say(site, "first", TaskStatus(job, 1), launch_table="a")
     say(site, "second", launch_table="a")
     assert site.state_of(job) == ("held" if doubt == "restore" else "failed")
     assert not desired(site.state, 0).launches
@@ -57,7 +57,7 @@ def test_an_incomplete_inventory_frees_nothing_and_says_why(site: Driver) -> Non
 
 
 def test_another_sites_exit_is_forgotten_before_the_server_is_used(site: Driver) -> None:
-    say(site, "second", RankStatus("1", 1, OK))
+    say(site, "second", TaskStatus("1", 1, OK))
     assert not site.state.servers[0].usable
     say(site, "second")
     assert site.state.servers[0].usable
@@ -73,16 +73,16 @@ def test_nothing_is_placed_on_an_unready_server(site: Driver) -> None:
 
 
 @pytest.mark.parametrize(
-    ("other_rank", "state"),
+    ("other_task", "state"),
     [(Exit("unstarted"), "queued"), (Exit("exited", 143), "failed"), (Exit("lost"), "failed")],
 )
-def test_a_launch_that_cannot_start_is_queued_again_only_if_no_rank_began(
-    site: Driver, other_rank: Exit, state: str
+def test_a_launch_that_cannot_start_is_queued_again_only_if_no_task_began(
+    site: Driver, other_task: Exit, state: str
 ) -> None:
     site.place(job := site.submit(GANG), 0, 1)
     say(site, "boot", problem=FULL)
     site.do(commands.AbortGang(job, 1))
-    say(site, "boot", RankStatus(job, 1, Exit("unstarted")), problem=FULL)
-    site.report(1, job, other_rank)
+    say(site, "boot", TaskStatus(job, 1, Exit("unstarted")), problem=FULL)
+    site.report(1, job, other_task)
     assert (site.state_of(job), site.state.jobs[job].restarts_used) == (state, 0)
     assert any(FULL in event.what for event in site.state.jobs[job].history)

@@ -1,4 +1,4 @@
-from hocket.model.planning import JobQueued, RankLeft, RankLingers
+from hocket.model.planning import JobQueued, TaskLeft, TaskLingers
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.briefing import briefing
@@ -22,12 +22,12 @@ def test_a_start_that_a_lower_quota_has_overtaken_goes_back_to_the_planner(site:
     assert site.state_of(job) == "starting"
 
 
-def test_ranks_that_linger_still_count_against_the_quota(site: Driver) -> None:
+def test_tasks_that_linger_still_count_against_the_quota(site: Driver) -> None:
     site.do(commands.SetQuota("vision", 28))
     gang = site.run(job_of(24), 0, 1, 2)
     site.report(0, gang, OK)
-    site.do(commands.Disband(gang, 1))
-    left = [RankLingers(1, "vision"), RankLingers(2, "vision")]
+    site.do(commands.PartialRelease(gang, 1))
+    left = [TaskLingers(1, "vision"), TaskLingers(2, "vision")]
     assert site.state.changes.facts[1:] == left
     assert list(briefing(loaded(snapshot.encode(site.state))))[1:] == left
 
@@ -35,12 +35,12 @@ def test_ranks_that_linger_still_count_against_the_quota(site: Driver) -> None:
     site.place(pair, 0, 3)
     assert site.state_of(pair) == "queued"
     site.report(1, gang, OK)
-    assert site.state.changes.facts == [RankLeft(1)]
+    assert site.state.changes.facts == [TaskLeft(1)]
     site.place(pair, 0, 3)
     assert site.state_of(pair) == "starting"
 
 
-def test_a_disbanded_gang_is_billed_for_each_server_until_it_is_free(site: Driver) -> None:
+def test_a_partly_released_gang_is_billed_for_each_server_until_it_is_free(site: Driver) -> None:
     def an_hour_passes() -> None:
         for _ in range(60):
             site.now_s += 60
@@ -49,7 +49,7 @@ def test_a_disbanded_gang_is_billed_for_each_server_until_it_is_free(site: Drive
     gang = site.run(job_of(24), 0, 1, 2)
     site.report(0, gang, OK)
     an_hour_passes()
-    site.do(commands.Disband(gang, 1))
+    site.do(commands.PartialRelease(gang, 1))
     for server in (1, 2):
         an_hour_passes()
         site.report(server, gang, OK)

@@ -25,7 +25,7 @@ def test_a_snapshot_is_of_the_moment_it_was_begun(site: Driver) -> None:
 
 
 def test_many_servers_and_recipes_come_back_in_order_and_as_they_were() -> None:
-    state, found = State(), commands.Proposal(1, commands.Found(Cluster.regular(10, 25)))
+    state, found = State(), commands.Proposal(1, commands.Bootstrap(Cluster.regular(10, 25)))
     apply(state, commands.Entry(1, 1, 0, 0.0, (found,)))
     apply(state, commands.Entry(1, 2, 0, 0.0, (commands.Proposal(1, commands.Drain(230, "fan")),)))
     for n in range(250):

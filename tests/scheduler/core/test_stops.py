@@ -116,7 +116,9 @@ def test_a_time_limit_runs_on_across_stops_with_an_allowance_for_loading(site: D
     assert desired(site.state, 0).launches[0].spec.time_limit_s == 3100
 
 
-def test_a_job_that_saves_is_disbanded_only_if_one_of_its_servers_is_silent(site: Driver) -> None:
+def test_a_job_that_saves_is_partly_released_only_if_one_of_its_servers_is_silent(
+    site: Driver,
+) -> None:
     job, watchdog = stopped(site), Watchdog()
     site.report(0, job, SAVED)
     assert not any(watchdog.overdue(site.state, [], now_s) for now_s in range(5))
@@ -205,13 +207,13 @@ def test_a_save_that_was_cut_short_is_not_held_against_the_recipe(
     assert not site.state.ledger.failed_saves
 
 
-def test_ranks_do_not_wait_to_save_for_one_that_never_started(site: Driver) -> None:
+def test_tasks_do_not_wait_to_save_for_one_that_never_started(site: Driver) -> None:
     job = stopped(site)
     site.report(0, job, Exit("unstarted"))
     assert 1 in site.state.changes.servers and not desired(site.state, 1).launches[0].save
 
 
-def test_a_named_checkpoint_must_change_in_every_stop_as_seen_by_any_rank(site: Driver) -> None:
+def test_a_named_checkpoint_must_change_in_every_stop_as_seen_by_any_task(site: Driver) -> None:
     job = stopped(site, replace(STOPPABLE, checkpoint="run"))
     leave(site, job, replace(SAVED, checkpoint_changed=True), SAVED)
     site.place(job, 0, 1)

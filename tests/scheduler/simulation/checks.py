@@ -5,15 +5,15 @@ from collections import Counter, defaultdict
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from hocket.agent.events import Audit
+from hocket.agent.core.events import Audit
 from hocket.model.messages import Launch
 from hocket.model.plan import Plan
 from hocket.scheduler.core import snapshot
 from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
-from hocket.scheduler.log import decode_entry
-from hocket.scheduler.store.client import Put
+from hocket.scheduler.replication.log import decode_entry
+from hocket.store.client import Put
 from tests.scheduler.invariants import contents, loaded, validate
 
 ORDER = {"queued": 0, "starting": 1, "running": 2, "stopping": 3}
@@ -30,7 +30,7 @@ class Checks:
         self.agents: dict[int, str] = {}  # the incarnation of each that is running
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
-        self._completed: set[tuple[str, int, int]] = set()  # ranks that did all their work
+        self._completed: set[tuple[str, int, int]] = set()  # tasks that did all their work
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
         self._alive: defaultdict[int, dict[tuple[str, int], Launch]] = defaultdict(dict)
@@ -66,24 +66,24 @@ class Checks:
             excused = job.cancelled or saving or (job_id, attempt) in self._harmed
             assert excused or not unwell, f"P7: a sound job was stopped: {job.reason}"
         for server, launches in self._alive.items():
-            held = {(rank.job, rank.attempt) for rank in self.truth.servers[server].ranks}
+            held = {(task.job, task.attempt) for task in self.truth.servers[server].tasks}
             assert held >= launches.keys(), "P3: slots were freed under a live process"
 
     def _note_harm(self) -> None:
-        """A rank that is not alive may be lost with its agent, or given up on a silent server."""
+        """A task that is not alive may be lost with its agent, or given up on a silent server."""
         for number, server in enumerate(self.truth.servers):
-            for rank in server.ranks:
-                attempt = rank.job, rank.attempt
+            for task in server.tasks:
+                attempt = task.job, task.attempt
                 rebooted = self.agents.get(number) != server.incarnation
                 lost = rebooted and attempt not in self._alive[number]
-                if lost or (server.replica is None and not rank.started):
+                if lost or (server.replica is None and not task.started):
                     self._harmed.add(attempt)
 
     def started(self, server: int, launch: Launch) -> None:
-        self.counts["ranks"] += 1
+        self.counts["tasks"] += 1
         key, attempt = launch.key, launch.attempt
-        assert (key, attempt, launch.rank) not in self._started, "P2: a rank started twice"
-        self._started[key, attempt, launch.rank] = launch.job
+        assert (key, attempt, launch.node_rank) not in self._started, "P2: a task started twice"
+        self._started[key, attempt, launch.node_rank] = launch.job
         stops = sum((launch.job, earlier) in self._stopped for earlier in range(attempt))
         assert attempt <= launch.spec.restarts + stops + 1, "P2: a restart that nobody asked for"
         placement = launch.slots, [peer.server for peer in launch.peers]
@@ -102,7 +102,7 @@ class Checks:
             self._harmed.add((launch.job, launch.attempt))
 
     def completed(self, launch: Launch) -> None:
-        self._completed.add((launch.key, launch.attempt, launch.rank))
+        self._completed.add((launch.key, launch.attempt, launch.node_rank))
 
     def planned(self, server: int, launch: Launch) -> None:
         self.counts["plans"] += 1
@@ -139,10 +139,12 @@ class Checks:
         assert all(server.usable for server in self.truth.servers), "P11: a server stays unusable"
         for key, job_id in self.acknowledged.items():
             job = self.truth.jobs[job_id]
-            ranks = self.truth.ledger.cluster.servers_for(job.spec.accelerators)
-            ran = all((key, job.attempt, rank) in self._started for rank in range(ranks))
+            tasks = self.truth.ledger.cluster.servers_for(job.spec.accelerators)
+            ran = all((key, job.attempt, node_rank) in self._started for node_rank in range(tasks))
             assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
-            done = all((key, job.attempt, rank) in self._completed for rank in range(ranks))
+            done = all(
+                (key, job.attempt, node_rank) in self._completed for node_rank in range(tasks)
+            )
             assert done or job.state != "succeeded", "P13: a job succeeded with work left to do"
             failures = sum((job_id, n + 1) not in self._stopped for n in range(job.attempt))
             assert job.state != "failed" or failures > job.spec.restarts, "P13: a restart was lost"

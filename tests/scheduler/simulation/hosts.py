@@ -5,15 +5,15 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from hocket.agent import events
-from hocket.agent.events import RankId, Survivor
-from hocket.agent.state import AgentState
+from hocket.agent.core import events
+from hocket.agent.core.events import Survivor, TaskId
+from hocket.agent.core.state import AgentState
 from hocket.model import messages
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
+from hocket.scheduler.agents.sessions import Session, Sessions
 from hocket.scheduler.core.commands import Reported
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.sessions import Session, Sessions
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
@@ -94,9 +94,9 @@ class Host:
         self.network = network
         self.loop = Loop(network.timeline)
         self.agent: AgentState | None = None
-        self.processes: dict[RankId, Process] = {}
-        self.disk: dict[RankId, Survivor] = {}
-        self._table: dict[RankId, Survivor] = {}  # the ranks that have begun since the power came
+        self.processes: dict[TaskId, Process] = {}
+        self.disk: dict[TaskId, Survivor] = {}
+        self._table: dict[TaskId, Survivor] = {}  # the tasks that have begun since the power came
         self._power_cuts = 0
         self._checks = checks
         self._random = network.timeline.random
@@ -178,15 +178,15 @@ class Host:
                     self._link.tell_replica(instruction)
                 case events.Leave() if self._link:
                     self.leave(self._link)
-                case events.StartRank(launch):
+                case events.StartTask(launch):
                     self.loop.call_later(self._random.uniform(0, 0.3), self._spawn, agent, launch)
                 case events.ApplyPlan(launch):
                     self._apply(launch)
-                case events.StopRank(name, _, save=True):
+                case events.StopTask(name, _, save=True):
                     self._let_save(name)
-                case events.StopRank(name):
+                case events.StopTask(name):
                     self.loop.call_later(self._random.expovariate(1.0), self._end, name, 143)
-                case events.ForgetRank(name):
+                case events.ForgetTask(name):
                     self.disk.pop(name, None)
                     self._table.pop(name, None)
         agent.validate()
@@ -194,28 +194,28 @@ class Host:
     def _spawn(self, agent: AgentState, launch: Launch) -> None:
         if agent is not self.agent:
             return
-        name = RankId(launch.job, launch.attempt)
+        name = TaskId(launch.job, launch.attempt)
         self._checks.started(self.number, launch)
         self.disk[name] = self._table[name] = Survivor(name, launch.slots, launch.version)
         self.processes[name] = Process(launch, launch.version)
         self._apply(launch)
         code = int(self.network.timeline.chance(0.1))
         self.loop.call_later(float(launch.spec.command[1]), self._end, name, code)
-        self._handle(events.RankStarted(name))
+        self._handle(events.TaskStarted(name))
 
     def _apply(self, launch: Launch) -> None:
-        if process := self.processes.get(RankId(launch.job, launch.attempt)):
+        if process := self.processes.get(TaskId(launch.job, launch.attempt)):
             self._checks.planned(self.number, launch)
             process.version = launch.version
 
-    def _let_save(self, name: RankId) -> None:
+    def _let_save(self, name: TaskId) -> None:
         """Now and then its save fails, or it ignores the signal and is killed."""
         if process := self.processes.get(name):
             process.saving = True
             code = self._random.choice([0, 0, 0, 0, 255, KILLED])
             self.loop.call_later(self._random.expovariate(1.0), self._end, name, code)
 
-    def _end(self, name: RankId, code: int) -> None:
+    def _end(self, name: TaskId, code: int) -> None:
         if process := self.processes.pop(name, None):
             self._checks.exited(self.number, process.launch, failed=code == 1)
             exit_ = Exit("exited", code)
@@ -224,4 +224,4 @@ class Host:
             elif code == 0:
                 self._checks.completed(process.launch)
             self.disk[name] = Survivor(name, process.launch.slots, process.version, exit_)
-            self._handle(events.RankGone(name, exit_))
+            self._handle(events.TaskGone(name, exit_))

@@ -8,11 +8,11 @@ from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Replan, RoomKept, Stop
-from hocket.scheduler.log import Log
-from hocket.scheduler.peers import FROM_PEER, PeerMessage, Peers
-from hocket.scheduler.planner_host import PlannerHost
-from hocket.scheduler.planner_process import Outcome, PlannerFailed, Round
+from hocket.scheduler.planning.planner_host import PlannerHost
+from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.replication.log import Log
+from hocket.scheduler.replication.peers import FROM_PEER, PeerMessage, Peers
 from tests.scheduler.simulation.loops import Loop, Timeline
 from tests.scheduler.simulation.store import Store, StoreClient
 
@@ -78,7 +78,7 @@ class Node:
         if self.alive and network.carries(self.name, to.name) and not lost:
             to.deliver(network.delay_s(), lambda it: it.receive(me, FROM_PEER.decode(data)))
 
-    async def _play(self, round_: Round) -> Outcome:
+    async def _play(self, round_: Round) -> PlannerReply:
         """Best-fit, but with new plans at random, and now and then a crash."""
         timeline, unreliability = self._network.timeline, self._network.unreliability
         await asyncio.sleep(timeline.random.uniform(0, 0.02))
@@ -94,4 +94,4 @@ class Node:
                     decisions.append(Replan(job.id, Plan(turns), None))
                 if self._network.stop_chance and timeline.chance(self._network.stop_chance):
                     decisions += [Stop(job.id, "placement"), RoomKept(job.id, (0,))]
-        return Outcome(decisions, outcome.busy, outcome.explanation)
+        return PlannerReply(decisions, outcome.busy, outcome.explanation)

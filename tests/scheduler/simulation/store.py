@@ -4,17 +4,8 @@ import asyncio
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from hocket.scheduler.store.client import (
-    Absent,
-    Delete,
-    Guard,
-    Item,
-    Operation,
-    Outcome,
-    Put,
-    Range,
-)
-from hocket.scheduler.store.gateway import OutcomeUnknown, StoreFull
+from hocket.store.client import Absent, Delete, Guard, Item, Operation, Put, Range, TxnResult
+from hocket.store.gateway import OutcomeUnknown, StoreFull
 from tests.scheduler.simulation.loops import Loop, Timeline
 
 DEADLINE_S = 0.5
@@ -27,13 +18,13 @@ class KeyValues:
         self.pasts: deque[Contents] = deque([{}], maxlen=8)  # the last is the present
         self._written = written
 
-    def carry_out(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome:
+    def carry_out(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
         contents = self.pasts[-1]
         if not all(
             contents.get(guard.key) == (None if isinstance(guard, Absent) else guard.value)
             for guard in guards
         ):
-            return Outcome(False, [])
+            return TxnResult(False, [])
         if not all(isinstance(operation, Range) for operation in operations):
             self.pasts.append(contents := dict(contents))
         for operation in operations:
@@ -43,7 +34,7 @@ class KeyValues:
             elif isinstance(operation, Delete):
                 for item in read(contents, Range(operation.key, operation.range_end)):
                     del contents[item.key]
-        return Outcome(True, [read(contents, o) for o in operations if isinstance(o, Range)])
+        return TxnResult(True, [read(contents, o) for o in operations if isinstance(o, Range)])
 
 
 class Store(KeyValues):
@@ -69,7 +60,7 @@ class StoreClient:
         self._store = store
         self._reaches = reaches
 
-    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> Outcome:
+    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
         store, timeline = self._store, self._store.timeline
         if store.full and any(isinstance(operation, Put) for operation in operations):
             if timeline.chance(0.1):
@@ -77,19 +68,19 @@ class StoreClient:
             raise StoreFull("no space")
         return await self._call(lambda: store.carry_out(guards, operations))
 
-    async def peek(self, *ranges: Range) -> Outcome:
+    async def peek(self, *ranges: Range) -> TxnResult:
         store = self._store
 
-        def look() -> Outcome:
+        def look() -> TxnResult:
             stale = store.timeline.chance(3 * store.unreliability)
             contents = store.timeline.random.choice(store.pasts) if stale else store.pasts[-1]
-            return Outcome(True, [read(contents, keys) for keys in ranges])
+            return TxnResult(True, [read(contents, keys) for keys in ranges])
 
         return await self._call(look)
 
-    async def _call(self, action: Callable[[], Outcome]) -> Outcome:
+    async def _call(self, action: Callable[[], TxnResult]) -> TxnResult:
         store, loop = self._store, asyncio.get_running_loop()
-        answer: asyncio.Future[Outcome] = loop.create_future()
+        answer: asyncio.Future[TxnResult] = loop.create_future()
 
         def serve() -> None:
             outcome = action()

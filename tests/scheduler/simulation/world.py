@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from hocket.model.api import Acknowledgement, StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
-from hocket.scheduler import compaction
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.hosts import Host

@@ -41,7 +41,7 @@ class Counters(Protocol):
         """Raises `OSError` or `ValueError` once it is gone."""
 
 
-class Connection(NamedTuple):
+class TcpConnection(NamedTuple):
     ends: Ends
     request: bytes  # asks the kernel for this one alone
 
@@ -54,21 +54,21 @@ class TcpCounters:
     ) -> None:
         self._channel, self._for_surveys, self._destinations = sock_diag, for_surveys, destinations
 
-    async def survey(self) -> dict[Connection, int]:
+    async def survey(self) -> dict[TcpConnection, int]:
         """This walks the kernel's whole table of sockets, which jobs can make very long."""
         everything = _request(socket.AF_INET, bytes(48))
         answers = netlink.answers(self._for_surveys, _GET_TCP_SOCKETS, everything, netlink.DUMP)
-        sent: dict[Connection, int] = {}
+        sent: dict[TcpConnection, int] = {}
         for count, answer in enumerate(answers, 1):
             family, identity = answer[0], answer[_IDENTITY]
             ends = _ends(family, identity)
             if ends and ends.destination in self._destinations and len(sent) < MOST_CONNECTIONS:
-                sent[Connection(ends, _request(family, identity))] = _bytes_acked(answer)
+                sent[TcpConnection(ends, _request(family, identity))] = _bytes_acked(answer)
             if count % SOCKETS_A_TURN == 0:
                 await asyncio.sleep(0)
         return sent
 
-    def read(self, connection: Connection) -> int:
+    def read(self, connection: TcpConnection) -> int:
         """Raises `OSError` once it is closed."""
         (answer,) = netlink.ask(self._channel, _GET_TCP_SOCKETS, connection.request)
         return _bytes_acked(answer)

@@ -12,12 +12,12 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from typing import NoReturn
 
-from hocket.agent.loops import Progress
-from hocket.agent.network.counters import Connection, Counters, TcpCounters
+from hocket.agent.network.counters import Counters, TcpConnection, TcpCounters
 from hocket.agent.network.outflows import LEAST_BYTES, Flow, Window, is_news, outflows, since
 from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.reports import TrafficReports
 from hocket.agent.network.rhythm import Rhythm
+from hocket.agent.telemetry.loops import Progress
 from hocket.model.job import Outflows, Report
 
 FIRST_LOOK_S, IDLE_LOOK_S, SETTLED_LOOK_S = 1.0, 2.0, 10.0
@@ -102,7 +102,7 @@ class Meter:
             self.outflows = seen
 
     async def _by_flow(self, rates: Counts) -> dict[Flow, float]:
-        by_ends = {key.ends: rate for key, rate in rates.items() if isinstance(key, Connection)}
+        by_ends = {key.ends: rate for key, rate in rates.items() if isinstance(key, TcpConnection)}
         by_flow: dict[Flow, float] = defaultdict(float)
         for ends, flow in (await self._spines.flows_of(by_ends)).items():
             by_flow[flow] += by_ends[ends]

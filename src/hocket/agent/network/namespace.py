@@ -8,7 +8,7 @@ import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-COMMAND_TIMEOUT_S = 30.0
+from hocket.agent.timeouts import NETWORK_COMMAND_S
 
 # A socket stays in the namespace where it was made, whoever holds it.
 _PASS_A_SOCKET = """
@@ -49,7 +49,7 @@ class Namespace:
                 stdin=stdin,
                 capture_output=True,
                 text=True,
-                timeout=COMMAND_TIMEOUT_S,
+                timeout=NETWORK_COMMAND_S,
             )
         except subprocess.TimeoutExpired:
             raise TimeoutError(f"{command[0]} did not finish") from None

@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from hocket.agent.cgroups import Cgroup
 from hocket.agent.network.counters import inode_of
 from hocket.agent.network.packets import Ends
+from hocket.agent.shim.cgroups import Cgroup
 
 _NFT_CGROUP_ROOT = "/sys/fs/cgroup"  # nft looks there, wherever version 2 is mounted
 

@@ -59,7 +59,7 @@ class SpineFinder:
         conntrack: Conntrack | None,
     ) -> None:
         """`peers` are the job's other servers, by address."""
-        rack = launch.peers[launch.rank].rack
+        rack = launch.peers[launch.node_rank].rack
         self._peers, self._spines = peers, launch.spines
         self._far = {address for address, peer in peers.items() if peer.rack != rack}
         self._prober, self._conntrack = prober, conntrack

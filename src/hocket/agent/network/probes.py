@@ -21,8 +21,8 @@ from typing import NamedTuple, Self
 
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.packets import ANY_ADDRESS, Ends, payload_of, probe_packet
+from hocket.agent.timeouts import PROBE_ANSWER_S
 
-ANSWER_S = 0.3
 PROBES_A_SECOND = 20  # on average, whatever jobs do
 MOST_PROBES_SAVED = 4096
 TRIES_A_SPINE = 10  # with these many, a given spine is missed once in 22,000 times
@@ -125,7 +125,7 @@ class Prober:
         try:
             with suppress(OSError):
                 self.send(probe_packet(protocol, ends, identification, _HOPS_TO_SPINE))
-                await asyncio.wait([answer], timeout=ANSWER_S)
+                await asyncio.wait([answer], timeout=PROBE_ANSWER_S)
             return answer.result() if answer.done() else None
         finally:
             del self._awaited[key]

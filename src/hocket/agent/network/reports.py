@@ -19,7 +19,7 @@ class TrafficReports:
     def __init__(self, launch: Launch, gate_file: Callable[[], bytes | None]) -> None:
         self._gate_file = gate_file
         self._servers = [peer.server for peer in launch.peers]
-        self._rank = launch.rank
+        self._node_rank = launch.node_rank
         self._seen: dict[int, Sent] = {}  # by local rank
         self._sent: dict[int, float] = defaultdict(float)
 
@@ -40,9 +40,9 @@ class TrafficReports:
         """A destination that was not in a full list had no more than the least that was."""
         known, left = before.by_node_rank, now.all_bytes - before.all_bytes
         at_most = min(known.values()) if len(known) == SENT_DESTINATIONS else 0.0
-        for rank, size_bytes in now.by_node_rank.items():
-            more = max(0.0, min(left, size_bytes - known.get(rank, at_most)))
-            self._sent[self._servers[rank]] += more
+        for node_rank, size_bytes in now.by_node_rank.items():
+            more = max(0.0, min(left, size_bytes - known.get(node_rank, at_most)))
+            self._sent[self._servers[node_rank]] += more
             left -= more
         self._sent[UNLISTED] += left
 
@@ -55,5 +55,7 @@ class TrafficReports:
         return (
             0 <= sent.loop_bytes < _MOST_LOOP_BYTES
             and all(0 <= n < _MOST_BYTES for n in (sent.all_bytes, *sent.by_node_rank.values()))
-            and all(self._rank != rank < len(self._servers) for rank in sent.by_node_rank)
+            and all(
+                self._node_rank != node_rank < len(self._servers) for node_rank in sent.by_node_rank
+            )
         )

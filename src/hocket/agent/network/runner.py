@@ -14,17 +14,17 @@ from ipaddress import IPv4Address
 
 from msgspec.structs import replace
 
-from hocket.agent.events import (
+from hocket.agent.core.events import (
     ApplyPlan,
     Event,
-    RankGone,
-    RankId,
-    RankInstruction,
-    RankPutOff,
-    StartRank,
+    StartTask,
     Survivor,
+    TaskGone,
+    TaskId,
+    TaskInstruction,
+    TaskPutOff,
 )
-from hocket.agent.loops import Progress
+from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.network import netlink
 from hocket.agent.network.counters import Counters, InterfaceCounter, PortCounters, TcpCounters
 from hocket.agent.network.meter import Meter
@@ -34,7 +34,8 @@ from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.probes import Prober
 from hocket.agent.network.reports import TrafficReports
 from hocket.agent.network.steering import Rules, Steering
-from hocket.agent.runner import ProcessRunner
+from hocket.agent.telemetry.loops import Progress
+from hocket.agent.timeouts import STEER_WITHIN_S
 from hocket.model.messages import (
     CheckRack,
     Flows,
@@ -47,7 +48,6 @@ from hocket.model.messages import (
 )
 
 ROCE_VARIABLE = "HOCKET_ROCE_PORTS"
-STEER_WITHIN_S = 15.0  # or the job starts without
 
 _SOCK_DIAG = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
 _ROUTES = socket.AF_NETLINK, socket.SOCK_RAW, netlink.ROUTE
@@ -69,15 +69,15 @@ class NetworkRunner:
         namespace: Namespace,
         server: int,
         spine_addresses: Sequence[str],
-        tasks: asyncio.TaskGroup,
+        group: asyncio.TaskGroup,
     ) -> None:
         self._inner = inner
         self._namespace = namespace
         self._spine_addresses = spine_addresses
-        self._tasks = tasks
-        self._watched: dict[RankId, _Watched] = {}
+        self._group = group
+        self._watched: dict[TaskId, _Watched] = {}
         self._rules = Rules(namespace, server)
-        self._using_rules: set[RankId] = set()  # or that may be, if an earlier agent started them
+        self._using_rules: set[TaskId] = set()  # or that may be, if an earlier agent started them
         self._changing_rules = asyncio.Lock()
         self._opening = asyncio.Lock()
         self._prober: Prober | None = None
@@ -86,25 +86,25 @@ class NetworkRunner:
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
         def hear(event: Event) -> None:
-            if isinstance(event, RankGone | RankPutOff):
-                self._drop(event.rank)
+            if isinstance(event, TaskGone | TaskPutOff):
+                self._drop(event.task)
             tell(event)
 
         survivors = await self._inner.adopt(hear)
-        self._using_rules = {survivor.rank for survivor in survivors if not survivor.exit}
-        self._tasks.create_task(self._remove_unused_rules())
+        self._using_rules = {survivor.task for survivor in survivors if not survivor.exit}
+        self._group.create_task(self._remove_unused_rules())
         return survivors
 
-    def obey(self, instruction: RankInstruction) -> None:
+    def obey(self, instruction: TaskInstruction) -> None:
         match instruction:
-            case StartRank(launch) if _planned_spines(launch):
-                self._tasks.create_task(self._start_steered(launch))
+            case StartTask(launch) if _planned_spines(launch):
+                self._group.create_task(self._start_steered(launch))
                 return
-            case StartRank(launch) | ApplyPlan(launch):
+            case StartTask(launch) | ApplyPlan(launch):
                 self._watch(launch)
         self._inner.obey(instruction)
 
-    def measure(self, name: RankId) -> Measurement | None:
+    def measure(self, name: TaskId) -> Measurement | None:
         """The gate's word if the job has one, and otherwise what its traffic shows."""
         by_gate, watched = self._inner.measure(name), self._watched.get(name)
         if watched and (meter := watched.meter):
@@ -118,7 +118,7 @@ class NetworkRunner:
     async def read_log(self, request: ReadLog) -> LogChunk:
         return await self._inner.read_log(request)
 
-    def progress(self, name: RankId) -> Progress | None:
+    def progress(self, name: TaskId) -> Progress | None:
         """None unless its traffic is being measured."""
         watched = self._watched.get(name)
         return (
@@ -141,7 +141,7 @@ class NetworkRunner:
         return RackChecked(request.server, crosses_spine)
 
     async def _start_steered(self, launch: Launch) -> None:
-        name, variables = RankId(launch.job, launch.attempt), {}
+        name, variables = TaskId(launch.job, launch.attempt), {}
         try:
             async with asyncio.timeout(STEER_WITHIN_S):
                 steering, destinations = await self._steer(launch)
@@ -160,7 +160,7 @@ class NetworkRunner:
             log.warning("Cannot steer %s, so the fabric's hash will route it: %s.", name, why)
         self._watch(launch, adopted=False)
         spec = replace(launch.spec, env=launch.spec.env | variables)
-        self._inner.obey(StartRank(replace(launch, spec=spec)))
+        self._inner.obey(StartTask(replace(launch, spec=spec)))
 
     async def _steer(self, launch: Launch) -> tuple[Steering, list[bytes]]:
         planned = _planned_spines(launch)
@@ -180,20 +180,22 @@ class NetworkRunner:
         if self._inner.has_cgroups:
             return None
         self._sock_diag = self._sock_diag or await self._namespace.open(*_SOCK_DIAG)
-        pids = partial(self._inner.pids, RankId(launch.job, launch.attempt))
+        pids = partial(self._inner.pids, TaskId(launch.job, launch.attempt))
         return OpenFiles(self._sock_diag, pids)
 
     def _watch(self, launch: Launch, adopted: bool = True) -> None:
-        name = RankId(launch.job, launch.attempt)
+        name = TaskId(launch.job, launch.attempt)
         if name in self._watched:
             self._watched[name].launch = launch
         elif len(launch.peers) > 1:
-            task = self._tasks.create_task(self._measure(launch, adopted))
+            task = self._group.create_task(self._measure(launch, adopted))
             self._watched[name] = _Watched(launch, task)
 
     async def _measure(self, launch: Launch, adopted: bool) -> None:
-        name, prober = RankId(launch.job, launch.attempt), None
-        others = (peer for rank, peer in enumerate(launch.peers) if rank != launch.rank)
+        name, prober = TaskId(launch.job, launch.attempt), None
+        others = (
+            peer for node_rank, peer in enumerate(launch.peers) if node_rank != launch.node_rank
+        )
         peers = await asyncio.to_thread(_by_address, others)
         if launch.steered and launch.plan.pins and not launch.flows_seen:
             log.warning("Not steering %s, because the cluster file has flows_seen = false.", name)
@@ -210,7 +212,7 @@ class NetworkRunner:
         try:
             with ExitStack() as sockets:
                 counters = await self._open_counters(launch, peers, sockets) if peers else []
-                meter = Meter(launch.peers[launch.rank].server, reports, counters, spines)
+                meter = Meter(launch.peers[launch.node_rank].server, reports, counters, spines)
                 self._watched[name].meter = meter
                 await meter.run()
         except Exception:
@@ -231,12 +233,12 @@ class NetworkRunner:
             self._prober = self._prober or await Prober.open(self._namespace, self._spine_addresses)
             return self._prober
 
-    def _drop(self, name: RankId) -> None:
+    def _drop(self, name: TaskId) -> None:
         if watched := self._watched.pop(name, None):
             watched.task.cancel()
         if name in self._using_rules:
             self._using_rules.remove(name)
-            self._tasks.create_task(self._remove_unused_rules())
+            self._group.create_task(self._remove_unused_rules())
 
     async def _remove_unused_rules(self) -> None:
         async with self._changing_rules:
@@ -250,7 +252,7 @@ def _planned_spines(launch: Launch) -> dict[int, tuple[int, ...]]:
     """By destination server, for the flows from this one that the agent must steer."""
     if not (launch.steered and launch.flows_seen) or launch.spines < 2:
         return {}
-    here = launch.peers[launch.rank].server
+    here = launch.peers[launch.node_rank].server
     return {pin.destination: pin.spines for pin in launch.plan.pins if pin.source == here}
 
 

@@ -22,19 +22,18 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Self
 
-from hocket.agent.cgroups import Cgroup
 from hocket.agent.network import netlink
 from hocket.agent.network.conntrack import Conntrack
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.owners import OpenFiles, cgroup_match
 from hocket.agent.network.packets import ANY_ADDRESS, Ends, ends_of, with_tcp_checksum
 from hocket.agent.network.probes import Prober
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.timeouts import CHOOSE_WITHIN_S, ROCE_WITHIN_S
 
 PORTS = range(61_000, 62_024)  # just above those that Linux gives out by itself
 ROCE_PORT = 4791
 MOST_HELD = 256  # SYNs at a time; any more go by the hash
-CHOOSE_WITHIN_S = 0.9  # TCP retries after a second
-ROCE_WITHIN_S = 2.0
 
 _MARK = 0x484B_0000  # plus the port
 _LOG_GROUP = 0x484B

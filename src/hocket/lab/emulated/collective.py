@@ -75,9 +75,9 @@ class Gang:
 
     def _gather(self, master: tuple[str, int], size: int) -> None:
         self.addresses = [self.listener.getsockname()] * size
-        with socket.create_server(master, backlog=size) as door:
-            door.settimeout(MEETING_TIMEOUT_S)
-            self._members = [_prompt(door.accept()[0]) for _ in range(size - 1)]
+        with socket.create_server(master, backlog=size) as listener:
+            listener.settimeout(MEETING_TIMEOUT_S)
+            self._members = [_prompt(listener.accept()[0]) for _ in range(size - 1)]
         for member in self._members:
             rank, port = struct.unpack("!IH", _receive(member, 6))
             self.addresses[rank] = (member.getpeername()[0], port)

@@ -15,7 +15,7 @@ from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.core.commands import Command, Once, Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.replica import Replica
-from hocket.site.door import Door
+from hocket.site.authenticator import Authenticator
 from hocket.site.identity import Credential, Identity
 
 
@@ -23,7 +23,7 @@ from hocket.site.identity import Credential, Identity
 class Services:
     replica: Replica
     policy: Policy
-    door: Door
+    authenticator: Authenticator
     link_loads: LinkLoads
 
 

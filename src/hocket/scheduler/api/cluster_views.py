@@ -4,11 +4,11 @@ from collections import Counter
 from functools import cache
 
 from hocket.model import api
+from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state import State
-from hocket.scheduler.rack_checks import RackFindings
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.sessions import CLOCKS_NAMED
+from hocket.scheduler.replication.peers import RackFindings
 from hocket.site.identity import Identity
 
 
@@ -23,8 +23,8 @@ async def servers(replica: Replica) -> api.ServerList:
             state=server.state,
             reason=_reason(replica, number),
             busy_slots=server.busy_slots,
-            jobs=[rank.job for rank in server.ranks],
-            strays=len(server.strays),
+            jobs=[task.job for task in server.tasks],
+            orphans=len(server.orphans),
             replica=None if server.replica is None else names(server.replica),
             drained=server.drained is not None,
         )
@@ -58,7 +58,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         accelerators_per_server=ledger.cluster.accelerators_per_server,
         accelerators=state.accelerators,
         busy_accelerators=sum(rack.busy_slots for rack in racks),
-        servers=dict(+state.census.by_state),
+        servers=dict(+state.counters.by_state),
         jobs={name: len(jobs) for name, jobs in state.by_state.items()},
         goodput=_goodput(replica),
         racks=racks,
@@ -118,15 +118,15 @@ def _replica(replica: Replica, number: int) -> api.ReplicaView:
 
 
 def _racks(state: State) -> list[api.RackView]:
-    census = state.census
-    counts = census.servers_of_rack, census.up_of_rack, census.busy_slots_of_rack
+    counters = state.counters
+    counts = counters.servers_of_rack, counters.up_of_rack, counters.busy_slots_of_rack
     racks = range(state.ledger.cluster.racks)
     return [api.RackView(rack, *(count[rack] for count in counts)) for rack in racks]
 
 
 def _goodput(replica: Replica) -> api.Goodput:
     state = replica.state
-    busy, idle = state.census.busy_slots_of_rack.total(), state.census.free_slots
+    busy, idle = state.counters.busy_slots_of_rack.total(), state.counters.free_slots
     collisions = sum(replica.telemetry.colliding.values())
     holds = sum(replica.telemetry.holding.values())
     parts = busy - collisions - holds, collisions, holds, idle, state.accelerators - busy - idle

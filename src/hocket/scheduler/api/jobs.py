@@ -129,9 +129,14 @@ async def why(call: Call[api.Input]) -> api.Why:
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
         overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
     )
-    census, ledger, policy = replica.state.census, replica.state.ledger, call.services.policy
+    counters, ledger, policy = replica.state.counters, replica.state.ledger, call.services.policy
     now = Circumstances(
-        replica.clock(), census.free_slots, policy, ledger.timing, ledger.quotas, census.by_state
+        replica.clock(),
+        counters.free_slots,
+        policy,
+        ledger.timing,
+        ledger.quotas,
+        counters.by_state,
     )
     return replace(answer, words=tuple(explain(answer, now)))
 
@@ -172,23 +177,23 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
 async def log(call: Call[api.LogQuery]) -> api.LogPage:
     job, query, state = await call.job(), call.input, call.replica.state
     attempt = job.attempt if query.attempt is None else query.attempt
-    if query.rank >= state.ledger.cluster.servers_for(job.spec.accelerators):
-        raise Refused("not_found", f"job {job.id} has no server of rank {query.rank}")
+    if query.node_rank >= state.ledger.cluster.servers_for(job.spec.accelerators):
+        raise Refused("not_found", f"job {job.id} has no server of node rank {query.node_rank}")
     if (placement := dict(job.placements).get(attempt)) is None:
         if query.attempt:
             raise Refused("not_found", f"no log is known of attempt {attempt} of job {job.id}")
         return api.LogPage(attempt, b"", 0, 0, 0, complete=job.is_finished)
 
-    number = placement.servers[query.rank]
-    rank = state.servers[number].rank_of(job.id)
-    gone = rank is None or rank.attempt != attempt
+    number = placement.servers[query.node_rank]
+    task = state.servers[number].task_of(job.id)
+    gone = task is None or task.attempt != attempt
     read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes)
     if (chunk := await call.replica.read_log(number, read)) is None:
         raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
     is_latest = attempt == job.attempt
-    if chunk.missing and gone and is_latest and job.started_ranks == len(placement.servers):
+    if chunk.missing and gone and is_latest and job.started_tasks == len(placement.servers):
         raise Refused("not_found", f"{state.server_name(number)} no longer has the log")
-    may_have_run = rank.started if rank and not gone else not is_latest or job.started_ranks > 0
+    may_have_run = task.started if task and not gone else not is_latest or job.started_tasks > 0
     end, missing = chunk.offset + len(chunk.data), chunk.missing and may_have_run
     complete = gone and end >= chunk.size_bytes
     return api.LogPage(attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing)
@@ -222,7 +227,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
     return api.JobDetail(
         **asdict(summary(job)),
         spec=job.spec,
-        ranks=[_rank_view(replica.state, job, number) for number in servers],
+        tasks=[_task_view(replica.state, job, number) for number in servers],
         slots=job.placement.slots if job.placements else (),
         timing=job.timing,
         version=job.version,
@@ -245,14 +250,14 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
 def _straggler(replica: Replica, job: Job) -> api.Straggler | None:
     if (found := replica.telemetry.straggler(job.id)) is None:
         return None
-    rank, slower_by = found
-    server = job.placement.servers[rank]
+    node_rank, slower_by = found
+    server = job.placement.servers[node_rank]
     return api.Straggler(server, replica.state.server_name(server), slower_by)
 
 
-def _rank_view(state: State, job: Job, number: int) -> api.RankView:
+def _task_view(state: State, job: Job, number: int) -> api.TaskView:
     server, name = state.servers[number], state.server_name(number)
-    if (rank := server.rank_of(job.id)) is None:
-        return api.RankView(number, name, "gone", silent=False)
-    stage: Literal["running", "starting"] = "running" if rank.started else "starting"
-    return api.RankView(number, name, stage, silent=server.replica is None)
+    if (task := server.task_of(job.id)) is None:
+        return api.TaskView(number, name, "gone", silent=False)
+    stage: Literal["running", "starting"] = "running" if task.started else "starting"
+    return api.TaskView(number, name, stage, silent=server.replica is None)

@@ -15,9 +15,7 @@ from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
-from hocket.scheduler.timeouts import now_s
-
-FRESH_S = 1.0
+from hocket.scheduler.timeouts import LINK_LOADS_FRESH_S, now_s
 
 
 class Load(NamedTuple):
@@ -35,13 +33,14 @@ class Survey(NamedTuple):
     def serves_for(self, state: State) -> bool:
         ledger = state.ledger
         same_links = self.cluster is ledger.cluster and self.marked_gbps == ledger.link_gbps
-        return same_links and now_s() - self.at_s < FRESH_S
+        return same_links and now_s() - self.at_s < LINK_LOADS_FRESH_S
 
 
 class LinkLoads:
     """Surveyed only when asked for, in a thread: one large all-to-all job can take a second.
 
-    All who ask within `FRESH_S` share one survey, unless the links themselves have changed.
+    All who ask within `LINK_LOADS_FRESH_S` share one survey, unless the links themselves have
+    changed.
     """
 
     def __init__(self, outflows_of: Callable[[str], tuple[Outflows, ...]]) -> None:
@@ -64,7 +63,7 @@ class LinkLoads:
 
     async def _take_survey(self, state: State) -> Survey:
         cluster, marked_gbps = state.ledger.cluster, dict(state.ledger.link_gbps)
-        spanning = (job for job in state.placed() if len(job.peers) > 1 and not job.disbanded)
+        spanning = (job for job in state.placed() if len(job.peers) > 1 and not job.partly_released)
         jobs = [(job, self._outflows_of(job.id)) for job in spanning]
         loads = await asyncio.to_thread(self._by_link, cluster, jobs)
         links = [

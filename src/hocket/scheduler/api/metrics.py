@@ -11,7 +11,7 @@ from prometheus_client.registry import Collector
 from hocket.model.api import ServerState
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Services
-from hocket.scheduler.store import metrics as store_metrics
+from hocket.store import metrics as store_metrics
 
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 5.0)
 

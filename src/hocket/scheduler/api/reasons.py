@@ -57,7 +57,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
                 f"In nearly every loop the others wait for {slow.server_name}, whose compute takes "
                 f"{words.percent(slow.slower_by)} longer. Either it is slow, or it has more to do."
             )
-        if job.state == "starting" or any(rank.silent for rank in job.ranks):
+        if job.state == "starting" or any(task.silent for task in job.tasks):
             yield _awaited(job)
     if why.measured_loss is not None:
         lost = words.percent(why.measured_loss)
@@ -171,9 +171,9 @@ def _hung(job: JobDetail, quiet_s: float) -> str:
 
 def _place(why: Why) -> str:
     job = why.job
-    servers = words.listing([rank.server_name for rank in job.ranks])
+    servers = words.listing([task.server_name for task in job.tasks])
     opening = f"Job {job.job} is {job.state} on {servers}"
-    if len(job.ranks) == 1:
+    if len(job.tasks) == 1:
         return f"{opening}. It fits in one server, so it sends nothing over the network."
     if len(why.racks) == 1:
         return f"{opening}. These are all in rack {why.racks[0]}, so it needs no spine link."
@@ -189,8 +189,8 @@ def _place(why: Why) -> str:
 def _network(why: Why, cluster: Circumstances) -> Iterator[str]:
     if cluster.policy in ("best-fit", "first-fit"):
         yield f"It runs free, because the policy, {cluster.policy}, knows nothing of bursts."
-    elif not why.explanation and any(rank.state == "gone" for rank in why.job.ranks):
-        yield "Some of its ranks have ended, so Hocket no longer plans for its bursts."
+    elif not why.explanation and any(task.state == "gone" for task in why.job.tasks):
+        yield "Some of its tasks have ended, so Hocket no longer plans for its bursts."
     elif not isinstance(why.explanation, Running):
         yield "The planner did not answer in time, so ask again for whom it shares links with."
     else:
@@ -283,11 +283,11 @@ def _running_free(why: Why, cluster: Circumstances) -> str:
 
 
 def _awaited(job: JobDetail) -> str:
-    if silent := [rank.server_name for rank in job.ranks if rank.silent]:
+    if silent := [task.server_name for task in job.tasks if task.silent]:
         return (
             f"Nothing is heard from {words.listing(silent)}. The job's slots there stay reserved "
             "until the agent is back, or `hocket fence` says that the server is off."
         )
     done = "running" if job.state == "starting" else "gone"
-    servers = words.listing([rank.server_name for rank in job.ranks if rank.state != done])
+    servers = words.listing([task.server_name for task in job.tasks if task.state != done])
     return f"It waits for word from {servers} that its processes are {done}."

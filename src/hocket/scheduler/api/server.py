@@ -23,11 +23,10 @@ from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.shares import Shares
 from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.proposals import UNKNOWN
-from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, now_s
+from hocket.scheduler.replication.proposals import UNKNOWN
+from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
 from hocket.site.identity import Credential
 
-SENDING_S = 30.0
 STRANGERS = "a caller without valid credentials"  # who all have one share
 HANDLERS = jobs.handlers | site.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
@@ -143,12 +142,12 @@ class _Server:
 
     def _credential_shown(self, request: web.Request) -> Credential | None:
         if (header := request.headers.get("Authorization")) is not None:
-            return self._services.door.credential_in(header.removeprefix("Bearer "))
+            return self._services.authenticator.credential_in(header.removeprefix("Bearer "))
         # A browser that holds a certificate would show it on behalf of any site's page.
         return None if "Origin" in request.headers else request.get_extra_info("credential")
 
     def _admits(self, credential: Credential) -> bool:
-        return self._services.door.admits(credential, self._services.replica.clock())
+        return self._services.authenticator.admits(credential, self._services.replica.clock())
 
     def _authenticate(self, request: web.Request) -> Credential:
         credential = request[_CREDENTIAL]

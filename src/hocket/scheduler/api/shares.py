@@ -22,7 +22,7 @@ from itertools import islice
 from typing import Any, TypeVar
 
 from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.timeouts import now_s
+from hocket.scheduler.timeouts import OVER_LIMIT_WAIT_S, now_s
 
 Item = TypeVar("Item")
 
@@ -33,7 +33,6 @@ BURST_S = 0.1  # of the thread's time, that a caller who has been idle may use w
 MOST_PREEMPTED_S = BURST_S  # of one stretch; the rest of a longer pause is charged to nobody
 UNMEASURED_S = 50e-6  # what reading a request costs before its caller is known
 LEAST_PAUSE_S = 0.02
-WAIT_S = 1.0
 ITEMS_A_SLICE = 250
 
 
@@ -68,7 +67,7 @@ class Shares:
         room = share.surveys if survey else share.requests
         share.charge(UNMEASURED_S)
         try:
-            async with asyncio.timeout(WAIT_S) as waiting, room:
+            async with asyncio.timeout(OVER_LIMIT_WAIT_S) as waiting, room:
                 await share.await_credit()
                 async with self._in_service:
                     waiting.reschedule(None)

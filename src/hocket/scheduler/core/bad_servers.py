@@ -40,7 +40,7 @@ MOST_SET_ASIDE = 0.02  # of the servers, and always one
 
 
 def blame(state: State, job: Job, number: int) -> None:
-    """The job's rank on this server was the first to fail."""
+    """The job's task on this server was the first to fail."""
     if job.lasted_s >= LASTING_S:
         return
     now_s, server = state.ledger.uptime_s, state.servers[number]
@@ -105,7 +105,7 @@ def _against_server(state: State, number: int, failures: Iterable[Failures]) -> 
 
 def _lasting_since_s(state: State, server: Server) -> list[float]:
     """When each job began that has long been running there."""
-    jobs = (state.jobs[rank.job] for rank in server.ranks if not rank.stalled)
+    jobs = (state.jobs[task.job] for task in server.tasks if not task.stalled)
     began_s = (job.placed_uptime_s for job in jobs if job.state == "running")
     return [at_s for at_s in began_s if state.ledger.uptime_s - at_s >= LASTING_S]
 

@@ -18,7 +18,7 @@ def briefing(state: State) -> Iterator[planning.Fact]:
         *remembered(state),
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
         *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
-        *(fact for job in state.placed() if job.disbanded for fact in lingering(state, job)),
+        *(fact for job in state.placed() if job.partly_released for fact in lingering(state, job)),
         *(
             planning.ServerChanged(number, usable=False)
             for number, server in enumerate(state.servers)

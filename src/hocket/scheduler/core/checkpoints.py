@@ -2,7 +2,7 @@
 
 An exit code cannot tell a job that saved from one that finished: on their signal Lightning exits
 with 0, and submitit with 255. So a job that was signalled always runs again, and it has succeeded
-only if every rank had ended well before the signal reached it.
+only if every task had ended well before the signal reached it.
 
 A stop counts as saved only on evidence: every training process exited cleanly, and the checkpoint
 path changed if the job named one. After a stop without it the job runs again from whatever it saved
@@ -34,7 +34,7 @@ def begin(state: State, job: Job, reason: str) -> Job:
 
 
 def begin_at_time_limit(state: State, job: Job) -> Job:
-    """The keepers began this stop themselves, and we hear of it only as a rank leaves."""
+    """The shims began this stop themselves, and we hear of it only as a task leaves."""
     crash = job.reason if job.stop_cause == "failure" else ""
     job = begin(state, job, "it reached its time limit")
     return _amend(job, outcome="failed", fault=crash) if crash else job
@@ -45,14 +45,14 @@ def is_under_way(job: Job) -> bool:
 
 
 def may_still_save(job: Job) -> bool:
-    """Not if a rank never started, since the others would wait for it until their limit."""
+    """Not if a task never started, since the others would wait for it until their limit."""
     is_pointless = is_under_way(job) and job.stops[-1].outcome == "unstarted"
     asked = job.spec.stoppable and job.stop_cause in ("checkpoint", "time_limit")
     return asked and not is_pointless
 
 
-def rank_left(state: State, job: Job, number: int, end: Exit) -> Job:
-    """A stop's outcome is that of its worst rank, and of the first among those."""
+def task_left(state: State, job: Job, number: int, end: Exit) -> Job:
+    """A stop's outcome is that of its worst task, and of the first among those."""
     job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
     if _WORSE.index(outcome := _outcome(end)) <= _WORSE.index(job.stops[-1].outcome):
         return job
@@ -71,7 +71,7 @@ def _outcome(end: Exit) -> StopOutcome:
 
 
 def conclude(state: State, job: Job) -> Job:
-    """Once every rank is gone. The time limit allows for loading, which the job did not ask for."""
+    """Once every task is gone. The time limit allows for loading, which the job did not ask for."""
     if job.stops[-1].outcome == "saved" and job.spec.checkpoint and not job.checkpoint_changed:
         job = _amend(job, outcome="failed", fault="its checkpoint path did not change")
     outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - job.stopped_uptime_s

@@ -18,7 +18,7 @@ class _Command(Struct, frozen=True, tag=True, array_like=True):
     pass
 
 
-class Found(_Command, frozen=True):
+class Bootstrap(_Command, frozen=True):
     """The first leader's cluster file. From then on the log's copy is the one that counts."""
 
     cluster: Cluster
@@ -72,7 +72,7 @@ class Decided(_Command, frozen=True):
 
 
 class AbortGang(_Command, frozen=True):
-    """Some ranks started long ago, and the server of another is silent."""
+    """Some tasks started long ago, and the server of another is silent."""
 
     job: str
     attempt: int
@@ -85,8 +85,8 @@ class RestartHung(_Command, frozen=True):
     attempt: int
 
 
-class Disband(_Command, frozen=True):
-    """Some ranks are gone and others linger, so the planner may have the freed servers back."""
+class PartialRelease(_Command, frozen=True):
+    """Some tasks are gone and others linger, so the planner may have the freed servers back."""
 
     job: str
     attempt: int
@@ -187,7 +187,7 @@ class Once(_Command, frozen=True):
 
 
 Command = (
-    Found
+    Bootstrap
     | Restored
     | Submit
     | Cancel
@@ -199,7 +199,7 @@ Command = (
     | Decided
     | AbortGang
     | RestartHung
-    | Disband
+    | PartialRelease
     | Reported
     | Detached
     | Fence
@@ -241,3 +241,6 @@ class Refused(Exception):
     def __init__(self, code: ProblemCode, message: str) -> None:
         super().__init__(message)
         self.problem = Problem(code, message)
+
+
+Found = Bootstrap  # its name before version 0.2

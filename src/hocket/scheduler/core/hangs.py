@@ -1,4 +1,4 @@
-"""Hung jobs: those of which every server has said that its rank has stopped looping.
+"""Hung jobs: those of which every server has said that its task has stopped looping.
 
 `agent.stalls` has how a server knows. A hung job is only reported, unless its user asked for a
 restart. That needs every server to be connected, so that their word is known to be fresh.
@@ -9,15 +9,15 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.scheduler.core import lifecycle
 from hocket.scheduler.core.commands import RestartHung
-from hocket.scheduler.core.records import Job, Rank
+from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
 
 
-def rank_stalled(state: State, number: int, rank: Rank, stalled_s: float) -> None:
+def task_stalled(state: State, number: int, task: Task, stalled_s: float) -> None:
     """With 0, it loops again."""
-    lifecycle.put_rank(state, number, rank, replace(rank, stalled=bool(stalled_s)))
-    old = state.jobs[rank.job]
-    job = replace(old, stalled_ranks=old.stalled_ranks + (1 if stalled_s else -1))
+    lifecycle.put_task(state, number, task, replace(task, stalled=bool(stalled_s)))
+    old = state.jobs[task.job]
+    job = replace(old, stalled_tasks=old.stalled_tasks + (1 if stalled_s else -1))
     if job.is_hung:
         job = replace(job, last_loop_s=state.ledger.at_s - stalled_s)
         state.put_job(job, f"is hung: it has made no loop for {words.duration(stalled_s)}")

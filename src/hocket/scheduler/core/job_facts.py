@@ -14,7 +14,7 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
         facts.append(JobQueued(_request(job, ledger)))
         if job.standing:
             facts.append(job.standing)
-    elif job.is_placed and not job.disbanded:
+    elif job.is_placed and not job.partly_released:
         request = _request(job, ledger)
         facts.append(JobAdopted(request, job.placement, job.placed_s, job.plan, job.profile))
         if job.state == "stopping":

@@ -1,6 +1,6 @@
 """What moves a job from its placement to its end, along the tables in `transitions`.
 
-An attempt is over only when every rank is proven gone, by its agent or by a fence. Nothing here
+An attempt is over only when every task is proven gone, by its agent or by a fence. Nothing here
 frees a slot, or lets the next attempt begin, for any other reason.
 """
 
@@ -9,14 +9,21 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.api import Done
-from hocket.model.messages import RELEASED_ATTEMPTS, Exit, RankStatus
+from hocket.model.messages import RELEASED_ATTEMPTS, Exit, TaskStatus
 from hocket.model.plan import Plan
-from hocket.model.planning import JobGone, JobStopping, RankLeft, RankLingers
+from hocket.model.planning import JobGone, JobStopping, TaskLeft, TaskLingers
 from hocket.scheduler.core import backoff, bad_servers, checkpoints
-from hocket.scheduler.core.commands import AbortGang, Cancel, Disband, Refused, Release, Requeue
+from hocket.scheduler.core.commands import (
+    AbortGang,
+    Cancel,
+    PartialRelease,
+    Refused,
+    Release,
+    Requeue,
+)
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.plans import put_plan, without_plan
-from hocket.scheduler.core.records import Job, Rank, StopCause
+from hocket.scheduler.core.records import Job, StopCause, Task
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import SEQUELS, Event, move
 
@@ -56,11 +63,11 @@ def release(state: State, command: Release) -> Done:
     return Done(f"Job {job.id} is queued.")
 
 
-def note_released(state: State, number: int, begun: Iterable[RankStatus]) -> None:
+def note_released(state: State, number: int, begun: Iterable[TaskStatus]) -> None:
     """A server says which released jobs it has begun. A restore may have forgotten those runs."""
-    for rank in begun:
-        job = state.jobs.get(rank.job)
-        if job and not job.is_finished and rank.attempt > job.attempt:
+    for task in begun:
+        job = state.jobs.get(task.job)
+        if job and not job.is_finished and task.attempt > job.attempt:
             job = replace(job, released_to=number)
             waits = job.state == "held" and not job.cancelled
             state.put_job(replace(job, reason=_why_held(state, job)) if waits else job)
@@ -92,40 +99,40 @@ def _doubt(state: State, job: Job) -> str | None:
     return None
 
 
-def rank_started(state: State, number: int, rank: Rank) -> None:
-    put_rank(state, number, rank, replace(rank, started=True))
-    job = state.jobs[rank.job]
-    job = replace(job, started_ranks=job.started_ranks + 1, standing=None)
-    if job.state == "starting" and job.started_ranks == len(job.placement.servers):
+def task_started(state: State, number: int, task: Task) -> None:
+    put_task(state, number, task, replace(task, started=True))
+    job = state.jobs[task.job]
+    job = replace(job, started_tasks=job.started_tasks + 1, standing=None)
+    if job.state == "starting" and job.started_tasks == len(job.placement.servers):
         move(state, job, "run", "is running")
     else:
         state.put_job(job)
 
 
-def rank_gone(state: State, number: int, rank: Rank, end: Exit, loss: float = 0.0) -> None:
-    put_rank(state, number, rank, None)
-    job = state.jobs[rank.job]
-    if job.disbanded:
-        state.changes.facts.append(RankLeft(number))
-        job = _stop_billing(state, job, ranks=1)
-    job = replace(job, gone_ranks=job.gone_ranks + 1, loss=loss or job.loss)
-    job = _judge_exit(state, job, rank, end)
+def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.0) -> None:
+    put_task(state, number, task, None)
+    job = state.jobs[task.job]
+    if job.partly_released:
+        state.changes.facts.append(TaskLeft(number))
+        job = _stop_billing(state, job, tasks=1)
+    job = replace(job, gone_tasks=job.gone_tasks + 1, loss=loss or job.loss)
+    job = _judge_exit(state, job, task, end)
     if checkpoints.is_under_way(job):
-        job = checkpoints.rank_left(state, job, number, end)
-    if job.gone_ranks < len(job.placement.servers):
+        job = checkpoints.task_left(state, job, number, end)
+    if job.gone_tasks < len(job.placement.servers):
         state.put_job(job)
     else:
         _end_attempt(state, job)
 
 
-def _judge_exit(state: State, job: Job, rank: Rank, end: Exit) -> Job:
-    """Stops the job, or changes the cause of its stop, if this rank's exit calls for that."""
-    number = job.placement.servers[rank.rank]
-    failure = _failure(rank, state.server_name(number), end)
+def _judge_exit(state: State, job: Job, task: Task, end: Exit) -> Job:
+    """Stops the job, or changes the cause of its stop, if this task's exit calls for that."""
+    number = job.placement.servers[task.node_rank]
+    failure = _failure(task, state.server_name(number), end)
     if end.cause == "time_limit" and _yields_to_time_limit(job):
         return _stop_at_time_limit(state, replace(job, exit_code=end.code), failure)
     if job.stop_cause == "withdrawal" and end.cause != "unstarted":
-        return stop(state, job, "failure", f"{job.reason}, and rank {rank.rank} may have run")
+        return stop(state, job, "failure", f"{job.reason}, and task {task.node_rank} may have run")
     if end.cause == "lost" and _blames_a_healthy_peer(state, job, number):
         job = backoff.avoiding(replace(job, exit_code=None, avoid=job.avoid[:-1]), number)
         return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
@@ -149,7 +156,7 @@ def _judge_exit(state: State, job: Job, rank: Rank, end: Exit) -> Job:
 
 def _silent_peer(state: State, job: Job) -> int | None:
     """When a server dies, the job's processes on the healthy ones fail for want of it."""
-    holding = (n for n in job.placement.servers if state.servers[n].rank_of(job.id))
+    holding = (n for n in job.placement.servers if state.servers[n].task_of(job.id))
     return next((n for n in holding if state.servers[n].replica is None), None)
 
 
@@ -170,7 +177,7 @@ def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
 
 
 def _yields_to_time_limit(job: Job) -> bool:
-    """A rank that reaches its limit has its grace, in which its peers may crash for want of it."""
+    """A task that reaches its limit has its grace, in which its peers may crash for want of it."""
     died_of_it = job.stop_cause == "failure" and job.lasted_s >= (job.time_left_s or 0)
     return died_of_it or job.stop_cause in (None, "checkpoint")
 
@@ -178,29 +185,29 @@ def _yields_to_time_limit(job: Job) -> bool:
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
     if job and job.attempt == command.attempt and (reason := launch_obstacle(state, job)):
-        stop(state, job, "failure" if job.started_ranks else "withdrawal", reason)
+        stop(state, job, "failure" if job.started_tasks else "withdrawal", reason)
 
 
 def launch_obstacle(state: State, job: Job) -> str | None:
-    """A server that cannot start its rank, or a silent one that keeps started ranks waiting."""
+    """A server that cannot start its task, or a silent one that keeps started tasks waiting."""
     for number in job.placement.servers if job.state == "starting" else ():
         server = state.servers[number]
         if server.replica is not None and not server.problem:
             continue
-        if (rank := server.rank_of(job.id)) is None or rank.started:
+        if (task := server.task_of(job.id)) is None or task.started:
             continue
         if server.replica is not None:
-            return f"{state.server_name(number)} could not start its rank ({server.problem})"
-        if job.started_ranks:
-            return f"{state.server_name(number)} went silent before its rank was seen to start"
+            return f"{state.server_name(number)} could not start its task ({server.problem})"
+        if job.started_tasks:
+            return f"{state.server_name(number)} went silent before its task was seen to start"
     return None
 
 
-def disband(state: State, command: Disband) -> None:
+def release_partly(state: State, command: PartialRelease) -> None:
     if command.job not in state.partly_gone or state.jobs[command.job].attempt != command.attempt:
         return
-    job = replace(state.jobs[command.job], disbanded=True)
-    job = state.put_job(_stop_billing(state, job, job.gone_ranks))
+    job = replace(state.jobs[command.job], partly_released=True)
+    job = state.put_job(_stop_billing(state, job, job.gone_tasks))
     if job.plan.turns:  # which no planner would keep up, or take away
         put_plan(state, job, Plan(pins=job.plan.pins))
     state.changes.facts += [_gone(state, job), *lingering(state, job)]
@@ -210,23 +217,23 @@ def _gone(state: State, job: Job) -> JobGone:
     return JobGone(job.id, state.ledger.at_s, finished=job.stop_cause is None)
 
 
-def lingering(state: State, job: Job) -> list[RankLingers]:
-    held = (number for number in job.placement.servers if state.servers[number].rank_of(job.id))
-    return [RankLingers(number, job.spec.tenant) for number in held]
+def lingering(state: State, job: Job) -> list[TaskLingers]:
+    held = (number for number in job.placement.servers if state.servers[number].task_of(job.id))
+    return [TaskLingers(number, job.spec.tenant) for number in held]
 
 
-def put_rank(state: State, number: int, old: Rank, new: Rank | None) -> None:
+def put_task(state: State, number: int, old: Task, new: Task | None) -> None:
     server = state.servers[number]
-    ranks = (new if rank.job == old.job else rank for rank in server.ranks)
-    state.put_server(number, replace(server, ranks=tuple(filter(None, ranks))))
+    tasks = (new if task.job == old.job else task for task in server.tasks)
+    state.put_server(number, replace(server, tasks=tuple(filter(None, tasks))))
 
 
-def _failure(rank: Rank, server_name: str, end: Exit) -> str:
+def _failure(task: Task, server_name: str, end: Exit) -> str:
     if end.cause == "exited" and end.detail:
         return f"{end.detail} on {server_name}"
     if end.cause == "time_limit":
         return end.detail or "it reached its time limit"
-    who = f"rank {rank.rank} on {server_name}"
+    who = f"task {task.node_rank} on {server_name}"
     what = {
         "exited": f"{who} exited with code {end.code}",
         "spawn_failed": f"{who} could not be started",
@@ -241,7 +248,7 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     state.changes.servers.update(job.placement.servers)
     if job.state != "stopping":
         job = replace(job, stopped_uptime_s=state.ledger.uptime_s)
-        if not job.disbanded:
+        if not job.partly_released:
             state.changes.facts.append(
                 JobStopping(job.id, state.ledger.at_s, cause == "checkpoint")
             )
@@ -261,7 +268,7 @@ def requeue(state: State, command: Requeue) -> Done:
             "it comes from a backup" if job.spec.stoppable else "it was not submitted as stoppable"
         )
         raise Refused("conflict", f"job {job.id} cannot be requeued, because {why}")
-    if job.state != "running" or job.gone_ranks:
+    if job.state != "running" or job.gone_tasks:
         doing = "ending" if job.state == "running" else job.state
         raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
     stop_to_save(state, job, f"{command.by} requeued it")
@@ -309,7 +316,7 @@ def _requeue(state: State, job: Job, sentence: str) -> None:
 
 def _may_have_run_again(job: Job) -> bool:
     """In an attempt that a restore has forgotten: after a failure, a stop or a withdrawal."""
-    return job.restored and (job.has_restarts_left or job.spec.stoppable or not job.started_ranks)
+    return job.restored and (job.has_restarts_left or job.spec.stoppable or not job.started_tasks)
 
 
 def hold(state: State, job: Job) -> None:
@@ -332,8 +339,8 @@ def _finish(state: State, job: Job, event: Event) -> None:
     move(state, job, event, _OUTCOMES[event])
 
 
-def _stop_billing(state: State, job: Job, ranks: int) -> Job:
-    taken = ranks * len(job.placement.slots) * (state.ledger.uptime_s - job.placed_uptime_s)
+def _stop_billing(state: State, job: Job, tasks: int) -> Job:
+    taken = tasks * len(job.placement.slots) * (state.ledger.uptime_s - job.placed_uptime_s)
     return replace(job, freed_accelerator_s=job.freed_accelerator_s + taken)
 
 

@@ -6,7 +6,6 @@ from typing import Any
 from hocket.model.api import Done
 from hocket.scheduler.core import (
     admission,
-    applier,
     backoff,
     bad_servers,
     commands,
@@ -16,6 +15,7 @@ from hocket.scheduler.core import (
     power_orders,
     presence,
     restore,
+    validator,
 )
 from hocket.scheduler.core.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state import Changes, State
@@ -39,13 +39,13 @@ def _once(state: State, once: commands.Once) -> Result:
 
 _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Submit: admission.submit,
-    commands.Decided: applier.carry_out,
+    commands.Decided: validator.carry_out,
     commands.Cancel: lifecycle.cancel,
     commands.Release: lifecycle.release,
     commands.Requeue: lifecycle.requeue,
     commands.RestartHung: hangs.restart,
     commands.AbortGang: lifecycle.abort_gang,
-    commands.Disband: lifecycle.disband,
+    commands.PartialRelease: lifecycle.release_partly,
     commands.Reported: presence.report,
     commands.Detached: presence.detach,
     commands.Fence: presence.fence,
@@ -53,7 +53,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.ClosePowerOrder: power_orders.close_order,
     commands.PowerOffFailed: power_orders.note_failure,
     commands.Restored: restore.begin_again,
-    commands.Found: operations.found,
+    commands.Bootstrap: operations.bootstrap,
     commands.Drain: operations.drain,
     commands.MoveJobs: operations.move_jobs,
     commands.AddServer: operations.add_server,

@@ -18,7 +18,7 @@ MOST_TENANTS = 1_000  # with a quota, with a priority limit, or with members
 Setting = TypeVar("Setting")
 
 
-def found(state: State, command: commands.Found) -> None:
+def bootstrap(state: State, command: commands.Bootstrap) -> None:
     if state.servers:
         return
     state.ledger.cluster = command.cluster
@@ -33,7 +33,7 @@ def drain(state: State, command: commands.Drain) -> Done:
         state.put_server(command.server, bad_servers.cleared(replace(server, drained=None)))
         return Done(f"{name} is no longer drained.")
     state.put_server(command.server, replace(server, drained=command.reason))
-    rest = f"still has {words.count(len(server.ranks), 'job')}" if server.ranks else "is idle"
+    rest = f"still has {words.count(len(server.tasks), 'job')}" if server.tasks else "is idle"
     return Done(f"{name} takes no new jobs, and {rest}.")
 
 
@@ -41,11 +41,11 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
     if server.usable:
         raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
-    jobs = [state.jobs[rank.job] for rank in server.ranks]
+    jobs = [state.jobs[task.job] for task in server.tasks]
     for job in jobs:
         has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in UNSAVED
         would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
-        if job.is_stoppable and not (job.stop_cause or job.gone_ranks or would_lose_work):
+        if job.is_stoppable and not (job.stop_cause or job.gone_tasks or would_lose_work):
             lifecycle.stop_to_save(state, job, f"{name} is being drained")
     staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
@@ -80,7 +80,7 @@ def add_server(state: State, command: commands.AddServer) -> Done:
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:
     server, name = state.servers[command.server], state.server_name(command.server)
-    if server.ranks or server.strays:
+    if server.tasks or server.orphans:
         raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
     if server.unheard:
         raise Refused("conflict", f"{name} has not reported since the restore; if off, fence it")

@@ -50,24 +50,24 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     peers: tuple[Peer, ...] = ()
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
-    started_ranks: int = 0
-    gone_ranks: int = 0
-    stalled_ranks: int = 0
+    started_tasks: int = 0
+    gone_tasks: int = 0
+    stalled_tasks: int = 0
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     exit_code: int | None = None
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     stopped_uptime_s: float = 0.0  # and when
     loss: float = 0.0
-    disbanded: bool = False
+    partly_released: bool = False
     freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
-    checkpoint_changed: bool = False  # during its latest stop, as some rank has seen
+    checkpoint_changed: bool = False  # during its latest stop, as some task has seen
     requeued_s: float = 0.0  # when its time limit last sent it to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
-    standing: Standing | None = None  # what it has earned by waiting, until a rank of it has run
+    standing: Standing | None = None  # what it has earned by waiting, until a task of it has run
 
     backoff_s: float = 0.0  # the wait before its latest restart
     backoff_until_s: float = 0.0  # the uptime when that ends; 0 once it has
@@ -88,9 +88,9 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def is_hung(self) -> bool:
-        """Not once a rank has ended, since the others may well be saving the result."""
-        whole = self.state == "running" and not self.gone_ranks
-        return whole and self.stalled_ranks == len(self.placement.servers)
+        """Not once a task has ended, since the others may well be saving the result."""
+        whole = self.state == "running" and not self.gone_tasks
+        return whole and self.stalled_tasks == len(self.placement.servers)
 
     @property
     def is_finished(self) -> bool:
@@ -122,10 +122,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def held_accelerators(self) -> int:
-        """As a quota counts them: all until it is disbanded, and then those that linger."""
+        """As a quota counts them: all until it is partly released, and then those that linger."""
         if not self.is_placed:
             return 0
-        return self.spec.accelerators - self.disbanded * self.gone_ranks * len(self.placement.slots)
+        return self.spec.accelerators - self.partly_released * self.gone_tasks * len(
+            self.placement.slots
+        )
 
     def accelerator_s(self, uptime_s: float) -> float:
         """What its latest attempt has taken by then."""
@@ -160,12 +162,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         )
 
 
-class Rank(Struct, frozen=True, array_like=True, gc=False):
+class Task(Struct, frozen=True, array_like=True, gc=False):
     """A claim on a server's slots, which lasts until its processes are proven gone."""
 
     job: str
     attempt: int
-    rank: int
+    node_rank: int
     slots: tuple[int, ...]
     started: bool = False
     stalled: bool = False  # its agent says that it has stopped looping
@@ -203,14 +205,14 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     incarnation: str = ""
     address: str = ""
     first_port: int = 0
-    launch_table: str = ""  # the id of its agent's record of the ranks that have begun
+    launch_table: str = ""  # the id of its agent's record of the tasks that have begun
     problem: str = ""  # why its agent wants no new jobs
     incomplete: bool = False  # its agent last said that it cannot account for some processes
     replica: int | None = None  # the one its agent is connected to
     silent_since_s: float = 0.0  # the uptime when it last fell silent, which names that silence
-    ranks: tuple[Rank, ...] = ()
-    strays: tuple[str, ...] = ()  # jobs that run here, though the log has no such rank
-    restored: bool = False  # from a restore until it is known to have no strays
+    tasks: tuple[Task, ...] = ()
+    orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
+    restored: bool = False  # from a restore until it is known to have no orphans
     drained: str | None = None  # the reason
     fenced: str | None = None  # the reason
     removed: bool = False
@@ -238,19 +240,19 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def usable(self) -> bool:
-        return self.state == "up" and not self.strays
+        return self.state == "up" and not self.orphans
 
     @property
     def unheard(self) -> bool:
         """Since a restore, so that anything may be running on it."""
-        return self.restored and not self.strays and not self.removed
+        return self.restored and not self.orphans and not self.removed
 
     @property
     def busy_slots(self) -> int:
-        return sum(len(rank.slots) for rank in self.ranks)
+        return sum(len(task.slots) for task in self.tasks)
 
-    def rank_of(self, job: str) -> Rank | None:
-        return next((rank for rank in self.ranks if rank.job == job), None)
+    def task_of(self, job: str) -> Task | None:
+        return next((task for task in self.tasks if task.job == job), None)
 
 
 class Spent(Struct, frozen=True, array_like=True):

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.planning import Fact, ServerChanged
-from hocket.scheduler.core.census import Census
 from hocket.scheduler.core.commands import Refused, Result
+from hocket.scheduler.core.counters import ServerCounters
+from hocket.scheduler.core.interning import interned
 from hocket.scheduler.core.records import PLACED, Job, Ledger, Server
-from hocket.scheduler.core.thrift import thrifty
 
 HISTORY_EVENTS = 40
 
@@ -39,7 +39,7 @@ class State:
         self.by_key: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by user, then key
         self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
         self.finished_of: dict[str, OrderedDict[str, None]] = defaultdict(OrderedDict)  # by user
-        self.partly_gone: set[str] = set()  # jobs that could be disbanded
+        self.partly_gone: set[str] = set()  # jobs that could be partly released
         self.hung: set[str] = set()  # jobs
         self.alarms: list[tuple[float, str]] = []  # a heap of queued jobs' `alarm_s`, some outdated
         self.set_aside: set[int] = set()  # servers
@@ -47,8 +47,8 @@ class State:
         self.unheard: set[int] = set()  # servers
         self.silent: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
-        self.strays: dict[int, tuple[str, ...]] = {}  # by server, where there are any
-        self.census = Census()
+        self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
+        self.counters = ServerCounters()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
@@ -58,7 +58,7 @@ class State:
     @property
     def accelerators(self) -> int:
         width = self.ledger.cluster.accelerators_per_server
-        return self.census.by_state.total() * width
+        return self.counters.by_state.total() * width
 
     def job(self, job_id: str) -> Job:
         if job := self.jobs.get(job_id):
@@ -70,7 +70,7 @@ class State:
             yield from self.by_state[name].values()
 
     def astray_on(self, job_id: str) -> set[int]:
-        return {number for number, jobs in self.strays.items() if job_id in jobs}
+        return {number for number, jobs in self.orphans.items() if job_id in jobs}
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
@@ -79,7 +79,7 @@ class State:
             job = replace(job, history=history)
             self.changes.notes.append(f"Job {job.id} {event}.")
         old = self.jobs.get(job.id)
-        job = job if old else thrifty(job)
+        job = job if old else interned(job)
         self.jobs[job.id] = self.by_state[job.state][job.id] = job
         if old is None:
             self.by_key[job.user][job.key] = job.id
@@ -90,7 +90,7 @@ class State:
             self._count_active(job, -1)
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
             self._count_finished(job, +1)
-        if job.is_placed and job.gone_ranks and not job.disbanded:
+        if job.is_placed and job.gone_tasks and not job.partly_released:
             self.partly_gone.add(job.id)
         else:
             self.partly_gone.discard(job.id)
@@ -121,15 +121,15 @@ class State:
             (self.set_aside, server.set_aside),
         ):
             (index.add if belongs else index.discard)(number)
-        self.strays.pop(number, None)
-        if server.strays:
-            self.strays[number] = server.strays
+        self.orphans.pop(number, None)
+        if server.orphans:
+            self.orphans[number] = server.orphans
         rack, width = (
             self.ledger.cluster.rack_of[number],
             self.ledger.cluster.accelerators_per_server,
         )
-        self.census.count(old, rack, width, -1)
-        self.census.count(server, rack, width, +1)
+        self.counters.count(old, rack, width, -1)
+        self.counters.count(server, rack, width, +1)
         self.changes.servers.add(number)
         if server.usable != old.usable:
             self.changes.facts.append(ServerChanged(number, server.usable))

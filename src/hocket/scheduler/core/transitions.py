@@ -36,7 +36,7 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "cancelled": {},
 }
 
-# What becomes of a stopping job once every rank is gone.
+# What becomes of a stopping job once every task is gone.
 Sequel = Literal[
     "cancel",
     "fail",
@@ -50,7 +50,7 @@ SEQUELS: dict[StopCause, Sequel] = {
     "failure": "restart",
     "hang": "restart",
     "checkpoint": "requeue",
-    "withdrawal": "requeue",  # it becomes a failure unless every rank proves to be unstarted
+    "withdrawal": "requeue",  # it becomes a failure unless every task proves to be unstarted
 }
 
 

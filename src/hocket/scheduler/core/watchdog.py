@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator
 
-from hocket.scheduler.core.commands import AbortGang, Command, Detached, Disband, RestartHung
+from hocket.scheduler.core.commands import AbortGang, Command, Detached, PartialRelease, RestartHung
 from hocket.scheduler.core.hangs import is_due_for_restart
 from hocket.scheduler.core.lifecycle import launch_obstacle
 from hocket.scheduler.core.records import Job
@@ -10,7 +10,7 @@ from hocket.scheduler.core.state import State
 
 SWEEP_S = 1.0  # how often a leader that is in touch looks
 PATIENCE_S: dict[type[Command], float] = {
-    Disband: 1.0,
+    PartialRelease: 1.0,
     Detached: 1.0,
     AbortGang: 15.0,
     RestartHung: 10.0,  # by when a server whose word is stale has corrected it or gone silent
@@ -39,7 +39,7 @@ class Watchdog:
 
 
 def _is_saving(state: State, job: Job) -> bool:
-    """Its ranks may leave at different times, and the planner expects it back as a whole."""
+    """Its tasks may leave at different times, and the planner expects it back as a whole."""
     in_time = state.ledger.uptime_s - job.stopped_uptime_s < job.spec.save_limit_s
     heard = all(state.servers[number].replica is not None for number in job.placement.servers)
     return job.stop_cause == "checkpoint" and in_time and heard
@@ -51,7 +51,7 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
             yield Detached(replica, tuple(sorted(servers)))
     for job_id in sorted(state.partly_gone):
         if not _is_saving(state, state.jobs[job_id]):
-            yield Disband(job_id, state.jobs[job_id].attempt)
+            yield PartialRelease(job_id, state.jobs[job_id].attempt)
     for job in map(state.jobs.__getitem__, sorted(state.hung)):
         if is_due_for_restart(state, job):
             yield RestartHung(job.id, job.attempt)

@@ -11,11 +11,14 @@ const CIRCLES = 3;
 const LOG_BYTES = 32 * 1024;
 const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
 
-export async function jobPage({ id, rank = "0" }) {
+export async function jobPage({ id, node_rank: nodeRank = "0" }) {
   const [why, { samples }] = await Promise.all([get(`jobs/${id}/why`), get(`jobs/${id}/loops`)]);
   const { job } = why;
   const links = onePerGroup(why.shared_links).slice(0, CIRCLES).map(({ link }) => link);
-  const [circles, log] = await Promise.all([gallery(links), job.attempt > 0 && logCard(job, rank)]);
+  const [circles, log] = await Promise.all([
+    gallery(links),
+    job.attempt > 0 && logCard(job, nodeRank),
+  ]);
   return [
     heading(`Job ${job.job}`, jobBadge(job), job.name),
     h("div", { class: links.length > 0 && "columns" },
@@ -91,13 +94,13 @@ function driftCard({ plan }, samples) {
     plan.turns ? overTime("Drift", samples, ["drift"]) : empty("This job runs free."));
 }
 
-async function logCard(job, rank) {
-  const choose = (event) => (location.hash = `#/jobs/${job.job}?rank=${event.target.value}`);
+async function logCard(job, nodeRank) {
+  const choose = (event) => (location.hash = `#/jobs/${job.job}?node_rank=${event.target.value}`);
   const servers = h("select", { onchange: choose, "aria-label": "Server" },
-    job.ranks.map((each, index) =>
-      h("option", { value: index, selected: index === Number(rank) }, each.server_name)));
+    job.tasks.map((each, index) =>
+      h("option", { value: index, selected: index === Number(nodeRank) }, each.server_name)));
   try {
-    const page = await get(`jobs/${job.job}/log`, { rank, offset: -LOG_BYTES });
+    const page = await get(`jobs/${job.job}/log`, { node_rank: nodeRank, offset: -LOG_BYTES });
     const text = logText(page);
     return card("Log", servers, text ? h("div.log", h("pre", text))
       : empty(page.missing ? "The server has no log of it." : "Nothing is logged."));

@@ -6,7 +6,7 @@ import * as format from "./format.js";
 import { badge, card, choices, empty, jobBadge, jobLink, jobTime, table } from "./parts.js";
 
 const ROWS = 100;
-const STRAYS = "takes no jobs while a forgotten one runs";
+const ORPHANS = "takes no jobs while a forgotten one runs";
 const JOB_STATES = { active: "Active", queued: "Queued", running: "Running", finished: "Finished" };
 
 export async function jobsPage({ state = "active", before }) {
@@ -49,7 +49,7 @@ export async function serversPage({ rack, show = "all", from = 0 }) {
       "Busy slots#": (server) => server.busy_slots,
       Jobs: (server) => server.jobs.map((job) => [jobLink(job), " "]),
       Replica: (server) => server.replica,
-      Note: (server) => server.reason || (server.strays ? STRAYS : null),
+      Note: (server) => server.reason || (server.orphans ? ORPHANS : null),
     }, found.slice(from, next)),
     next < found.length && h("a.more", { href: `${hrefOf(show)}&from=${next}` },
       `${format.number(found.length - next)} more`));

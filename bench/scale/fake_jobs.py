@@ -1,0 +1,168 @@
+"""The one stand-in: a runner whose tasks are arithmetic and not processes.
+
+A task loops in real time under the real gate rule, with the jitter of its true profile, and its
+loops are summarised by the agent's own code. Its bursts meet no network, so they never collide.
+Its flows are those of its declared pattern, over spines drawn at random.
+"""
+
+import asyncio
+import random
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import cache
+
+from msgspec import Struct, json
+
+from bench.scale.records import Began, Ended, Planned, Recorder
+from hocket.agent.core.events import (
+    ApplyPlan,
+    Event,
+    StartTask,
+    StopTask,
+    Survivor,
+    TaskGone,
+    TaskId,
+    TaskInstruction,
+    TaskStarted,
+)
+from hocket.agent.telemetry.loops import summarise, timing_of
+from hocket.gate.channel import Loop
+from hocket.gate.rule import NO_TURN, next_turn
+from hocket.model.flows import MOST_DESTINATIONS
+from hocket.model.job import BYTES_PER_GBIT_MS, Outflows, Profile
+from hocket.model.mesh import Mesh, edges, mesh_of
+from hocket.model.messages import (
+    CheckRack,
+    Exit,
+    Flows,
+    Launch,
+    LogChunk,
+    Measurement,
+    RackChecked,
+    ReadLog,
+)
+
+TERMINATED = 143
+
+
+class Truth(Struct, frozen=True):
+    """How a job really behaves. It travels as the last word of the job's command."""
+
+    profile: Profile
+    lasts_s: float | None = None
+
+
+class _Task:
+    def __init__(self, launch: Launch) -> None:
+        self.truth = json.decode(launch.spec.command[-1], type=Truth)
+        self._timing = timing_of(launch)
+        self.flows = _flows_of(launch)
+        self._turn = NO_TURN
+        self._loop = self._loop_after(0, time.time() * 1000)
+
+    def replan(self, launch: Launch) -> None:
+        self._timing, self._turn = timing_of(launch), NO_TURN
+
+    def loops_until(self, now_ms: float) -> list[Loop]:
+        loops = []
+        while (ended_ms := self._loop.began_ms + self._loop.burst_ms) <= now_ms:
+            loops.append(self._loop)
+            self._loop = self._loop_after(self._loop.number + 1, ended_ms)
+        return loops
+
+    def _loop_after(self, number: int, ended_ms: float) -> Loop:
+        profile = self.truth.profile
+        version, period_ms, shift_ms, slip_ms, *_ = self._timing
+        burst_ms = profile.burst_ms
+        compute_ms = random.gauss(profile.compute_ms, profile.jitter * profile.iteration_ms)
+        arrived_ms = began_ms = ended_ms + compute_ms
+        drift_ms, skips = 0.0, 0
+        if period_ms:
+            turn, began_ms = next_turn(arrived_ms, self._turn, period_ms, shift_ms, slip_ms)
+            drift_ms = max(0.0, began_ms - shift_ms - turn * period_ms)
+            skips = 0 if self._turn == NO_TURN else turn - self._turn - 1
+            self._turn = turn
+        hold_ms, sent_bytes = began_ms - arrived_ms, profile.gbps * burst_ms * BYTES_PER_GBIT_MS
+        times_ms = began_ms, compute_ms, hold_ms, burst_ms, drift_ms
+        return Loop(number, version, *times_ms, skips, sent_bytes, took_turn=period_ms > 0)
+
+
+@cache
+def _by_source(mesh: Mesh) -> dict[int, list[tuple[int, float]]]:
+    sent = defaultdict(list)
+    for source, destination, share in edges(mesh):
+        sent[source].append((destination, share))
+    return sent
+
+
+def _flows_of(launch: Launch) -> Flows | None:
+    peers, here = launch.peers, launch.peers[launch.node_rank]
+    mesh = mesh_of(launch.spec.pattern or "ring", len(peers), launch.spec.stages)
+    sent = _by_source(mesh)[launch.node_rank]
+    shares = {peers[node_rank]: share for node_rank, share in sent[:MOST_DESTINATIONS]}
+    if not shares:
+        return None
+    spines = (
+        random.randrange(launch.spines) if launch.spines and peer.rack != here.rack else -1
+        for peer in shares
+    )
+    servers = tuple(peer.server for peer in shares)
+    outflows = Outflows(here.server, servers, tuple(shares.values()), tuple(spines))
+    return Flows(launch.job, launch.attempt, outflows)
+
+
+class FakeRunner:
+    def __init__(self, server: int, recorder: Recorder) -> None:
+        self._server = server
+        self._recorder = recorder
+        self._tasks: dict[TaskId, _Task] = {}
+        self._tell: Callable[[Event], None]
+
+    async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
+        self._tell = tell
+        return ()
+
+    def obey(self, instruction: TaskInstruction) -> None:
+        match instruction:
+            case StartTask(launch):
+                self._start(launch)
+            case ApplyPlan(launch):
+                self._tasks[TaskId(launch.job, launch.attempt)].replan(launch)
+                self._record_plan(launch)
+            case StopTask(name):
+                asyncio.get_running_loop().call_soon(self._end, name, TERMINATED)
+
+    def measure(self, name: TaskId) -> Measurement | None:
+        task = self._tasks.get(name)
+        loops = task.loops_until(time.time() * 1000) if task else []
+        return summarise(name, loops) if loops else None
+
+    def flows(self) -> list[Flows]:
+        return [task.flows for task in self._tasks.values() if task.flows]
+
+    async def check_rack(self, request: CheckRack) -> RackChecked:
+        return RackChecked(request.server, crosses_spine=False)
+
+    async def read_log(self, request: ReadLog) -> LogChunk:
+        return LogChunk(request.request, 0, b"", 0)
+
+    def _start(self, launch: Launch) -> None:
+        loop, name = asyncio.get_running_loop(), TaskId(launch.job, launch.attempt)
+        task = self._tasks[name] = _Task(launch)
+        servers = tuple(peer.server for peer in launch.peers)
+        place = launch.key, launch.node_rank, servers, launch.slots
+        self._recorder.write(Began(time.time(), self._server, name.job, name.attempt, *place))
+        self._record_plan(launch)
+        loop.call_soon(self._tell, TaskStarted(name))
+        if task.truth.lasts_s is not None:
+            loop.call_later(task.truth.lasts_s, self._end, name, 0)
+
+    def _record_plan(self, launch: Launch) -> None:
+        plan = launch.job, launch.attempt, launch.version, launch.plan
+        self._recorder.write(Planned(time.time(), self._server, *plan))
+
+    def _end(self, name: TaskId, code: int) -> None:
+        if self._tasks.pop(name, None):
+            self._recorder.write(Ended(time.time(), self._server, name.job, name.attempt, code))
+            self._tell(TaskGone(name, Exit("exited", code)))

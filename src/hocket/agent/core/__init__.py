@@ -1,0 +1,1 @@
+"""The agent's state machine. Pure: no I/O and no clock. Start reading at `state`."""

@@ -1,0 +1,139 @@
+"""What goes into the agent's state machine besides messages, and what comes out of it."""
+
+from typing import Literal, NamedTuple
+
+from msgspec import Struct
+
+from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, Status
+from hocket.model.plan import Turns
+
+
+class TaskId(NamedTuple):
+    """One server's part of one attempt of a job, however many processes that is."""
+
+    job: str
+    attempt: int
+
+    def __str__(self) -> str:
+        return f"job {self.job}, attempt {self.attempt}"
+
+
+class Survivor(Struct, frozen=True):
+    """A task that an earlier agent started."""
+
+    task: TaskId
+    slots: tuple[int, ...]
+    version: int = 0  # of the plan that its gates have
+    exit: Exit | None = None
+    stalled_s: float = 0.0  # as the last agent reported it
+
+
+class Disconnected(Struct, frozen=True):
+    pass
+
+
+class TaskStarted(Struct, frozen=True):
+    task: TaskId
+
+
+class TaskLasted(Struct, frozen=True):
+    """The time of its trial has passed since it started. It may have ended meanwhile."""
+
+    task: TaskId
+
+
+class TaskPutOff(Struct, frozen=True):
+    """The server cannot start anything just now. No process was made, so it may be tried again."""
+
+    task: TaskId
+
+
+class TaskStalled(Struct, frozen=True):
+    task: TaskId
+    stalled_s: float  # it has made no loop for this long at least; 0: it goes on again
+
+
+class TaskGone(Struct, frozen=True):
+    """Every process of the task is proven gone. It may never have started."""
+
+    task: TaskId
+    exit: Exit
+
+
+class Unready(Struct, frozen=True):
+    """Why the server should get no new jobs. Empty once it is ready again."""
+
+    why: str
+
+
+class Unaccounted(Struct, frozen=True):
+    """What may hold a slot, and is missing from the inventory. Empty once there is nothing."""
+
+    what: str
+
+
+class HealthCheckDue(Struct, frozen=True):
+    pass
+
+
+class HealthChecked(Struct, frozen=True):
+    failure: str  # what the check printed; empty if it passed
+
+
+HealthEvent = HealthCheckDue | HealthChecked
+TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskStalled | TaskGone
+Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
+
+
+class StartTask(Struct, frozen=True):
+    launch: Launch
+
+
+class ApplyPlan(Struct, frozen=True):
+    launch: Launch
+
+
+class StopTask(Struct, frozen=True):
+    task: TaskId
+    why: str
+    save: bool = False  # give it time to write a checkpoint
+
+
+class ForgetTask(Struct, frozen=True):
+    """Nobody needs its exit any more."""
+
+    task: TaskId
+
+
+class CheckHealth(Struct, frozen=True):
+    accelerators: int  # that the server should have
+
+
+class Leave(Struct, frozen=True):
+    """Close this connection, and try another replica."""
+
+    why: str
+
+
+class AuditedLaunch(Struct, frozen=True):
+    job: str
+    attempt: int
+    version: int
+    turns: Turns | None
+    stop: bool
+    save: bool = False
+
+
+class Audit(Struct, frozen=True):
+    """A line for the audit file, to be written before the instructions that follow it."""
+
+    verdict: Literal["accept", "reject"]
+    incarnation: str
+    epoch: int
+    position: int | None  # none: only an epoch was heard
+    launches: tuple[AuditedLaunch, ...] = ()
+    why: str = ""
+
+
+TaskInstruction = StartTask | ApplyPlan | StopTask | ForgetTask
+Instruction = TaskInstruction | CheckHealth | Status | Leave | Audit  # a status is to be sent

@@ -1,0 +1,41 @@
+"""When the operator's health check runs, and what waits for it. No I/O and no clock.
+
+It runs when the agent starts, after every task, and at intervals, one run at a time. A task's exit
+is not reported until a run that began after it has ended. So the scheduler learns of the free slots
+and of a failed check together, and places nothing in between.
+"""
+
+from hocket.agent.core.events import Event, HealthCheckDue, HealthChecked, TaskGone, TaskId
+from hocket.model.messages import Exit
+
+NOT_YET = "its health check has not finished yet"
+_NEVER_RAN = "spawn_failed", "unstarted"
+
+
+class Health:
+    def __init__(self, enabled: bool) -> None:
+        self.problem = NOT_YET if enabled else ""
+        self._enabled = self._due = enabled
+        self._for_next: set[TaskId] = set()
+        self._for_current: set[TaskId] | None = None  # none: no run is under way
+
+    def hear(self, event: Event) -> None:
+        match event:
+            case TaskGone(task, Exit(cause)) if self._enabled and cause not in _NEVER_RAN:
+                self._due = True
+                self._for_next.add(task)
+            case HealthCheckDue():
+                self._due = True
+            case HealthChecked(failure):
+                self.problem = failure and f"health check: {failure}"
+                self._for_current = None
+
+    def begin_check(self) -> bool:
+        """Whether a run is to begin now."""
+        if not self._due or self._for_current is not None:
+            return False
+        self._due, self._for_current, self._for_next = False, self._for_next, set()
+        return True
+
+    def holds_back(self, task: TaskId) -> bool:
+        return task in self._for_next or task in (self._for_current or ())

@@ -1,0 +1,277 @@
+"""The agent's decisions: events in, instructions out, with no I/O and no clock.
+
+model/messages.py has the protocol. The promises rest on three rules here.
+
+Never twice. A task is remembered from the order to start it until an accepted `Desired` omits it.
+Every later `Desired` omits it too, and every earlier one is below the floor. A new boot remembers
+nothing, but obeys nothing until the log has judged its inventory, and offers none while there are
+processes that it cannot account for.
+
+One job a slot. A task holds its slots until it is proven gone, whatever the scheduler believes.
+
+No going back. The floor is the newest (epoch, position) accepted. A replica that says anything
+older is behind or deposed, and would not repeat itself once it had caught up, so it is left.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from hocket.agent.core.events import (
+    ApplyPlan,
+    Audit,
+    AuditedLaunch,
+    CheckHealth,
+    Disconnected,
+    Event,
+    ForgetTask,
+    Instruction,
+    Leave,
+    StartTask,
+    StopTask,
+    Survivor,
+    TaskGone,
+    TaskId,
+    TaskPutOff,
+    TaskStalled,
+    TaskStarted,
+    Unaccounted,
+    Unready,
+)
+from hocket.agent.core.health import Health
+from hocket.agent.core.ramp_up import RampUp
+from hocket.model.messages import (
+    MAX_RELEASED,
+    RELEASED_ATTEMPTS,
+    Desired,
+    Exit,
+    Launch,
+    NewEpoch,
+    Pong,
+    Status,
+    TaskStatus,
+)
+from hocket.model.spec import as_line
+
+_HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
+
+
+@dataclass(slots=True)
+class _Task:
+    slots: tuple[int, ...]
+    version: int
+    exit: Exit | None = None
+    starting: bool = False
+    listed: bool = True  # in the status; a task that is starting is not, except in an inventory
+    planned: bool = True  # false until this boot has applied a plan to it
+    stopping: bool = False
+    stalled_s: float = 0.0
+    saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
+
+
+class AgentState:
+    def __init__(
+        self,
+        boot: str,
+        address: str,
+        first_port: int,
+        launch_table: str = "",
+        checks_health: bool = False,
+        ramps_up: bool = False,
+    ) -> None:
+        """`boot` must be random, and never the same for two runs of an agent."""
+        self.epoch = 0
+        self.position = 0
+        self._boot = boot
+        self._registrations = 0
+        self._address = address
+        self._first_port = first_port
+        self._launch_table = launch_table
+        self._unready = self._unaccounted = ""
+        self._health = Health(checks_health)
+        self._ramp_up = RampUp(ramps_up)
+        self._desired: Desired | None = None  # the last accepted by this incarnation
+        self._replaces: str | None = None  # none until this connection has brought a `Desired`
+        self._sent: Status | None = None  # on this connection
+        self._tasks: dict[TaskId, _Task] = {}
+        self._released: deque[TaskStatus] = deque(maxlen=MAX_RELEASED)
+
+    def adopt(self, survivors: Iterable[Survivor]) -> None:
+        """Before the first event."""
+        for found in survivors:
+            self._tasks[found.task] = _Task(
+                found.slots, found.version, found.exit, planned=False, stalled_s=found.stalled_s
+            )
+
+    def note_begun(self, names: Iterable[TaskId]) -> None:
+        """Those of released jobs are remembered, in case their backup is restored again."""
+        released = (name for name in names if name.attempt > RELEASED_ATTEMPTS)
+        self._released += (TaskStatus(name.job, name.attempt) for name in released)
+
+    @property
+    def incarnation(self) -> str:
+        return f"{self._boot}.{self._registrations}"
+
+    @property
+    def registered(self) -> bool:
+        return self._desired is not None
+
+    @property
+    def launches(self) -> tuple[Launch, ...]:
+        return self._desired.launches if self._desired else ()
+
+    def handle(self, event: Event) -> list[Instruction]:
+        instructions: list[Instruction] = []
+        self._health.hear(event)
+        self._ramp_up.hear(event)
+        match event:
+            case Pong() | NewEpoch():
+                return self._hear_epoch(event.epoch)
+            case Desired():
+                instructions += self._hear_desired(event)
+            case Disconnected():
+                self._replaces = self._sent = None
+            case TaskStarted(name):
+                self._tasks[name].starting, self._tasks[name].listed = False, True
+            case TaskPutOff(name):
+                del self._tasks[name]
+            case TaskStalled(name, stalled_s) if name in self._tasks:
+                self._tasks[name].stalled_s = stalled_s
+            case TaskGone(name, exit):
+                self._tasks[name].exit, self._tasks[name].listed = exit, True
+            case Unready(why):
+                self._unready = why
+            case Unaccounted(what):
+                self._unaccounted = what
+        if self._desired is not None:
+            instructions += self._reconcile(self._desired)
+            if self._health.begin_check():
+                instructions.append(CheckHealth(self._desired.accelerators))
+        return [*instructions, *self._report()]
+
+    def validate(self) -> None:
+        held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
+        assert len(held) == len(set(held)), "a slot holds two tasks"
+        assert all(task.listed or self.registered for task in self._tasks.values())
+
+    def _hear_epoch(self, epoch: int) -> list[Instruction]:
+        if epoch < self.epoch:
+            why = f"its epoch {epoch} is older than {self.epoch}"
+            return [Audit("reject", self.incarnation, epoch, None, why=why), Leave(why)]
+        if epoch > self.epoch and self.registered:
+            self.epoch = epoch
+            return [Audit("accept", self.incarnation, epoch, None)]
+        return []
+
+    def _hear_desired(self, desired: Desired) -> list[Instruction]:
+        stamp, floor = (desired.epoch, desired.position), (self.epoch, self.position)
+        if stamp < floor:
+            why = f"its epoch and position {stamp} are older than {floor}"
+            return [self._audit(desired, desired.launches, why), Leave(why)]
+        self._replaces = desired.incarnation
+        if desired.incarnation == self.incarnation:
+            self.epoch, self.position = stamp
+            self._desired = desired
+            return self._judge_versions(desired)
+        audit = self._audit(desired, desired.launches, "it is meant for another incarnation")
+        if self.registered:
+            self.epoch, self.position = stamp
+            self._register_again()
+        return [audit]
+
+    def _register_again(self) -> None:
+        self._registrations += 1
+        self._desired = None
+        for task in self._tasks.values():
+            task.listed = True
+
+    def _judge_versions(self, desired: Desired) -> list[Instruction]:
+        current = [launch for launch in desired.launches if not self._is_outdated(launch)]
+        outdated = [launch for launch in desired.launches if self._is_outdated(launch)]
+        audits: list[Instruction] = [self._audit(desired, current)]
+        if outdated:
+            audits.append(self._audit(desired, outdated, "a newer plan is in force"))
+        return audits
+
+    def _is_outdated(self, launch: Launch) -> bool:
+        task = self._tasks.get(TaskId(launch.job, launch.attempt))
+        return task is not None and launch.version < task.version
+
+    def _audit(self, desired: Desired, launches: Iterable[Launch], objection: str = "") -> Audit:
+        audited = tuple(
+            AuditedLaunch(one.job, one.attempt, one.version, one.plan.turns, one.stop, one.save)
+            for one in launches
+        )
+        stamp = self.incarnation, desired.epoch, desired.position
+        return Audit("reject" if objection else "accept", *stamp, audited, objection)
+
+    def _reconcile(self, desired: Desired) -> Iterator[Instruction]:
+        launches = {TaskId(launch.job, launch.attempt): launch for launch in desired.launches}
+        for name, task in list(self._tasks.items()):
+            if task.exit and name not in launches:
+                del self._tasks[name]
+                self._ramp_up.forget(name, task.stopping)
+                yield ForgetTask(name)
+            elif not task.exit and not task.starting:
+                yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
+        for name, launch in launches.items():
+            if name in self._tasks:
+                continue
+            if launch.stop:
+                self._tasks[name] = _Task(launch.slots, launch.version, Exit("unstarted"))
+            elif self._ramp_up.hands_back and len(launch.peers) == 1:
+                self._tasks[name] = _Task(launch.slots, launch.version, _HANDED_BACK)
+            elif self._has_room_for(launch) and not self._health.problem:
+                if len(launch.peers) == 1 and not self._ramp_up.admit(name):
+                    continue
+                self._tasks[name] = _Task(launch.slots, launch.version, starting=True, listed=False)
+                self.note_begun([name])
+                yield StartTask(launch)
+
+    def _steer(
+        self, name: TaskId, task: _Task, launch: Launch | None, spared: bool
+    ) -> Iterator[Instruction]:
+        least_version = task.version + 1 if task.planned else task.version
+        if launch and launch.version >= least_version:
+            task.version, task.planned = launch.version, True
+            yield ApplyPlan(launch)
+        unwanted = launch.stop if launch else not spared
+        save = bool(launch and launch.save)
+        if unwanted and (not task.stopping or (task.saving and not save)):
+            task.stopping, task.saving = True, save
+            yield StopTask(name, "the scheduler says so" if launch else "it is an orphan", save)
+
+    def _has_room_for(self, launch: Launch) -> bool:
+        return all(
+            task.exit or (name.job != launch.job and set(task.slots).isdisjoint(launch.slots))
+            for name, task in self._tasks.items()
+        )
+
+    def _report(self) -> list[Status]:
+        if self._replaces is None:
+            return []
+        tasks = tuple(
+            TaskStatus(
+                name.job,
+                name.attempt,
+                None if self._health.holds_back(name) else task.exit,
+                0.0 if task.exit else task.stalled_s,
+            )
+            for name, task in self._tasks.items()
+            if task.listed
+        )
+        status = Status(
+            self.incarnation,
+            self._replaces,
+            self._address,
+            self._first_port,
+            tasks,
+            launch_table=self._launch_table,
+            problem=as_line(self._unaccounted or self._unready or self._health.problem),
+            incomplete=bool(self._unaccounted),
+            released=() if self.registered else tuple(self._released),
+        )
+        if status == self._sent:
+            return []
+        self._sent = status
+        return [status]

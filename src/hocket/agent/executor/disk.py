@@ -1,0 +1,140 @@
+"""The agent's data folder. No promise rests on it, since it may come back old or empty.
+
+format-N            an empty file, whose name has the version of all this
+held/TAG           a task's record, from before it starts until it is forgotten
+logs/JOB.ATTEMPT/   its output, kept until newer logs push it out
+work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
+audit.jsonl         every accept and reject
+"""
+
+import logging
+import os
+import shutil
+import tempfile
+from collections.abc import Container, Iterator
+from contextlib import suppress
+from logging.handlers import RotatingFileHandler
+from pathlib import Path
+from time import monotonic, time
+
+import msgspec
+
+from hocket.agent.core.events import Audit, TaskId
+from hocket.agent.executor.shims import format_record, parse_record
+from hocket.agent.shim.shim import Orders, owner_of
+from hocket.agent.shim.workdir import make_work_folder
+from hocket.model.formats import AGENT_DISK
+from hocket.model.messages import Exit
+
+KEPT_LOGS = 2000
+KEPT_LOG_BYTES = 4 << 30
+AUDIT_BYTES = 64 << 20
+
+
+class AgentDisk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.absolute()
+
+    def record_file(self, tag: int) -> Path:
+        return self.folder / "held" / str(tag)
+
+    def log_folder(self, task: TaskId) -> Path:
+        return self.folder / "logs" / _name(task)
+
+    def work_folder(self, task: TaskId) -> Path:
+        return self.folder / "work" / _name(task)
+
+    def create(self) -> None:
+        self.folder.mkdir(0o700, parents=True, exist_ok=True)
+        mark_format(self.folder)
+        for name in "held", "logs", "work":
+            (self.folder / name).mkdir(0o700, exist_ok=True)
+
+    def prepare(self, task: TaskId, orders: Orders) -> None:
+        """Makes a task's folders, and returns once its record is durable."""
+        self.create()
+        shutil.rmtree(self.log_folder(task), ignore_errors=True)  # an earlier site's
+        self.log_folder(task).mkdir(0o700)
+        if orders["makes_workdir"]:
+            make_work_folder(Path(orders["workdir"]), owner_of(orders))
+        record_file = Path(orders["record_file"])
+        record_file.write_bytes(format_record(orders))
+        _sync(record_file)
+        _sync(record_file.parent)
+
+    def try_writing(self) -> None:
+        """Raises the OSError that a launch would meet."""
+        self.create()
+        with tempfile.TemporaryFile(dir=self.folder / "held", buffering=0) as file:
+            file.write(b"test")
+
+    def records(self) -> Iterator[tuple[int, Orders, Exit | None]]:
+        for path in (self.folder / "held").glob("[0-9]*"):
+            try:
+                yield int(path.name), *parse_record(path.read_bytes())
+            except (OSError, ValueError):  # cut short by a crash
+                with suppress(OSError):
+                    path.unlink()
+
+    def logged_tasks(self) -> list[TaskId]:
+        names = (path.name.rpartition(".") for path in (self.folder / "logs").glob("?*.*"))
+        return [TaskId(job, int(attempt)) for job, _, attempt in names if attempt.isdecimal()]
+
+    def forget(self, task: TaskId, tag: int) -> None:
+        with suppress(OSError):
+            self.record_file(tag).unlink()
+        with suppress(OSError):
+            self.work_folder(task).rmdir()
+
+    def prune_logs(self, in_use: Container[Path]) -> None:
+        logs = []
+        for folder in (self.folder / "logs").glob("*.[0-9]*"):
+            with suppress(OSError):
+                files = [path.stat() for path in (folder, *folder.iterdir())]
+                written_s = max(file.st_mtime for file in files)
+                logs.append((written_s, sum(file.st_size for file in files), folder))
+        total_bytes = 0
+        for newer, (_, size, folder) in enumerate(sorted(logs, reverse=True)):
+            total_bytes += size
+            if (newer >= KEPT_LOGS or total_bytes > KEPT_LOG_BYTES) and folder not in in_use:
+                shutil.rmtree(folder, ignore_errors=True)
+
+
+class AuditFile:
+    """One JSON object a line. When the file is full it takes the suffix `.1`, and a new begins."""
+
+    def __init__(self, path: Path, server: int) -> None:
+        self._server = server
+        self.handler: logging.Handler = RotatingFileHandler(
+            path, maxBytes=AUDIT_BYTES, backupCount=1
+        )
+
+    def append(self, audit: Audit) -> None:
+        stamp = {"server": self._server, "at_s": time(), "monotonic_s": monotonic()}
+        line = msgspec.json.encode(stamp | msgspec.structs.asdict(audit)).decode()
+        self.handler.emit(logging.makeLogRecord({"msg": line}))
+
+
+def mark_format(folder: Path) -> None:
+    """The file is empty, so that neither a crash nor a full disk can leave half of it."""
+    with suppress(FileExistsError):
+        (folder / f"format-{AGENT_DISK.version}").touch(0o600, exist_ok=False)
+
+
+def check_format(folder: Path) -> None:
+    """Before anything in it is read, since a record that makes no sense is deleted."""
+    for file in folder.glob("format-*"):
+        found = file.name.removeprefix("format-")
+        AGENT_DISK.check(f"the folder {folder}", int(found) if found.isdecimal() else None)
+
+
+def _name(task: TaskId) -> str:
+    return f"{task.job.replace('/', '_')}.{task.attempt}"
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,112 @@
+"""What earlier agents left on this machine: the tasks to adopt, and what cannot be accounted for.
+
+There are three witnesses. A live shim knows best. The launch table knows every task that has
+begun since the machine booted. The disk knows how tasks ended before that. None of them depends
+on the site or its credentials.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection
+from contextlib import closing, suppress
+from dataclasses import dataclass
+
+from hocket.agent.core.events import TaskId
+from hocket.agent.executor.orders import Host
+from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, write_entry
+from hocket.agent.shim.shim import entry_of
+from hocket.agent.shim.tags import any_tagged, kill_tagged
+from hocket.agent.timeouts import INVENTORY_POLL_S, ORPHANS_WAIT_S
+from hocket.model.messages import Exit
+
+VANISHED = Exit("lost", detail="its processes vanished while no agent ran")
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class FoundTask:
+    entry: LaunchEntry
+    shim: ShimHandle | None = None
+    exit: Exit | None = None
+
+
+async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
+    while not host.table.is_settled():  # noqa: ASYNC110 (nothing announces it)
+        await asyncio.sleep(INVENTORY_POLL_S)
+    tasks: dict[TaskId, FoundTask] = {}
+    for found in await asyncio.to_thread(_testimonies, host):
+        known = tasks.setdefault(TaskId(found.entry.job, found.entry.attempt), found)
+        if known.entry.tag == found.entry.tag:
+            known.exit = known.exit or found.exit
+    orphaned = [found for found in tasks.values() if not (found.shim or found.exit)]
+    with suppress(TimeoutError):
+        async with asyncio.timeout(ORPHANS_WAIT_S):
+            await asyncio.gather(*map(_end_orphans, orphaned))
+    running = [found.entry for found in tasks.values() if not found.exit]
+    for entry in running:  # it may be older than the table
+        write_entry(host.table.descriptor, entry)
+    in_use = {entry.tag for entry in running}
+    for tag, cgroup in host.existing_cgroups():
+        if tag not in in_use:
+            await asyncio.to_thread(cgroup.remove)
+    return tasks
+
+
+def _testimonies(host: Host) -> list[FoundTask]:
+    """The most trusted first."""
+    records = list(host.disk.records())
+    recorded = {tag for tag, _, _ in records}
+    found = []
+    for shim in find_shims(lambda tag: tag in host.tags or tag in recorded):
+        orders, exit = shim.read_record()
+        found.append(FoundTask(entry_of(orders, shim.tag), shim, exit))
+    found.sort(key=lambda each: each.exit is not None)
+    found += map(FoundTask, host.table.entries())
+    begun = {each.entry.tag for each in found}
+    for tag, orders, exit in records:
+        if exit or tag in begun or orders.get("table") != host.table.id:
+            found.append(FoundTask(entry_of(orders, tag), exit=exit))
+        else:
+            host.disk.forget(TaskId(orders["job"], orders["attempt"]), tag)
+    return found
+
+
+async def _end_orphans(found: FoundTask) -> None:
+    await end_processes(found.entry)
+    found.exit = VANISHED
+
+
+def unaccounted_for(host: Host, adopted: Collection[int]) -> str:
+    """What may hold a slot though no adopted tag covers it. It kills what is surely its own."""
+    if not (host.table.is_complete or _kill_nameless(host, adopted)):
+        return "processes of an unknown job have been killed, and have not ended yet"
+    return _abandoned(host.table, adopted)
+
+
+def _kill_nameless(host: Host, adopted: Collection[int]) -> bool:
+    """For tasks that have lost all three witnesses. True if there was none."""
+    if host.cgroups is None:
+        return kill_tagged(host.tags, spared=adopted)
+    cgroups = [cgroup for tag, cgroup in host.existing_cgroups() if tag not in adopted]
+    are_empty = [cgroup.destroy() for cgroup in cgroups]
+    return all(are_empty)
+
+
+def _abandoned(table: LaunchTable, adopted: Collection[int]) -> str:
+    for entry in table.abandoned_entries():
+        if entry.tag not in adopted and _is_running(entry):
+            return (
+                f"job {entry.job} still runs here, and was started by an agent with "
+                "another --data folder; start the agent with that folder, or end the job"
+            )
+    return ""
+
+
+def _is_running(entry: LaunchEntry) -> bool:
+    for shim in find_shims(entry.tag.__eq__):
+        with closing(shim):
+            return shim.read_record()[1] is None
+    return not Cgroup(entry.cgroup).is_empty() if entry.cgroup else any_tagged({entry.tag})

@@ -1,0 +1,59 @@
+"""Whether this server could start a job now. While it could not, the scheduler places none here."""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Callable
+from typing import NoReturn
+
+from hocket.agent.core.events import Event, Unready
+from hocket.agent.executor.orders import Host
+from hocket.agent.shim.tags import SHARED_MEMORY
+from hocket.agent.timeouts import FAILURE_COUNTS_S, READINESS_CHECK_S
+
+LEAST_SHARED_MEMORY_BYTES = 1 << 20
+
+log = logging.getLogger(__name__)
+
+
+class Readiness:
+    def __init__(self, host: Host, tell: Callable[[Event], None]) -> None:
+        self._host = host
+        self._tell = tell
+        self._told = self._disk_problem = self._failure = ""
+        self._failed_s = 0.0
+
+    def start_failed(self, error: OSError) -> None:
+        self._failure, self._failed_s = f"it cannot start jobs: {error}", time.monotonic()
+        self.update()
+
+    def update(self) -> None:
+        """It does not wait for the disk."""
+        if time.monotonic() - self._failed_s > FAILURE_COUNTS_S:
+            self._failure = ""
+        problem = self._shared_memory_problem() or self._disk_problem or self._failure
+        if problem != self._told:
+            self._told = problem
+            log.warning("This server %s.", f"takes no jobs: {problem}" if problem else "is ready")
+            self._tell(Unready(problem))
+
+    async def run(self) -> NoReturn:
+        while True:
+            try:
+                await asyncio.to_thread(self._host.disk.try_writing)
+                self._disk_problem = ""
+            except OSError as error:
+                self._disk_problem = (
+                    f"it cannot write to {self._host.disk.folder}: {error.strerror}"
+                )
+            self.update()
+            await asyncio.sleep(READINESS_CHECK_S)
+
+    def _shared_memory_problem(self) -> str:
+        if self._host.private_shm:
+            return ""
+        room = os.statvfs(SHARED_MEMORY)
+        no_bytes = room.f_blocks and room.f_bavail * room.f_frsize < LEAST_SHARED_MEMORY_BYTES
+        no_files = room.f_files and not room.f_favail
+        return f"{SHARED_MEMORY} is full" if no_bytes or no_files else ""

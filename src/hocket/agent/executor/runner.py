@@ -1,0 +1,306 @@
+"""The runner of real processes: one coroutine for each task, from its start until it is forgotten.
+
+Whatever may block runs in a thread: the disk, the account database, cgroups, a scan of /proc, and
+any file that a job can reach. So it delays that job, and never the agent's connection.
+"""
+
+import asyncio
+import logging
+import os
+import secrets
+import signal
+from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+from hocket.agent.core.events import (
+    ApplyPlan,
+    Event,
+    ForgetTask,
+    StartTask,
+    StopTask,
+    Survivor,
+    TaskGone,
+    TaskId,
+    TaskInstruction,
+    TaskPutOff,
+    TaskStarted,
+    Unaccounted,
+)
+from hocket.agent.executor.channels import Channel
+from hocket.agent.executor.inventory import take_inventory, unaccounted_for
+from hocket.agent.executor.orders import Host
+from hocket.agent.executor.readiness import Readiness
+from hocket.agent.executor.routes import Routes
+from hocket.agent.executor.shims import ShimHandle, end_processes, make_exit, spawn_shim
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.launch_table import LaunchEntry, StallNote
+from hocket.agent.shim.logs import read_log
+from hocket.agent.shim.shim import SAVE, STOP
+from hocket.agent.shim.tags import remove_channel, remove_channels
+from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
+from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
+from hocket.model.errors import HocketError
+from hocket.model.messages import (
+    MAX_LOG_CHUNK_BYTES,
+    Exit,
+    Launch,
+    LogChunk,
+    Measurement,
+    ReadLog,
+)
+
+LOG_READERS = 4  # threads, apart from those that starts need
+
+SHIM_DIED = Exit("lost", detail="its shim process died")
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Task:
+    name: TaskId
+    entry: LaunchEntry
+    shim: ShimHandle | None = None
+    channel: Channel | None = None  # whenever it has a shim
+    loops: LoopReader = field(default_factory=LoopReader)
+    ended: bool = False
+    forgotten: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class ProcessRunner:
+    def __init__(
+        self,
+        host: Host,
+        routes: Routes,
+        audited: Callable[[], Awaitable[None]],
+        group: asyncio.TaskGroup,
+    ) -> None:
+        """`audited` waits until the audit file has all that was accepted so far."""
+        self._audited = audited
+        self._log_readers = ThreadPoolExecutor(LOG_READERS)
+        self._host = host
+        self.has_cgroups = host.cgroups is not None
+        self._routes = routes
+        self._group = group
+        self._unaccounted = ""
+        self._tasks: dict[TaskId, _Task] = {}
+
+    async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
+        self._tell = tell
+        self._readiness = Readiness(self._host, tell)
+        self._readiness.update()
+        inventory = await take_inventory(self._host)
+        adopted = {found.entry.tag for found in inventory.values()}
+        if not await self._account(adopted):
+            self._group.create_task(self._account_until_done(adopted))
+        for name, found in inventory.items():
+            channel = Channel(found.shim.channel) if found.shim else None
+            self._tasks[name] = _Task(
+                name, found.entry, found.shim, channel, ended=bool(found.exit)
+            )
+        survivors = await asyncio.gather(
+            *(self._survivor(name, found.exit) for name, found in inventory.items())
+        )
+        for name, found in inventory.items():
+            task = self._tasks[name]
+            self._group.create_task(self._retire(task) if found.exit else self._watch(task))
+            log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
+        self._group.create_task(asyncio.to_thread(remove_channels, self._host.tags, self._is_live))
+        self._group.create_task(self._prune_logs())
+        self._group.create_task(self._readiness.run())
+        return survivors
+
+    def obey(self, instruction: TaskInstruction) -> None:
+        match instruction:
+            case StartTask(launch):
+                self._group.create_task(self._start(self._task_of(launch), launch))
+            case ApplyPlan(launch):
+                task = self._tasks[TaskId(launch.job, launch.attempt)]
+                if task.channel and not task.ended:
+                    self._routes.follow(launch)
+                    self._group.create_task(self._give_plan(task.channel, launch))
+                log.info("Gave %s version %d of its plan.", task.name, launch.version)
+            case StopTask(name, why, save):
+                log.info("Stopping %s, because %s.", name, why)
+                self._group.create_task(self._stop(self._tasks[name], save))
+            case ForgetTask(name) if name in self._tasks:
+                self._host.table.forget(self._tasks[name].entry)
+                self._tasks.pop(name).forgotten.set()
+
+    async def make_cgroup(self, launch: Launch) -> Cgroup | None:
+        """That in which the task will run once it is started."""
+        if not (folder := self._task_of(launch).entry.cgroup):
+            return None
+        await asyncio.to_thread(Cgroup(folder).create)
+        return Cgroup(folder)
+
+    def pids(self, name: TaskId) -> set[int]:
+        """The processes that a task has now, without its shim."""
+        task = self._tasks.get(name)
+        if task and task.entry.cgroup:
+            return Cgroup(task.entry.cgroup).pids()
+        return task.shim.descendants() if task and task.shim else set()
+
+    def gate_file(self, name: TaskId) -> bytes | None:
+        task = self._tasks.get(name)
+        return task.channel.contents() if task and task.channel else None
+
+    def stall_note(self, name: TaskId) -> StallNote | None:
+        task = self._tasks.get(name)
+        return self._host.table.stall_note(task.entry) if task else None
+
+    def keep_stall_note(self, name: TaskId, note: StallNote) -> None:
+        if not (task := self._tasks[name]).ended:  # else its slots may be another's
+            self._host.table.keep_stall_note(task.entry, note)
+
+    def measure(self, name: TaskId) -> Measurement | None:
+        contents = self.gate_file(name)
+        loops = self._tasks[name].loops.new_loops(contents) if contents else []
+        return summarise(name, loops) if loops else None
+
+    async def read_log(self, request: ReadLog) -> LogChunk:
+        folder = self._host.disk.log_folder(TaskId(request.job, request.attempt))
+        limit_bytes = max(0, min(request.limit_bytes, MAX_LOG_CHUNK_BYTES))
+
+        def read() -> LogChunk:
+            chunk = read_log(folder, request.offset, limit_bytes)
+            return LogChunk(request.request, *chunk, not folder.exists())
+
+        return await asyncio.wrap_future(self._log_readers.submit(read))
+
+    async def _survivor(self, name: TaskId, exit: Exit | None) -> Survivor:
+        task, note = self._tasks[name], self.stall_note(name)
+        version = await task.channel.version() if task.channel else 0
+        return Survivor(
+            name, tuple(task.entry.slots), version, exit, note.stalled_s if note else 0.0
+        )
+
+    def _is_live(self, tag: int) -> bool:
+        return any(task.entry.tag == tag and not task.ended for task in [*self._tasks.values()])
+
+    async def _account(self, adopted: set[int]) -> bool:
+        what = await asyncio.to_thread(unaccounted_for, self._host, adopted)
+        if what and what != self._unaccounted:
+            log.error("This server takes no jobs: %s.", what)
+        if not what:
+            self._host.table.declare_complete()
+        self._unaccounted = what
+        self._tell(Unaccounted(what))
+        return not what
+
+    async def _account_until_done(self, adopted: set[int]) -> None:
+        while not await self._account(adopted):  # noqa: ASYNC110 (nothing announces it)
+            await asyncio.sleep(ACCOUNT_AGAIN_S)
+
+    def _task_of(self, launch: Launch) -> _Task:
+        if (name := TaskId(launch.job, launch.attempt)) not in self._tasks:
+            tag = self._unused_tag()
+            entry = LaunchEntry(*name, list(launch.slots), tag, self._host.cgroup_of(name, tag))
+            self._tasks[name] = _Task(name, entry)
+        return self._tasks[name]
+
+    def _unused_tag(self) -> int:
+        used = {task.entry.tag for task in self._tasks.values()}
+        while (tag := secrets.choice(self._host.tags)) in used:
+            pass
+        return tag
+
+    async def _give_plan(self, channel: Channel, launch: Launch) -> None:
+        await self._audited()
+        channel.give(timing_of(launch))
+
+    async def _stop(self, task: _Task, save: bool) -> None:
+        await self._audited()
+        if task.shim and not task.ended:  # with no shim, it is being killed already
+            task.shim.send(SAVE if save else STOP)
+            task.shim.send(signal.SIGCONT)
+
+    async def _start(self, task: _Task, launch: Launch) -> None:
+        log.info("Starting %s of user %s on slots %s.", task.name, launch.user, list(launch.slots))
+        await self._audited()
+        try:
+            task.shim = await asyncio.to_thread(self._spawn, task, launch)
+        except OSError as error:
+            await self._put_off(task, error)
+            return
+        except HocketError as error:
+            await end_processes(task.entry)
+            await self._end(task, make_exit("spawn_failed", str(error)))
+            return
+        task.channel = Channel(task.shim.channel)
+        self._routes.follow(launch)
+        await _readable(task.shim.bell)
+        self._tell(TaskStarted(task.name))
+        await self._watch(task)
+
+    def _spawn(self, task: _Task, launch: Launch) -> ShimHandle:
+        tag, table = task.entry.tag, self._host.table
+        orders = self._host.orders_for(launch, tag)
+        self._host.disk.prepare(task.name, orders)
+        errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
+        table.reserve(task.entry)
+        return spawn_shim(tag, orders, timing_of(launch), errors_file, table.descriptor)
+
+    async def _put_off(self, task: _Task, error: OSError) -> None:
+        """Failing instead would free the slots, and a full disk would eat the whole queue."""
+        log.error("Cannot start %s yet: %s.", task.name, error)
+        self._readiness.start_failed(error)
+        if task.entry.cgroup:
+            await asyncio.to_thread(Cgroup(task.entry.cgroup).remove)
+        await asyncio.to_thread(self._host.disk.forget, task.name, task.entry.tag)
+        await asyncio.sleep(PUT_OFF_S)
+        del self._tasks[task.name]
+        self._tell(TaskPutOff(task.name))
+
+    async def _watch(self, task: _Task) -> None:
+        exit = await _outcome_of(task.shim) if task.shim else None
+        if exit is None:
+            await end_processes(task.entry)
+        await self._end(task, exit or SHIM_DIED)
+
+    async def _end(self, task: _Task, exit: Exit) -> None:
+        log.info("Every process of %s is gone: %s.", task.name, exit.detail or "it ended well")
+        task.ended = True
+        self._routes.drop(task.name)
+        await asyncio.to_thread(remove_channel, task.entry.tag)
+        self._readiness.update()  # before its slots are offered again
+        self._tell(TaskGone(task.name, exit))
+        await self._retire(task)
+
+    async def _retire(self, task: _Task) -> None:
+        await task.forgotten.wait()
+        if shim := task.shim:
+            shim.send(signal.SIGKILL)
+            await _readable(shim.process)
+            await asyncio.to_thread(shim.close)
+        if task.channel:
+            task.channel.close()
+        await asyncio.to_thread(self._host.disk.forget, task.name, task.entry.tag)
+
+    async def _prune_logs(self) -> NoReturn:
+        while True:
+            in_use = {self._host.disk.log_folder(name) for name in self._tasks}
+            await asyncio.to_thread(self._host.disk.prune_logs, in_use)
+            await asyncio.sleep(PRUNE_LOGS_EVERY_S)
+
+
+async def _outcome_of(shim: ShimHandle) -> Exit | None:
+    """None if it dies without one."""
+    alive = True
+    while (exit := shim.read_record()[1]) is None and alive:
+        await _readable(shim.bell)
+        with suppress(BlockingIOError):
+            alive = bool(os.read(shim.bell, 16))
+    return exit
+
+
+async def _readable(descriptor: int) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(descriptor)

@@ -1,0 +1,173 @@
+"""The agent's hold on shims: starting one, finding those that survive, reading their records."""
+
+import asyncio
+import json
+import os
+import signal
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+import hocket
+from hocket.agent.shim import shim
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.launch_table import LaunchEntry
+from hocket.agent.shim.process_tree import children_of
+from hocket.agent.shim.shim import BELL, CHANNEL, ERRORS, RECORD, TABLE, TMPFS, Orders
+from hocket.agent.shim.shm import new_tmpfs
+from hocket.agent.shim.tags import SHARED_MEMORY, kill_tagged, name_of, process_ids, remove_channel
+from hocket.agent.timeouts import KILL_AGAIN_S
+from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
+from hocket.model.errors import HocketError
+from hocket.model.messages import Exit
+from hocket.model.spec import as_line
+
+_ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
+_REOPENED = {RECORD: os.O_RDONLY, BELL: os.O_RDONLY, CHANNEL: os.O_RDWR}
+
+
+@dataclass(frozen=True)
+class ShimHandle:
+    """Open files, which stay valid whatever becomes of the shim or its process id."""
+
+    tag: int
+    pid: int
+    process: int  # readable once the shim is dead
+    record: int
+    bell: int
+    channel: int
+
+    def read_record(self) -> tuple[Orders, Exit | None]:
+        return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0))
+
+    def descendants(self) -> set[int]:
+        found: set[int] = set()
+        parents = {self.pid}
+        while parents:
+            parents = {child for parent in parents for child in children_of(parent)} - found
+            found |= parents
+        return found
+
+    def send(self, number: int) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.process, number)
+
+    def close(self) -> None:
+        with suppress(ChildProcessError):  # an earlier agent's child
+            os.waitid(os.P_PIDFD, self.process, os.WEXITED | os.WNOHANG)
+        for descriptor in self.process, self.record, self.bell, self.channel:
+            os.close(descriptor)
+
+
+def format_record(orders: Orders) -> bytes:
+    return json.dumps(orders).encode() + b"\n"
+
+
+def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
+    """Raises ValueError if the orders are damaged. An unfinished line is not read."""
+    orders, *outcomes, _ = record.split(b"\n")
+    return json.loads(orders), make_exit(**json.loads(outcomes[0])) if outcomes else None
+
+
+def make_exit(cause: str, detail: str, code: int | None = None, **saved: object) -> Exit:
+    """With the detail cut down to what the protocol carries."""
+    fields = {"cause": cause, "code": code, "detail": as_line(detail), **saved}
+    return msgspec.convert(fields, Exit)
+
+
+def spawn_shim(
+    tag: int, orders: Orders, timing: Timing, errors_file: Path, table: int
+) -> ShimHandle:
+    """An OSError means that no process was made."""
+    with ExitStack() as on_failure, ExitStack() as always:
+        record = _closed_by(on_failure, os.memfd_create("hocket-record"))
+        os.write(record, format_record(orders))
+        bell, ringer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+        _closed_by(on_failure, bell)
+        _closed_by(always, ringer)
+        errors = _closed_by(always, os.open(errors_file, os.O_WRONLY | os.O_CREAT, 0o600))
+        if orders["cgroup"]:
+            Cgroup(orders["cgroup"]).create()
+            on_failure.callback(Cgroup(orders["cgroup"]).remove)
+        tmpfs = new_tmpfs() if orders["private_shm"] else os.open(SHARED_MEMORY, os.O_PATH)
+        _closed_by(always, tmpfs)
+        channel = os.open(name_of(tag), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=tmpfs)
+        _closed_by(on_failure, channel)
+        on_failure.callback(remove_channel, tag)
+        os.posix_fallocate(channel, 0, CHANNEL_BYTES)
+        os.write(channel, pack_timing(timing))
+        if account := orders["account"]:
+            os.fchown(channel, account["uid"], account["gid"])
+        files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
+        pid, process = _spawn(tag, files | {TABLE: table, TMPFS: tmpfs})
+        on_failure.pop_all()
+        return ShimHandle(tag, pid, process, record, bell, channel)
+
+
+def _closed_by(stack: ExitStack, descriptor: int) -> int:
+    stack.callback(os.close, descriptor)
+    return descriptor
+
+
+def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
+    pid = os.posix_spawn(
+        sys.executable,
+        [sys.executable, *_ARGUMENTS, str(tag)],
+        {**os.environ, "PYTHONPATH": str(Path(hocket.__file__).parents[1])},
+        file_actions=[(os.POSIX_SPAWN_DUP2, ours, its) for its, ours in files.items()],
+        setsid=True,
+        setsigmask=shim.SIGNALS,
+    )
+    try:
+        return pid, os.pidfd_open(pid)
+    except OSError as error:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        raise HocketError(f"cannot watch its shim: {error}") from None
+
+
+def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
+    """One that dies while it is looked at is left out, like one that died before."""
+    for pid in process_ids():
+        with (
+            suppress(FileNotFoundError, ProcessLookupError, PermissionError),
+            ExitStack() as on_failure,
+        ):
+            if not ((tag := _shim_tag(pid)) and is_wanted(tag)):
+                continue
+            process = _closed_by(on_failure, os.pidfd_open(pid))
+            files = [
+                _closed_by(on_failure, os.open(f"/proc/{pid}/fd/{number}", mode | os.O_NONBLOCK))
+                for number, mode in _REOPENED.items()
+            ]
+            if _shim_tag(pid) == tag:
+                on_failure.pop_all()
+                yield ShimHandle(tag, pid, process, *files)
+
+
+def _shim_tag(pid: int) -> int:
+    """0 for any other process, a shim's fresh fork and another user's imitation included.
+
+    The owner is checked first, because a process can keep readers of its command line waiting.
+    """
+    is_ours = b"\nUid:\t%d\t" % os.getuid() in Path(f"/proc/{pid}/status").read_bytes()
+    if not is_ours or os.getsid(pid) != pid:
+        return 0
+    arguments = Path(f"/proc/{pid}/cmdline").read_bytes().decode("latin-1").split("\0")
+    if arguments[1:-2] != _ARGUMENTS or not arguments[-2].isdecimal() or len(arguments[-2]) > 20:
+        return 0
+    return int(arguments[-2])
+
+
+async def end_processes(entry: LaunchEntry) -> None:
+    """Of a task that has no shim. Returns once they are all gone, however long that takes."""
+    kill = Cgroup(entry.cgroup).destroy if entry.cgroup else partial(kill_tagged, {entry.tag})
+    pause_s = KILL_AGAIN_S
+    while not await asyncio.to_thread(kill):
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, 2.0)

@@ -1,0 +1,1 @@
+"""The shim, which is the parent process of one task. It imports the standard library only."""

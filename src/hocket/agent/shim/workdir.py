@@ -1,0 +1,30 @@
+"""The working folder of a job that named none. Standard library only, for the shim.
+
+It lies on the agent's disk, which may be emptied or replaced between the agent's making it and the
+job's start. So the job's process makes it again if it has to.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+_TRIES = 3
+
+
+def make_work_folder(folder: Path, owner: tuple[int, int] | None) -> None:
+    """The owner, a user and a group, can pass through the two folders above but not list them."""
+    for passage in folder.parents[1], folder.parent:
+        passage.mkdir(0o700, parents=True, exist_ok=True)
+        passage.chmod(passage.stat().st_mode | 0o011)
+    folder.mkdir(0o700, exist_ok=True)
+    if owner:
+        os.chown(folder, *owner)
+
+
+def enter_work_folder(folder: Path, owner: tuple[int, int] | None) -> None:
+    for _ in range(_TRIES):
+        with suppress(FileNotFoundError):
+            make_work_folder(folder, owner)
+            os.chdir(folder)
+            return
+    os.chdir(folder)

@@ -1,0 +1,1 @@
+"""Reads the loops that a task's gates record, reports them, and notices when they stop."""

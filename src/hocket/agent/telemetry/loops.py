@@ -1,0 +1,128 @@
+"""The agent's end of a gate channel: plans go in, and measured loops come out.
+
+These work on a copy of the file. The job can write anything there, or cut it short.
+"""
+
+import struct
+import zlib
+from collections.abc import Sequence
+from statistics import fmean
+from typing import NamedTuple
+
+from msgspec.structs import astuple
+
+from hocket.agent.core.events import TaskId
+from hocket.gate.channel import (
+    LOOP_BYTES,
+    RING_BYTES,
+    RING_OFFSET,
+    RINGS,
+    Loop,
+    Timing,
+    unpack_loop,
+)
+from hocket.model.job import Report
+from hocket.model.messages import MAX_LOOPS, Launch, Measurement
+
+LOOPS_TO_A_HABIT = 10
+
+_LARGEST = 1e15
+_MOST_BEHIND = 2  # loops; a process further behind has stopped passing through its gate
+_EMPTY_RING = bytes(RING_BYTES)
+
+
+class Progress(NamedTuple):
+    token: int  # changes whenever the task gets on
+    is_habit: bool  # it has looped often enough to be expected to go on
+
+
+def timing_of(launch: Launch) -> Timing:
+    if turns := launch.plan.turns:
+        return Timing(launch.version, *astuple(turns))
+    return Timing(launch.version)
+
+
+def gate_progress(channel: bytes) -> Progress | None:
+    """None until a gate has told of a loop, or if the job has damaged the file."""
+    rings = channel[RING_OFFSET : RING_OFFSET + RINGS * RING_BYTES]
+    if len(rings) < RINGS * RING_BYTES or rings == bytes(len(rings)):
+        return None
+    numbers = memoryview(rings).cast("d")[:: LOOP_BYTES // struct.calcsize("d")]
+    return Progress(zlib.crc32(rings), max(numbers) >= LOOPS_TO_A_HABIT)
+
+
+class LoopReader:
+    """A server's loops, each as its slowest process made it."""
+
+    def __init__(self) -> None:
+        self._seen: dict[int, bytes] = {}  # by ring, for those in use
+        self._latest: dict[int, int] = {}  # by ring, the number of its latest loop
+        self._incomplete: dict[int, Loop] = {}
+
+    def new_loops(self, channel: bytes) -> list[Loop]:
+        """Oldest first. A loop waits until every process that keeps up has told of it."""
+        for ring in range(RINGS):
+            start = RING_OFFSET + ring * RING_BYTES
+            for loop in self._read_ring(ring, channel[start : start + RING_BYTES]):
+                self._incomplete[loop.number] = _slower(self._incomplete.get(loop.number), loop)
+                self._latest[ring] = loop.number
+        head = max(self._latest.values(), default=0)
+        done = min((n for n in self._latest.values() if n >= head - _MOST_BEHIND), default=0)
+        loops = [self._incomplete[n] for n in sorted(self._incomplete) if n <= done]
+        self._incomplete = {n: loop for n, loop in self._incomplete.items() if done < n <= head}
+        return loops
+
+    def _read_ring(self, ring: int, now: bytes) -> list[Loop]:
+        """A gate's first loop is left out, since it includes the job's start-up."""
+        if now == (seen := self._seen.get(ring, _EMPTY_RING)):
+            return []
+        self._seen[ring] = now
+        places = (slice(at, at + LOOP_BYTES) for at in range(0, RING_BYTES, LOOP_BYTES))
+        loops = (unpack_loop(now[at]) for at in places if now[at] != seen[at])
+        return sorted(loop for loop in loops if loop and loop.number and _is_sane(loop))
+
+
+def _slower(known: Loop | None, other: Loop) -> Loop:
+    """The process that was ready last waited for nobody. Only one may have counted the bytes."""
+    if known is None:
+        return other
+    slower = other if other.compute_ms > known.compute_ms else known
+    return slower._replace(sent_bytes=max(known.sent_bytes, other.sent_bytes))
+
+
+def _is_sane(loop: Loop) -> bool:
+    return all(0 <= value < _LARGEST for value in loop)
+
+
+def summarise(task: TaskId, loops: Sequence[Loop]) -> Measurement:
+    """Only the latest loops that follow each other, under one plan."""
+    last, loops = loops[-1], loops[-MAX_LOOPS:]
+    loops = [
+        loop
+        for number, loop in enumerate(loops, last.number + 1 - len(loops))
+        if (loop.number, loop.version) == (number, last.version)
+    ]
+    compute_ms = fmean(loop.compute_ms for loop in loops)
+    report = Report(
+        loops=len(loops),
+        compute_ms=compute_ms,
+        compute_sd_ms=fmean((loop.compute_ms - compute_ms) ** 2 for loop in loops) ** 0.5,
+        burst_ms=fmean(loop.burst_ms for loop in loops),
+        fastest_burst_ms=min(loop.burst_ms for loop in loops),
+        sent_bytes=fmean(loop.sent_bytes for loop in loops),
+        hold_ms=fmean(loop.hold_ms for loop in loops),
+        drift_ms=fmean(loop.drift_ms for loop in loops),
+        skips=sum(loop.skips for loop in loops),
+        free_loops=sum(not loop.took_turn for loop in loops),
+        overlaps=last.overlaps,
+    )
+    return Measurement(
+        job=task.job,
+        attempt=task.attempt,
+        version=last.version,
+        report=report,
+        last_burst_s=last.began_ms / 1000,
+        first_loop=loops[0].number,
+        compute_ms=tuple(loop.compute_ms for loop in loops),
+        burst_ms=tuple(loop.burst_ms for loop in loops),
+    )

@@ -1,0 +1,101 @@
+"""Notices a task that has stopped looping. A job is hung when all its servers say so.
+
+A stall is seen on the spot and reported, and is never inferred from reports that do not come. Time
+counts only while the agent is running and connected. So a task that waits for a network that is
+down is not blamed, and has its full time again once the network is back.
+
+What has been seen is noted in the launch table, so the next agent counts on from there.
+"""
+
+import logging
+from collections.abc import Callable, Iterable
+from typing import Protocol
+
+from hocket.agent.core.events import TaskId, TaskStalled
+from hocket.agent.shim.launch_table import StallNote
+from hocket.agent.telemetry.loops import Progress, gate_progress
+from hocket.agent.timeouts import ABSENCE_S
+from hocket.model.messages import PING_EVERY_S, Launch
+
+TIMES_LONGEST_PAUSE = 4
+
+log = logging.getLogger(__name__)
+
+
+class Tasks(Protocol):
+    def gate_file(self, name: TaskId) -> bytes | None:
+        """Its contents. None if the task does not run, or the file cannot be read."""
+
+    def stall_note(self, name: TaskId) -> StallNote | None: ...
+
+    def keep_stall_note(self, name: TaskId, note: StallNote) -> None: ...
+
+
+class Watch:
+    """Of one task. It has no I/O and no clock."""
+
+    def __init__(self, least_s: float, note: StallNote | None, since_s: float) -> None:
+        """`note` is an earlier agent's, and this one has run since `since_s`."""
+        self.longest_pause_s = note.longest_pause_s if note else 0.0  # 0 until it is known to loop
+        self.stalled_s = note.stalled_s if note else 0.0  # the time outstayed; 0 while it gets on
+        self._least_s = least_s
+        self._token = note.token if note else None
+        self._moved_s = note and since_s - note.quiet_s  # none at first, so start-up is no pause
+        self._looked_s = since_s
+
+    def note(self, has_gate: bool) -> StallNote | None:
+        """The next agent counts traffic from 0."""
+        if self._token is None or self._moved_s is None:
+            return None
+        token, quiet_s = self._token if has_gate else 0, self._looked_s - self._moved_s
+        return StallNote(token, quiet_s, self.longest_pause_s, self.stalled_s)
+
+    def look(self, progress: Progress | None, now_s: float) -> None:
+        """With no `progress` nothing can be seen, which counts as an absence."""
+        if self._moved_s is not None and (not progress or now_s - self._looked_s > ABSENCE_S):
+            self._moved_s = now_s
+        self._looked_s = now_s
+        if progress is None:
+            self.stalled_s = 0.0
+            return
+        quiet_s = 0.0 if self._moved_s is None else now_s - self._moved_s
+        limit_s = max(self._least_s, TIMES_LONGEST_PAUSE * self.longest_pause_s)
+        if progress.token != self._token:
+            self._token, self._moved_s, self.stalled_s = progress.token, now_s, 0.0
+            if progress.is_habit:
+                self.longest_pause_s = max(self.longest_pause_s, quiet_s, PING_EVERY_S)
+        elif self.longest_pause_s and quiet_s > limit_s:
+            self.stalled_s = limit_s
+
+
+class Stalls:
+    def __init__(
+        self, tasks: Tasks, traffic_of: Callable[[TaskId], Progress | None], now_s: float
+    ) -> None:
+        """A task's gate shows its progress. If it has none, its traffic may."""
+        self._tasks = tasks
+        self._traffic_of = traffic_of
+        self._began_s = now_s
+        self._watches: dict[TaskId, Watch] = {}
+
+    def look(self, launches: Iterable[Launch], now_s: float) -> list[TaskStalled]:
+        """Returns what has changed."""
+        watches, self._watches, news = self._watches, {}, []
+        for launch in launches:
+            name = TaskId(launch.job, launch.attempt)
+            contents = self._tasks.gate_file(name)
+            by_gate = None if contents is None else gate_progress(contents)
+            progress = None if contents is None else by_gate or self._traffic_of(name)
+            if not (progress or name in watches or now_s > self._began_s + ABSENCE_S):
+                continue  # a new agent takes a moment to begin measuring
+            watch = self._watches[name] = watches.get(name) or Watch(
+                launch.spec.hung_after_s, self._tasks.stall_note(name), self._began_s
+            )
+            stalled_s = watch.stalled_s
+            watch.look(progress, now_s)
+            if progress and (note := watch.note(has_gate=bool(by_gate))):
+                self._tasks.keep_stall_note(name, note)
+            if watch.stalled_s != stalled_s:
+                log.info("Saw that %s %s.", name, "has stalled" if watch.stalled_s else "goes on")
+                news.append(TaskStalled(name, watch.stalled_s))
+        return news

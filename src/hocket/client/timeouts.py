@@ -1,0 +1,16 @@
+"""Every timeout and retry interval of the client, in seconds."""
+
+from hocket.model import routes
+
+# One call
+WITHIN_S = 15.0  # for all its tries together, unless the caller says otherwise
+CONNECT_WITHIN_S = 1.0  # to connect to one replica
+FIRST_TRY_S = 2.5  # outlasts a failover, and is what a paused replica costs; it doubles
+LONGEST_TRY_S = routes.ANSWER_WITHIN_S + 1
+FIRST_PAUSE_S = 0.1  # between rounds of tries; it doubles
+LONGEST_PAUSE_S = 0.8
+
+# Waiting for a job, or following its log
+FIRST_POLL_S = 0.05
+LONGEST_POLL_S = 1.0
+OUTAGE_S = 600.0  # how long a wait outlasts a scheduler that cannot be reached

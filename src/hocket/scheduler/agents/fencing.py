@@ -1,0 +1,119 @@
+"""Automatic fencing: the leader switches a silent server off, sees that it is off, and fences it.
+
+Only a server that holds jobs is switched off, since a fence frees nothing on any other. The fence
+names the incarnation and the silence as they were before the power command ran. So it does nothing
+to a server that has been heard since, and it is true whoever leads by the time that it arrives.
+`core.power_orders` has the limits, and what guards against a late power command.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from hocket.model.spec import as_line
+from hocket.scheduler.agents.silences import Silences
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.commands import Command, Refused, Result
+from hocket.scheduler.core.power_orders import obstacle
+from hocket.scheduler.core.records import PowerOrder, Server
+from hocket.scheduler.core.state import State
+from hocket.scheduler.replication.peers import Peers
+from hocket.scheduler.timeouts import REQUEST_S, now_s
+from hocket.site.power import TIMEOUT_S, Power, PowerFailed
+
+logger = logging.getLogger(__name__)
+
+
+class Fencing:
+    def __init__(
+        self,
+        power: Power | None,
+        peers: Peers,
+        silences: Silences,
+        write: Callable[[Command], Awaitable[Result]],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._power = power
+        self._peers = peers
+        self._silences = silences
+        self._write = write
+        self._tasks = tasks
+        self._busy: set[int] = set()  # servers
+        self._allowed_since_s: dict[int, float] = {}  # by server
+        self._idle_since_s: dict[tuple[int, PowerOrder], float] = {}
+
+    def outlook(self, state: State, number: int) -> str:
+        """For `hocket servers`: whether the server will be switched off, or why not."""
+        server, power = state.servers[number], self._power
+        if server.power_orders and server.replica is not None:
+            return f"replica {server.power_orders[0].replica} may still switch it off"
+        if power is None or server.state != "silent" or not server.tasks:
+            return ""
+        if why := obstacle(state, number, power.most_at_once, power.most_an_hour):
+            return f"not switched off, because {why}"
+        return server.power_failure or f"to be switched off after {power.silent_s:g} s of silence"
+
+    def sweep(self, state: State, leading: bool) -> None:
+        self._close_idle_orders(state, leading)
+        if leading and self._power:
+            self._switch_off_overdue(state, self._power)
+        else:
+            self._allowed_since_s.clear()
+
+    def _switch_off_overdue(self, state: State, power: Power) -> None:
+        """Nothing may stand in the way throughout the second half of the wait. Otherwise the last
+        server to come back from a partition would look like one that had long been dead alone."""
+        half_s = power.silent_s / 2
+        self._allowed_since_s = {
+            number: self._allowed_since_s.get(number, now_s())
+            for number in sorted(state.silent - self._busy)
+            if state.servers[number].tasks
+            and self._silences.lasted_s(number) >= half_s
+            and not obstacle(state, number, power.most_at_once, power.most_an_hour)
+        }
+        for number, since_s in self._allowed_since_s.items():
+            if now_s() - since_s >= half_s:
+                self._busy.add(number)
+                work = self._fence(power, number, state.server_name(number), state.servers[number])
+                self._tasks.create_task(work)
+
+    async def _fence(self, power: Power, number: int, name: str, server: Server) -> None:
+        incarnation, silence = server.incarnation, server.silent_since_s
+        limits = power.most_at_once, power.most_an_hour
+        order = commands.OrderPowerOff(number, incarnation, silence, self._peers.me, *limits)
+        try:
+            await power.is_off(name)  # a switch that cannot be reached must not use up the limit
+            ordered_s = now_s()
+            await self._write(order)
+            if now_s() - ordered_s > REQUEST_S:
+                raise Refused("unavailable", "this replica was paused after it gave the order")
+            await power.switch_off(name)
+            reason = f"switched off by replica {self._peers.me}, having been silent"
+            await self._write(commands.Fence(number, incarnation, reason, silence))
+        except Refused as refusal:
+            logger.warning("Did not fence %s: %s.", name, refusal)
+        except PowerFailed as failure:
+            logger.error("Did not fence %s, because %s.", name, failure)
+            await self._offer(commands.PowerOffFailed(number, silence, as_line(str(failure))))
+        finally:
+            self._busy.discard(number)
+
+    def _close_idle_orders(self, state: State, leading: bool) -> None:
+        """Only after the command's time limit, since an earlier life may have left it running."""
+        peers = self._peers
+        self._idle_since_s = {
+            (number, order): self._idle_since_s.get((number, order), now_s())
+            for number in sorted(state.with_power_orders - self._busy)
+            for order in state.servers[number].power_orders
+            if order.replica == peers.me or (leading and order.replica >= peers.replicas)
+        }
+        timeout_s = self._power.timeout_s if self._power else TIMEOUT_S
+        for (number, order), since_s in self._idle_since_s.items():
+            if now_s() - since_s > timeout_s:
+                self._tasks.create_task(self._offer(commands.ClosePowerOrder(number, order)))
+
+    async def _offer(self, command: Command) -> None:
+        """It is offered again later, if it is still needed."""
+        with suppress(Refused):
+            await self._write(command)

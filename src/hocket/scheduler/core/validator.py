@@ -1,0 +1,161 @@
+"""The one place where a planner's decision takes effect, once it has been checked."""
+
+import math
+
+from msgspec.structs import replace
+
+from hocket.model.messages import Peer
+from hocket.model.plan import Placement
+from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start, Stop, StopReason
+from hocket.scheduler.core import backoff, checkpoints, lifecycle, recipes
+from hocket.scheduler.core.commands import Decided
+from hocket.scheduler.core.job_facts import reintroduce
+from hocket.scheduler.core.plans import describe, put_plan
+from hocket.scheduler.core.records import Job, Task
+from hocket.scheduler.core.state import State
+from hocket.scheduler.core.transitions import move
+
+PLACEMENTS_KEPT = 5  # the logs of earlier attempts can no longer be found
+SERVERS_NAMED = 4
+CLOCK_SLACK_S = 10.0  # a planner dates a start from its decision, which is before the log's entry
+
+_STOP_REASONS: dict[StopReason, str] = {
+    "room": "its servers complete a good place for {other}",
+    "placement": "another place would lose less time to the network",
+    "priority": "{other} has a higher priority",
+}
+
+
+def carry_out(state: State, command: Decided) -> None:
+    if command.generation != state.ledger.generation:
+        return
+    if isinstance(command.decision, RecipeLearned):
+        recipes.remember(state, command.decision)
+        return
+    match command.decision, state.jobs.get(command.decision.job):
+        case Start() as start, Job(state="queued") as job:
+            _start(state, job, start)
+        case Replan() as replan, Job(is_placed=True, partly_released=False) as job:
+            _replan(state, job, replan)
+        case Stop() as stop, Job(state="starting" | "running", partly_released=False) as job:
+            _stop(state, job, stop)
+        case RoomKept(_, servers), Job(state="queued") | Job(state="stopping") as job:
+            state.put_job(replace(job, room=servers))
+        case Standing() as standing, Job(state="queued") as job:
+            state.put_job(replace(job, standing=standing))
+
+
+def objection(state: State, accelerators: int, placement: Placement) -> str | None:
+    """Why a job of this size cannot be put there."""
+    cluster = state.ledger.cluster
+    servers, slots = set(placement.servers), set(placement.slots)
+    if not len(servers) == len(placement.servers) == cluster.servers_for(accelerators):
+        return "it has the wrong number of servers"
+    if not len(slots) == len(placement.slots) == accelerators // len(servers):
+        return "it has the wrong number of slots"
+    if not all(0 <= slot < cluster.accelerators_per_server for slot in slots):
+        return "it names a slot that does not exist"
+    for number in placement.servers:
+        if not (0 <= number < cluster.servers and state.servers[number].usable):
+            return f"server {number} is not usable"
+        for task in state.servers[number].tasks:
+            if not slots.isdisjoint(task.slots):
+                return f"job {task.job} holds those slots on server {number}"
+    return None
+
+
+def _over_quota(state: State, job: Job) -> str | None:
+    tenant = job.spec.tenant
+    room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
+    return f"the tenant {tenant} would be over its quota" if job.spec.accelerators > room else None
+
+
+def _start(state: State, job: Job, start: Start) -> None:
+    ledger, placement = state.ledger, start.placement
+    if reason := objection(state, job.spec.accelerators, placement) or _over_quota(state, job):
+        _hand_back(state, job, reason)
+        return
+    if backoff.steer_away(state, job, placement):
+        _hand_back(state, state.jobs[job.id], "jobs keep failing on one of those servers")
+        return
+    job = checkpoints.resume(state, job)
+    attempt = job.attempt + 1
+    peers = []
+    for node_rank, number in enumerate(placement.servers):
+        server = state.servers[number]
+        port = server.first_port + min(placement.slots)
+        peers.append(Peer(number, server.address, port, ledger.cluster.rack_of[number]))
+        tasks = (*server.tasks, Task(job.id, attempt, node_rank, placement.slots))
+        state.put_server(number, replace(server, tasks=tasks))
+    placed = replace(
+        job,
+        reason="",
+        attempt=attempt,
+        placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
+        peers=tuple(peers),
+        placed_s=ledger.at_s,
+        placed_uptime_s=ledger.uptime_s,
+        started_tasks=0,
+        gone_tasks=0,
+        stalled_tasks=0,
+        exit_code=None,
+        stop_cause=None,
+        room=(),
+        loss=0.0,
+        partly_released=False,
+        freed_accelerator_s=0.0,
+        version=max(job.version + 1, ledger.first_version),
+        plan=start.plan,
+        profile=start.profile,
+    )
+    move(
+        state, placed, "place", f"was placed on {_names(state, placement)}, {describe(start.plan)}"
+    )
+
+
+def _stop(state: State, job: Job, stop: Stop) -> None:
+    if reason := _objection_to_stop(state, job):
+        _hand_back(state, job, f"it may not be stopped: {reason}")
+        _give_up_room(state, stop.for_job)
+    else:
+        other = f"job {stop.for_job}" if stop.for_job else "another job"
+        lifecycle.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
+
+
+def _give_up_room(state: State, name: str | None) -> None:
+    """Or else its idle servers would be kept for a job that cannot have the rest."""
+    if name and (job := state.jobs.get(name)) and job.room:
+        state.put_job(replace(job, room=()))
+        state.changes.facts.append(RoomKept(name, ()))
+
+
+def _objection_to_stop(state: State, job: Job) -> str | None:
+    ledger = state.ledger
+    if failed := ledger.failed_save(job):
+        return f"job {failed}, of the same recipe, failed to save"
+    if not ledger.planner_may_stop(job):
+        return "its user or the site does not allow that"
+    if job.gone_tasks:
+        return "it is ending by itself"
+    if ledger.at_s - job.placed_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
+        return "it has only just started"
+    return None
+
+
+def _hand_back(state: State, job: Job, reason: str) -> None:
+    state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
+    state.changes.facts += reintroduce(job, state.ledger)
+
+
+def _replan(state: State, job: Job, replan: Replan) -> None:
+    job = replace(job, profile=replan.profile)
+    if replan.plan == job.plan:
+        state.put_job(job)
+    else:
+        put_plan(state, job, replan.plan)
+
+
+def _names(state: State, placement: Placement) -> str:
+    names = ", ".join(map(state.server_name, placement.servers[:SERVERS_NAMED]))
+    more = len(placement.servers) - SERVERS_NAMED
+    return f"{names} and {more} more" if more > 0 else names

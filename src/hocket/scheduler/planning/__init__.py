@@ -1,0 +1,1 @@
+"""How the leader runs its planner. Start reading at `driver`."""

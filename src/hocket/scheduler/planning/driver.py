@@ -1,0 +1,186 @@
+"""The leader's conversation with its planner: facts from the log in, decisions to the log out.
+
+The planner takes its decisions as done, so each is either applied or answered by a fact that undoes
+it. A new epoch or a changed cluster raises the state's generation: decisions still on their way are
+then ignored, and the planner is briefed anew. A round begins only when the last one's decisions are
+in the log, so a planner that dies leaves nothing on its way.
+"""
+
+import asyncio
+import logging
+import math
+from collections import deque
+from collections.abc import Awaitable, Callable
+from itertools import accumulate, chain, islice, takewhile
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from hocket.model.messages import Measurement
+from hocket.model.planning import Decision, Explanation, Fact, JobMeasured, Replan, Start
+from hocket.scheduler import timeouts
+from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.commands import Decided
+from hocket.scheduler.core.job_facts import reintroduce
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import Changes
+from hocket.scheduler.planning.explanations import Explanations
+from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
+from hocket.scheduler.replication.leadership import Leadership
+from hocket.scheduler.replication.log_follower import LogFollower
+from hocket.scheduler.replication.proposals import Proposals
+from hocket.scheduler.telemetry.flows import MeasuredFlows
+from hocket.scheduler.timeouts import BEST_FIT_S, PLANNER_TICK_S
+
+logger = logging.getLogger(__name__)
+
+FACTS_A_ROUND = 2_000
+MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
+FAILURES_BORNE = 3  # within `BEST_FIT_S`; after these, jobs are placed by best-fit for that long
+
+
+class Planning:
+    def __init__(
+        self,
+        play: Callable[[Round], Awaitable[PlannerReply]],
+        log_follower: LogFollower,
+        leadership: Leadership,
+        proposals: Proposals,
+        flows: MeasuredFlows,
+        clock: Callable[[], float],
+    ) -> None:
+        self._play = play
+        self._log_follower = log_follower
+        self._leadership = leadership
+        self._proposals = proposals
+        self._flows = flows
+        self._clock = clock
+        self._generation: int | None = None  # that the planner has been briefed for
+        self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
+        self.plainly = False
+        self._facts: list[Fact] = []
+        self._new_requests: list[str] = []
+        self._measured: dict[str, Measurement] = {}
+        self._explanations = Explanations()
+        self._wake = asyncio.Event()
+
+    def changed(self, changes: Changes | None) -> None:
+        if not self._is_current():
+            self._wake.set()
+        elif changes and (changes.facts or changes.new_requests):
+            self._facts += changes.facts
+            self._new_requests += changes.new_requests
+            self._wake.set()
+
+    def measured(self, job: Job, measurement: Measurement) -> None:
+        if self._is_current():
+            self._measured[job.id] = measurement
+
+    async def explain(self, name: str) -> Explanation | None:
+        if not self._is_current() or (job := self._log_follower.state.jobs.get(name)) is None:
+            return None
+        self._wake.set()
+        return await self._explanations.ask(job.user, name)
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._serve()
+            except PlannerFailed as failure:
+                logger.error("Starting a new planner, because %s.", failure)
+                self._generation = None
+                self._failed_s.append(timeouts.now_s())
+                await asyncio.sleep(PLANNER_TICK_S)
+
+    async def _serve(self) -> None:
+        await self._play(Round())  # a follower's planner is loaded and waiting
+        while True:
+            if self._is_current() and self.plainly == self._keeps_failing():
+                await self._plan()
+                continue
+            self._facts, self._measured = [], {}
+            if self._leadership.leading:
+                await self._brief()
+            else:
+                await timeouts.wait(self._wake, PLANNER_TICK_S)
+
+    def _is_current(self) -> bool:
+        generation = self._log_follower.state.ledger.generation
+        return self._generation == generation and self._leadership.leading
+
+    def _keeps_failing(self) -> bool:
+        """Some job may crash the planner each time, and that must not stop the whole cluster."""
+        return self._failed_s[0] > timeouts.now_s() - BEST_FIT_S
+
+    async def _brief(self) -> None:
+        state = self._log_follower.state
+        self._generation = state.ledger.generation
+        facts = chain(briefing(state), self._flows.take_all())
+        self.plainly = self._keeps_failing()
+        if self.plainly:
+            logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
+        await self._play(Round(cluster=state.ledger.cluster, plainly=self.plainly))
+        while self._is_current() and (some := list(islice(facts, FACTS_A_ROUND))):
+            await self._play(Round(facts=some))
+
+    async def _plan(self) -> None:
+        generation = self._log_follower.state.ledger.generation
+        facts = [*self._facts, *self._take_new_requests(), *self._flows.take_news()]
+        facts, self._facts = facts + self._take_measurements(), []
+        outcome = await self._play(Round(None, facts, self._clock()))
+        await self._commit(generation, outcome.decisions)
+        await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
+
+    async def _explain_until(self, tick_s: float) -> None:
+        """Or until there is news. A planner that is never idle still answers now and then."""
+        while self._is_current():
+            await self._explanations.answer_one(self._ask_planner)
+            if self._facts or timeouts.now_s() >= tick_s:
+                return
+            due_s = self._explanations.due_s
+            until_s = tick_s if due_s is None else min(due_s, tick_s)
+            await timeouts.wait(self._wake, until_s - timeouts.now_s())
+            if self._facts:
+                return
+
+    async def _ask_planner(self, job: str) -> Explanation | None:
+        return (await self._play(Round(explain=job))).explanation
+
+    def _take_new_requests(self) -> list[Fact]:
+        """Only between rounds is it certain that no start of a queued job is on its way."""
+        names, self._new_requests = self._new_requests, []
+        state = self._log_follower.state
+        queued = filter(None, map(state.by_state["queued"].get, names))
+        return [fact for job in queued for fact in reintroduce(job, state.ledger)]
+
+    def _take_measurements(self) -> list[Fact]:
+        """Only loops run under a job's present plan can tell the planner how that plan is doing."""
+        measured, self._measured = self._measured, {}
+        jobs = self._log_follower.state.jobs
+        return [
+            JobMeasured(name, measurement.report, _first_loop_s(measurement))
+            for name, measurement in measured.items()
+            if name in jobs and jobs[name].version == measurement.version
+        ]
+
+    async def _commit(self, generation: int, decisions: list[Decision]) -> None:
+        if decisions and self._is_current():
+            propose = self._proposals.propose
+            results = [
+                propose(Decided(generation, _bounded(decision)), None) for decision in decisions
+            ]
+            await results[-1]
+
+
+def _first_loop_s(measurement: Measurement) -> float:
+    return measurement.last_burst_s - measurement.report.loops * measurement.report.loop_ms / 1000
+
+
+def _bounded(decision: Decision) -> Decision:
+    if not isinstance(decision, Start | Replan) or not (pins := decision.plan.pins):
+        return decision
+    if len(msgpack.encode(pins)) <= MOST_PIN_BYTES:
+        return decision
+    sizes = accumulate(len(msgpack.encode(pin)) for pin in pins)
+    kept = sum(1 for _ in takewhile(MOST_PIN_BYTES.__ge__, sizes))
+    return replace(decision, plan=replace(decision.plan, pins=pins[:kept]))

@@ -1,0 +1,56 @@
+"""What runs in the planner's process. It ends when its replica closes the pipe, or dies."""
+
+import os
+import signal
+import sys
+from typing import BinaryIO
+
+from msgspec import convert, msgpack
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.frames import frame
+from hocket.model.planning import JobAdopted, JobQueued, Policy
+from hocket.planner.policies import make_planner
+from hocket.planner.warm import warm_up
+from hocket.scheduler.core.interning import interned_request
+from hocket.scheduler.planning.planner_process import PlannerReply, Round
+
+
+class PlannerHost:
+    def __init__(self, policy: Policy) -> None:
+        self._policy: Policy = policy
+        self._planner = make_planner(policy, Cluster.regular(1, 1))
+
+    def play(self, round_: Round) -> PlannerReply:
+        if round_.cluster:
+            self._planner = make_planner(
+                "best-fit" if round_.plainly else self._policy, round_.cluster
+            )
+        planner = self._planner
+        for fact in round_.facts:
+            if isinstance(fact, JobQueued | JobAdopted):
+                planner.tell(replace(fact, request=interned_request(fact.request)))
+            else:
+                planner.tell(fact)
+        decisions = [] if round_.decide_at_s is None else planner.decide(round_.decide_at_s)
+        explanation = planner.explain(round_.explain) if round_.explain else None
+        return PlannerReply(decisions, planner.busy, explanation)
+
+
+def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
+    if policy.startswith("hocket"):
+        warm_up()
+    host = PlannerHost(policy)
+    while header := requests.read(4):
+        round_ = msgpack.decode(requests.read(int.from_bytes(header)), type=Round)
+        replies.write(frame(host.play(round_)))
+        replies.flush()
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    pipe = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    serve(convert(sys.argv[1], Policy), sys.stdin.buffer, pipe)

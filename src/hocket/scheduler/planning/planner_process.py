@@ -1,0 +1,79 @@
+"""The planner in a process of its own, so that no search holds up an acknowledgement."""
+
+import asyncio
+import sys
+
+from msgspec import Struct, msgpack
+
+from hocket.model.cluster import Cluster
+from hocket.model.frames import frame
+from hocket.model.planning import Decision, Explanation, Fact, Policy
+from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S
+
+HOST = "hocket.scheduler.planning.planner_host"  # not imported, so that a replica loads no NumPy
+
+
+class Round(Struct, frozen=True):
+    cluster: Cluster | None = None  # forget everything first, and plan for this
+    facts: list[Fact] = []
+    decide_at_s: float | None = None
+    explain: str | None = None  # a job
+    plainly: bool = False  # with `cluster`: plan by best-fit, whatever the policy
+
+
+class PlannerReply(Struct, frozen=True):
+    decisions: list[Decision]
+    busy: bool
+    explanation: Explanation | None = None
+
+
+class PlannerFailed(Exception):
+    pass
+
+
+class PlannerProcess:
+    def __init__(self, policy: Policy) -> None:
+        self._policy = policy
+        self._process: asyncio.subprocess.Process | None = None
+        self._has_answered = False
+
+    async def start(self) -> asyncio.subprocess.Process:
+        """Loading takes seconds, so a replica begins it before it has any question."""
+        if self._process is None:
+            pipe = asyncio.subprocess.PIPE
+            self._has_answered = False
+            self._process = await asyncio.create_subprocess_exec(
+                sys.executable, "-P", "-m", HOST, self._policy, stdin=pipe, stdout=pipe
+            )
+        return self._process
+
+    async def play(self, round_: Round) -> PlannerReply:
+        """After `PlannerFailed`, the next round finds a new planner that knows nothing."""
+        try:
+            process = await self.start()
+            async with asyncio.timeout(PLANNER_HUNG_S if self._has_answered else FIRST_ROUND_S):
+                outcome = await _exchange(process, round_)
+        except (OSError, EOFError) as error:
+            await self.close()
+            raise PlannerFailed(
+                "it hung" if isinstance(error, TimeoutError) else "it died"
+            ) from error
+        self._has_answered = True
+        return outcome
+
+    async def close(self) -> None:
+        if process := self._process:
+            self._process = None
+            if process.returncode is None:
+                process.kill()
+            await process.wait()
+
+
+async def _exchange(process: asyncio.subprocess.Process, round_: Round) -> PlannerReply:
+    requests, replies = process.stdin, process.stdout
+    assert requests and replies
+    if requests.is_closing():
+        raise EOFError
+    requests.write(frame(round_))
+    length = int.from_bytes(await replies.readexactly(4))
+    return msgpack.decode(await replies.readexactly(length), type=PlannerReply)

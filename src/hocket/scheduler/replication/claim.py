@@ -1,0 +1,59 @@
+"""Which machine runs each replica, so that the old machine of a moved replica stays out.
+
+Two machines that both ran replica 2 would depose each other without end, and take each other's
+connections. So the store has a *claim* for each number, and a replica takes no part until it has
+checked its own. Of two hosts, the one whose credentials were issued later wins: moving a replica
+takes new credentials, since they name the host, and all are dated by the same clock. A restore
+voids every claim, because the backup may come from other machines.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from msgspec import Struct, msgpack
+
+from hocket.model.errors import HocketError
+from hocket.scheduler.replication.log import Keys
+from hocket.scheduler.timeouts import CLAIM_S, RETRY_S
+from hocket.store.client import Absent, Equals, Put, Range
+from hocket.store.gateway import OutcomeUnknown
+
+
+class ReplicaMoved(HocketError):
+    """Another machine has taken over this replica's number."""
+
+
+class _Holder(Struct, frozen=True, order=True):
+    restored_s: int
+    issued_ms: int
+    host: str
+
+
+class Claim:
+    def __init__(self, store: Keys, replica: int, host: str, issued_ms: int) -> None:
+        self.granted = asyncio.Event()
+        self._store = store
+        self._replica, self._host, self._issued_ms = replica, host, issued_ms
+        self._key = b"hocket/replicas/%d" % replica
+
+    async def keep(self) -> None:
+        """Runs until it raises `ReplicaMoved`."""
+        while True:
+            with suppress(OutcomeUnknown):
+                await self._check()
+            await asyncio.sleep(CLAIM_S if self.granted.is_set() else RETRY_S)
+
+    async def _check(self) -> None:
+        (found,) = (await self._store.transact([], [Range(self._key)])).ranges
+        holder = msgpack.decode(found[0].value, type=_Holder) if found else None
+        mine = _Holder(self._store.restored_s or 0, self._issued_ms, self._host)
+        if holder and holder > mine and holder.host != self._host:
+            raise ReplicaMoved(
+                f"replica {self._replica} has moved to {holder.host}, so it must not run on "
+                f"{self._host}; stop it here for good. To move it back, run "
+                f"`hocket issue replica {self._replica}` and copy the new folder here"
+            )
+        self.granted.set()  # before the write, since a full store must still be read
+        if holder is None or holder < mine:
+            guard = Equals(self._key, found[0].value) if found else Absent(self._key)
+            await self._store.transact([guard], [Put(self._key, msgpack.encode(mine))])

@@ -1,0 +1,173 @@
+"""The numbered log and its snapshots, as keys in the store.
+
+One write carries all of Hocket's safety: put entry n + 1 and move the head to it, provided that
+the head still names entry n and its epoch. An election is that same write with a higher epoch. So
+a deposed leader can add nothing, and a new one has necessarily applied everything before it.
+
+Entries and snapshots never change, so they may be read from any member however stale. Only the
+head must be fresh, and it is read by a transaction, which goes through the store's own log.
+
+The store never holds more than two snapshots: the published one, and one *draft*. Beginning a draft
+deletes the one before it, and a chunk is stored only while its draft is the latest. So a leader
+that dies or is deposed while it writes leaves nothing that can pile up.
+"""
+
+import asyncio
+import zlib
+from collections.abc import Sequence
+from typing import Protocol
+
+from msgspec import Raw, Struct, msgpack
+
+from hocket.model.formats import STATE, Decoder
+from hocket.scheduler.core.commands import Entry
+from hocket.scheduler.core.snapshot import Loader
+from hocket.scheduler.core.state import State
+from hocket.store.client import (
+    LOG_PREFIX,
+    Absent,
+    Delete,
+    Equals,
+    Guard,
+    Item,
+    Operation,
+    Put,
+    Range,
+    TxnResult,
+)
+
+ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
+CHUNKS_A_READ = 32
+
+_HEAD = b"hocket/head"
+_MANIFEST = b"hocket/snapshot"
+_DRAFT = b"hocket/draft"  # the position of the snapshot that was begun last
+_END = 10**19
+
+_ENTRY = Decoder[Entry](STATE, "the store's log", Entry)
+
+
+class Manifest(Struct, frozen=True):
+    """Names the latest whole snapshot."""
+
+    position: int = 0
+    chunks: int = 0
+    size_bytes: int = 0  # before compression, which leaves about a seventh
+
+
+class Keys(Protocol):
+    """What the log needs of the store."""
+
+    restored_s: int | None
+
+    async def transact(
+        self, guards: Sequence[Guard], operations: Sequence[Operation]
+    ) -> TxnResult: ...
+
+    async def peek(self, *ranges: Range) -> TxnResult: ...
+
+
+def encode_entry(epoch: int, position: int, leader: int, at_s: float, batch: list[Raw]) -> bytes:
+    """An `Entry`, from proposals that are already encoded."""
+    return STATE.encode((epoch, position, leader, at_s, batch))
+
+
+def decode_entry(data: bytes) -> Entry:
+    return _ENTRY.decode(data)
+
+
+def _entry_key(position: int) -> bytes:
+    return LOG_PREFIX + b"%020d" % position
+
+
+def _chunk_key(position: int, chunk: int) -> bytes:
+    return b"hocket/snapshots/%020d/%08d" % (position, chunk)
+
+
+def _head(epoch: int, position: int) -> bytes:
+    return b"%d %d" % (epoch, position)
+
+
+def _is_draft(position: int) -> Guard:
+    return Equals(_DRAFT, b"%d" % position) if position else Absent(_DRAFT)
+
+
+def _is_published(manifest: Manifest) -> Guard:
+    return Equals(_MANIFEST, msgpack.encode(manifest)) if manifest.position else Absent(_MANIFEST)
+
+
+class Log:
+    """Any call may raise `OutcomeUnknown`."""
+
+    def __init__(self, store: Keys) -> None:
+        self._store = store
+
+    @property
+    def restored_s(self) -> int | None:
+        """When the store was last restored, which tells one past from another; none until read."""
+        return self._store.restored_s
+
+    async def append(self, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
+        """Add an entry, if the last one has the epoch and position `after`."""
+        position = after[1] + 1
+        guard = Equals(_HEAD, _head(*after)) if position > 1 else Absent(_HEAD)
+        writes = [Put(_entry_key(position), entry), Put(_HEAD, _head(epoch, position))]
+        return (await self._store.transact([guard], writes)).succeeded
+
+    async def head(self) -> int:
+        """The position of the last entry, as of some moment during this call."""
+        (found,) = (await self._store.transact([], [Range(_HEAD)])).ranges
+        return int(found[0].value.split()[1]) if found else 0
+
+    async def entries(self, after: int, limit: int) -> list[bytes]:
+        """The entries that follow a position; none if they have been compacted away."""
+        first = _entry_key(after + 1)
+        found = await self._peek(Range(first, _entry_key(_END), limit=limit))
+        return [item.value for item in found] if found and found[0].key == first else []
+
+    async def manifest(self) -> Manifest:
+        found = await self._peek(Range(_MANIFEST))
+        return msgpack.decode(found[0].value, type=Manifest) if found else Manifest()
+
+    async def load_snapshot(self, manifest: Manifest) -> State | None:
+        """None if a newer snapshot has replaced it meanwhile."""
+        loader = Loader()
+        keys = [_chunk_key(manifest.position, number) for number in range(manifest.chunks)]
+        for first in range(0, len(keys), CHUNKS_A_READ):
+            outcome = await self._store.peek(*map(Range, keys[first : first + CHUNKS_A_READ]))
+            if not all(outcome.ranges):
+                return None
+            for (chunk,) in outcome.ranges:
+                loader.feed(zlib.decompress(chunk.value))
+                await asyncio.sleep(0)  # so that requests are answered meanwhile
+        return loader.finish()
+
+    async def begin_snapshot(self, old: Manifest, position: int) -> bool:
+        """Replace any earlier draft, if `old` is still the latest. A position is given out once."""
+        found = await self._peek(Range(_DRAFT))
+        draft = int(found[0].value) if found else 0
+        if position <= max(draft, old.position):
+            return False
+        writes: list[Operation] = [
+            Delete(_chunk_key(old.position + 1, 0), _chunk_key(_END, 0)),
+            Put(_DRAFT, b"%d" % position),
+        ]
+        guards = _is_published(old), _is_draft(draft)
+        return (await self._store.transact(guards, writes)).succeeded
+
+    async def put_chunk(self, position: int, number: int, chunk: bytes) -> bool:
+        """False if a later draft has replaced this one."""
+        put = Put(_chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED))
+        return (await self._store.transact([_is_draft(position)], [put])).succeeded
+
+    async def publish_snapshot(self, new: Manifest) -> bool:
+        """If it is still the draft, make it the latest, and drop all that it makes useless."""
+        writes: list[Operation] = [
+            Put(_MANIFEST, msgpack.encode(new)),
+            Delete(_chunk_key(0, 0), _chunk_key(new.position, 0)),
+            Delete(_entry_key(0), _entry_key(max(1, new.position - ENTRIES_SPARED))),
+        ]
+        return (await self._store.transact([_is_draft(new.position)], writes)).succeeded
+
+    async def _peek(self, keys: Range) -> list[Item]:
+        return (await self._store.peek(keys)).ranges[0]

@@ -1,0 +1,137 @@
+"""A replica's copy of the state, which follows the log and nothing else."""
+
+import asyncio
+import logging
+import math
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+from hocket.scheduler.core.commands import Entry
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import Changes, State
+from hocket.scheduler.replication.log import Log, Manifest, decode_entry
+from hocket.scheduler.timeouts import RETRY_S, now_s
+from hocket.store.gateway import OutcomeUnknown
+
+logger = logging.getLogger(__name__)
+
+ENTRY_OVERHEAD_BYTES = 2_000
+MOST_ENTRIES_A_READ = 512
+EARLY_ENTRIES = 32
+BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers starves the catching up
+
+
+class LogFollower:
+    def __init__(self, log: Log, changed: Callable[[Changes | None], None]) -> None:
+        """`changed` hears of each entry's changes, or of none when a snapshot was loaded."""
+        self.state = State()
+        self.advanced_s = now_s()
+        self.current_s = -math.inf  # when it last had all of the log, as far as it knew
+        self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
+        self.snapshot = Manifest()  # the latest that it knows of
+        self.log_bytes = 0  # applied since then
+        self._log = log
+        self._changed = changed
+        self._entries_a_read = 16
+        self._early: deque[bytes] = deque(maxlen=EARLY_ENTRIES)
+        self._readers: dict[asyncio.Future[None], None] = {}
+        self._wanted = asyncio.Event()
+
+    @property
+    def position(self) -> int:
+        return self.state.ledger.position
+
+    def absorb(self, data: bytes, decoded: Entry | None = None) -> None:
+        """Take an entry that has just been committed.
+
+        After a gap it is kept while the store is read. Otherwise, under load, the entries that
+        came during each reading would make the next gap.
+        """
+        if self._apply_if_next(data, decoded):
+            self.current_s = self.absorbed_s = now_s()
+        elif decode_entry(data).position > self.position:
+            self._early.append(data)
+            self._wanted.set()
+
+    async def barrier(self) -> None:
+        """Return once the state holds everything that was committed before this call."""
+        reader = asyncio.get_running_loop().create_future()
+        self._readers[reader] = None
+        self._wanted.set()
+        try:
+            await reader
+        finally:
+            self._readers.pop(reader, None)
+
+    async def serve_barriers(self) -> None:
+        """One reading of the head serves all who were waiting before it began."""
+        while True:
+            await self._wanted.wait()
+            self._wanted.clear()
+            readers = list(self._readers)
+            if (readers or self._early) and not await self._catch_up():
+                self._wanted.set()
+                await asyncio.sleep(RETRY_S)
+                continue
+            for reader in readers:
+                if not reader.done():
+                    reader.set_result(None)
+
+    def _apply_if_next(self, data: bytes, decoded: Entry | None = None) -> bool:
+        entry = decoded or decode_entry(data)
+        if entry.position != self.position + 1:
+            return False
+        self.advanced_s = now_s()
+        self.log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
+        self._changed(apply(self.state, entry))
+        return True
+
+    async def _catch_up(self) -> bool:
+        with suppress(OutcomeUnknown):
+            position = self.position
+            head = await self._log.head()
+            if head < position:
+                logger.error(
+                    "The store ends at position %d, but this replica has seen %d. It will answer "
+                    "nothing: restore a backup, or bring back the store's own disks.",
+                    head,
+                    position,
+                )
+                await asyncio.sleep(1.0)
+                return False
+            position, advanced_s = self.position, self.advanced_s
+            while self.position < head:
+                if not (await self._read_entries() or await self._read_snapshot()):
+                    return False
+            while self._early:
+                self._apply_if_next(self._early.popleft())
+            if self.position == position + 1:
+                # A leader that died while appending leaves one entry, which is no sign of life.
+                self.advanced_s = max(advanced_s, self.current_s)
+            self.current_s = now_s()
+            return True
+        return False
+
+    async def _read_entries(self) -> bool:
+        limit, self._entries_a_read = self._entries_a_read, 1
+        entries = await self._log.entries(self.position, limit)
+        self._entries_a_read = min(2 * limit, MOST_ENTRIES_A_READ)
+        turn_ends_bytes = self.log_bytes + BYTES_A_TURN
+        for entry in entries:
+            self._apply_if_next(entry)
+            if self.log_bytes > turn_ends_bytes:
+                await asyncio.sleep(0)
+                turn_ends_bytes = self.log_bytes + BYTES_A_TURN
+        return bool(entries)
+
+    async def _read_snapshot(self) -> bool:
+        manifest = await self._log.manifest()
+        state = manifest.position > self.position and await self._log.load_snapshot(manifest)
+        if not state or manifest.position <= self.position:
+            return False
+        self.state, self.snapshot, self.log_bytes = state, manifest, 0
+        self.advanced_s = now_s()
+        logger.info("Loaded the snapshot at position %d, being behind the log.", self.position)
+        self._changed(None)
+        return True

@@ -1,0 +1,159 @@
+"""What replicas say to each other. Any of it may be lost, and none of it is needed for safety."""
+
+import asyncio
+import itertools
+import math
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from msgspec import Raw, Struct
+
+from hocket.model.formats import STATE, Decoder
+from hocket.model.messages import Flows, LogChunk, Measurement, ReadLog
+from hocket.model.planning import Explanation
+from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
+
+ENTRIES_IN_STEP = 500
+MAX_PEER_BYTES = 64 * 1024 * 1024
+
+
+class RackFindings(Struct, frozen=True):
+    agreeing: int = 0
+    mismatches: tuple[tuple[int, int], ...] = ()  # a few pairs of servers
+
+
+class Greeting(Struct, frozen=True, tag=True):
+    position: int
+    hears: tuple[int, ...]
+    reaches: tuple[int, ...]  # those that hear it too
+    clock_errors_ms: dict[int, float]  # the worst few of its agents'
+    racks: RackFindings = RackFindings()
+    ready: bool = False  # it is up with the log, and so knows the jobs that reports are about
+
+
+class Forward(Struct, frozen=True, tag=True):
+    """Proposals, for the leader of this epoch and no other."""
+
+    epoch: int
+    proposals: list[Raw]
+
+
+class Committed(Struct, frozen=True, tag=True):
+    entry: bytes
+    restored_s: int | None
+
+
+class LoopsSeen(Struct, frozen=True, tag=True):
+    measurements: list[Measurement]
+
+
+class FlowsSeen(Struct, frozen=True, tag=True):
+    flows: list[Flows]
+
+
+class Explain(Struct, frozen=True, tag=True):
+    question: int
+    job: str
+
+
+class Explained(Struct, frozen=True, tag=True):
+    question: int
+    explanation: Explanation | None
+
+
+class FetchLog(Struct, frozen=True, tag=True):
+    server: int
+    read: ReadLog
+
+
+PeerMessage = (
+    Greeting
+    | Forward
+    | Committed
+    | LoopsSeen
+    | FlowsSeen
+    | Explain
+    | Explained
+    | FetchLog
+    | LogChunk
+)
+FROM_PEER = Decoder[PeerMessage](STATE, "the other replica's message", PeerMessage)
+
+
+class Peers:
+    """The other replicas, and which of them this one can talk with both ways."""
+
+    def __init__(self, me: int, replicas: int, send: Callable[[int, PeerMessage], None]) -> None:
+        self.me = me
+        self.replicas = replicas
+        self.others = [number for number in range(replicas) if number != me]
+        self.send = send
+        self.greetings: dict[int, Greeting] = {}
+        self._heard_s: dict[int, float] = {}
+
+    def broadcast(self, message: PeerMessage) -> None:
+        for peer in self.others:
+            self.send(peer, message)
+
+    def greet(
+        self, position: int, clock_errors_ms: dict[int, float], racks: RackFindings, ready: bool
+    ) -> None:
+        hears = tuple(filter(self._hears, self.others))
+        reaches = tuple(filter(self.reaches, hears))
+        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks, ready))
+
+    def greeted(self, peer: int, greeting: Greeting) -> None:
+        self.greetings[peer] = greeting
+        self._heard_s[peer] = now_s()
+
+    def reaches(self, replica: int) -> bool:
+        return replica == self.me or (
+            self._hears(replica) and self.me in self.greetings[replica].hears
+        )
+
+    def listening(self) -> set[int]:
+        """The others that would now hear a report, and know what it is about."""
+        return {peer for peer in self.others if self.reaches(peer) and self.greetings[peer].ready}
+
+    def most_have_lost(self, replica: int) -> bool:
+        """Whether this one is in a majority that cannot reach that one."""
+        reached = filter(self.reaches, self.others)
+        agreeing = sum(replica not in self.greetings[peer].reaches for peer in reached)
+        return not self.reaches(replica) and 2 * (1 + agreeing) > self.replicas
+
+    def all_in_step(self, position: int) -> bool:
+        """Whether every other has greeted just now, and is not still catching up."""
+        return all(
+            self.reaches(peer)
+            and now_s() - self._heard_s[peer] < 2 * HEARTBEAT_S
+            and self.greetings[peer].position > position - ENTRIES_IN_STEP
+            for peer in self.others
+        )
+
+    def _hears(self, peer: int) -> bool:
+        return now_s() - self._heard_s.get(peer, -math.inf) < PEER_SILENT_S
+
+
+Answer = TypeVar("Answer")
+
+
+class Questions(Generic[Answer]):
+    """Numbers for questions, by which their answers find whoever waits for them."""
+
+    def __init__(self, first: int = 0) -> None:
+        self._numbers = itertools.count(first)
+        self._waiting: dict[int, asyncio.Future[Answer]] = {}
+
+    async def ask(self, send: Callable[[int], object], limit_s: float) -> Answer | None:
+        number = next(self._numbers)
+        future = self._waiting[number] = asyncio.get_running_loop().create_future()
+        try:
+            send(number)
+            await asyncio.wait([future], timeout=limit_s)
+            return future.result() if future.done() else None
+        finally:
+            del self._waiting[number]
+
+    def answer(self, number: int, answer: Answer) -> None:
+        if (future := self._waiting.get(number)) and not future.done():
+            future.set_result(answer)

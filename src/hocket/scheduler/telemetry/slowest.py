@@ -1,0 +1,139 @@
+"""A job's loops as its slowest server makes them, put together from all its servers' reports.
+
+A burst cannot begin until the last server is ready, and the others wait for it inside theirs. To
+one server that looks like a collision, or a long burst. So each loop is taken to have the longest
+compute and the shortest burst that any server measured in it. Means would not do: when servers
+take turns at being slow, the job is slower than any one of them.
+"""
+
+import math
+from array import array
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from hocket.model.messages import MAX_LOOPS, PINGS_A_FULL_REPORT, Measurement
+from hocket.scheduler.telemetry.representative import Representative
+from hocket.scheduler.telemetry.stragglers import Stragglers
+
+# Reports of the first server, for which the others have yet to speak. They may report less often.
+MOST_WAITING = PINGS_A_FULL_REPORT + 1
+MOST_LOOPS_KEPT = (MOST_WAITING + 2) * MAX_LOOPS
+
+# A loop's columns: its longest compute and shortest burst, how many servers have reported it, which
+# of them was slowest, and the sum of their computes.
+_COMPUTE, _BURST, _HEARD, _SLOWEST, _TOTAL = range(_WIDTH := 5)
+_UNHEARD = array("d", (-1.0, math.inf, 0, 0, 0.0))
+
+
+class _Loops:
+    """Consecutive loops, as rows of one array. As objects they kept the garbage collector busy."""
+
+    __slots__ = ("_first", "_rows")
+
+    def __init__(self) -> None:
+        self._first = 0
+        self._rows = array("d")
+
+    def __len__(self) -> int:
+        return len(self._rows) // _WIDTH
+
+    def add(self, measurement: Measurement, servers: int, stragglers: Stragglers) -> None:
+        self._cover(measurement.first_loop, measurement.last_loop + 1)
+        rows, at = self._rows, (measurement.first_loop - self._first) * _WIDTH
+        for compute_ms, burst_ms in zip(measurement.compute_ms, measurement.burst_ms, strict=True):
+            if compute_ms > rows[at + _COMPUTE]:
+                rows[at + _COMPUTE], rows[at + _SLOWEST] = compute_ms, measurement.node_rank
+            if burst_ms < rows[at + _BURST]:
+                rows[at + _BURST] = burst_ms
+            rows[at + _TOTAL] += compute_ms
+            rows[at + _HEARD] += 1
+            if rows[at + _HEARD] == servers:
+                longest_ms = rows[at + _COMPUTE]
+                others_ms = (rows[at + _TOTAL] - longest_ms) / (servers - 1)
+                stragglers.add(int(rows[at + _SLOWEST]), longest_ms, others_ms)
+            at += _WIDTH
+
+    def heard(self, number: int) -> float:
+        row = number - self._first
+        return self._rows[row * _WIDTH + _HEARD] if 0 <= row < len(self) else 0
+
+    def take(self, first: int, count: int) -> "tuple[array[float], array[float]] | None":
+        """Their computes and bursts, if all are here. They and earlier loops are forgotten."""
+        start, stop = first - self._first, first - self._first + count
+        if start < 0 or stop > len(self):
+            return None
+        taken, self._rows = self._rows[start * _WIDTH : stop * _WIDTH], self._rows[stop * _WIDTH :]
+        self._first += stop
+        if not all(taken[_HEARD::_WIDTH]):
+            return None
+        return taken[_COMPUTE::_WIDTH], taken[_BURST::_WIDTH]
+
+    def _cover(self, first: int, stop: int) -> None:
+        span = max(stop, self._first + len(self)) - min(first, self._first)
+        if span > MOST_LOOPS_KEPT or not self._rows:  # as when a server counts differently
+            self._first, self._rows = first, array("d")
+        if first < self._first:
+            self._first, self._rows = first, _UNHEARD * (self._first - first) + self._rows
+        self._rows += _UNHEARD * (stop - self._first - len(self))
+
+
+@dataclass(slots=True)
+class Merger:
+    """For one attempt of a job that spans servers."""
+
+    servers: int
+    stragglers: Stragglers = field(default_factory=Stragglers)
+    _waiting: list[Measurement] = field(default_factory=list)  # without their single loops
+    _loops: _Loops = field(default_factory=_Loops)
+    _sent_bytes: dict[int, float] = field(default_factory=dict)  # by node rank, in its latest loops
+    _gated: bool = False
+    _representative: Representative | None = None
+
+    def add(self, measurement: Measurement) -> list[Measurement]:
+        """Returns those reports of the first server that are now complete, or can wait no more."""
+        report, is_first = measurement.report, measurement.node_rank == 0
+        if report.sent_bytes:
+            self._sent_bytes[measurement.node_rank] = report.sent_bytes
+        if not report.gated:
+            self._representative = self._representative or Representative()
+            speaks = not self._gated and self._representative.speaks(measurement)
+            return [self._unmerged(measurement)] if speaks else []
+        self._gated |= is_first
+        if len(measurement.burst_ms) != report.loops:
+            return [self._unmerged(measurement)] if is_first else []
+        self._loops.add(measurement, self.servers, self.stragglers)
+        if is_first:
+            self._waiting.append(replace(measurement, compute_ms=(), burst_ms=()))
+        ready = []
+        while self._waiting and (len(self._waiting) > MOST_WAITING or self._is_complete()):
+            ready.append(self._merged(self._waiting.pop(0)))
+        return ready
+
+    def _is_complete(self) -> bool:
+        first = self._waiting[0]
+        return self._loops.heard(first.first_loop + first.report.loops - 1) >= self.servers
+
+    def _mean_sent_bytes(self) -> float:
+        """The first server's own would mislead: the end of a pipeline sends half as much."""
+        return sum(self._sent_bytes.values()) / (len(self._sent_bytes) or 1)
+
+    def _unmerged(self, one: Measurement) -> Measurement:
+        return replace(one, report=replace(one.report, sent_bytes=self._mean_sent_bytes()))
+
+    def _merged(self, first: Measurement) -> Measurement:
+        loops = first.report.loops
+        if (taken := self._loops.take(first.first_loop, loops)) is None:
+            return self._unmerged(first)
+        computes_ms, bursts_ms = taken
+        compute_ms, burst_ms = sum(computes_ms) / loops, sum(bursts_ms) / loops
+        report = replace(
+            first.report,
+            compute_ms=compute_ms,
+            compute_sd_ms=math.dist(computes_ms, (compute_ms,) * loops) / math.sqrt(loops),
+            burst_ms=burst_ms,
+            fastest_burst_ms=min(bursts_ms),
+            sent_bytes=self._mean_sent_bytes(),
+            hold_ms=max(0.0, first.report.loop_ms - compute_ms - burst_ms),
+        )
+        return replace(first, report=report)

@@ -1,0 +1,61 @@
+"""Taking connections, many at a time.
+
+The event loop's own servers accept one connection a turn. A process that is busy has long turns, so
+it would let in only tens of callers a second just when thousands are waiting. They would give up
+and call again, and it would never recover.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NoReturn
+
+from hocket.scheduler.timeouts import OUT_OF_FILES_S
+from hocket.scheduler.transport.guarded_tls import GuardedTls
+
+BACKLOG = 4096
+ACCEPTS_A_TURN = 16  # with many more, those who are already in wait too long for their answers
+
+logger = logging.getLogger(__name__)
+
+
+def bind(host: str, port: int) -> socket.socket:
+    family, *_ = min(socket.getaddrinfo(host, port))
+    listener = socket.create_server((host, port), family=family, backlog=BACKLOG)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+    return listener
+
+
+async def listen(
+    listener: socket.socket, tls: ssl.SSLContext, protocol: Callable[[], asyncio.Protocol | None]
+) -> NoReturn:
+    """Until cancelled. A caller for whom there is no protocol is dropped, with no handshake."""
+    loop = asyncio.get_running_loop()
+    arriving: set[asyncio.Task[None]] = set()
+
+    async def connect(caller: socket.socket, above: asyncio.Protocol) -> None:
+        with suppress(OSError):
+            await loop.connect_accepted_socket(lambda: GuardedTls(tls, above), caller)
+
+    def take(caller: socket.socket) -> None:
+        if above := protocol():
+            task = loop.create_task(connect(caller, above))
+            arriving.add(task)
+            task.add_done_callback(arriving.discard)
+        else:
+            caller.close()
+
+    listener.setblocking(False)
+    while True:
+        try:
+            take((await loop.sock_accept(listener))[0])
+            for _ in range(ACCEPTS_A_TURN):
+                take(listener.accept()[0])
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            logger.warning("Cannot take a connection at %s: %s.", listener.getsockname(), error)
+            await asyncio.sleep(OUT_OF_FILES_S)

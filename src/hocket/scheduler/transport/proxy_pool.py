@@ -1,0 +1,101 @@
+"""A replica's proxies, from the replica's side. They share its listening sockets."""
+
+import asyncio
+import logging
+import math
+import socket
+import sys
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple, NoReturn
+
+from msgspec import json
+
+from hocket.scheduler.timeouts import PROXY_EXIT_S, PROXY_PING_S, PROXY_RESTART_S, at_most
+from hocket.scheduler.transport import proxy
+from hocket.scheduler.transport.mux import Admit, Mux, Opened, Port
+from hocket.site.config import Site
+from hocket.site.prctl import die_with_parent
+from hocket.site.tls import server_context
+
+SERVERS_FOR_TWO = 3000  # a third proxy comes at four times as many, a fourth at nine times
+MOST_UNANSWERED = 20  # counted, not timed, since it may be the replica that was paused
+
+logger = logging.getLogger(__name__)
+
+
+class Entrance(NamedTuple):
+    listener: socket.socket
+    protocol: Callable[[], asyncio.Protocol]
+
+
+class ProxyPool:
+    def __init__(self, site: Site, replica: int, entrances: Mapping[Port, Entrance]) -> None:
+        server_context(site, replica)  # so that a bad file stops the replica, and says why
+        self._site = site
+        self._replica = replica
+        self._entrances = entrances
+        self._admitted: frozenset[Port] = frozenset({"agents"})
+        self._muxes: dict[Mux, int] = {}  # with the orders that it has not answered
+
+    async def run(self, servers: int, started: Callable[[], Awaitable[object]]) -> None:
+        """Until `started` returns, proxies shake hands and keep whatever their callers say."""
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(1 + math.isqrt(servers // SERVERS_FOR_TWO)):
+                tasks.create_task(self._keep_one(started))
+
+    def admit(self, *ports: Port) -> None:
+        """Callers at any other port are dropped from now on. At first only agents are let in."""
+        self._admitted = frozenset(ports)
+        for mux in self._muxes:
+            mux.send(Admit(self._admitted))
+
+    async def _keep_one(self, started: Callable[[], Awaitable[object]]) -> NoReturn:
+        while True:
+            near, far = socket.socketpair()
+            with far:
+                process = await self._spawn(far)
+            try:
+                await started()
+                await self._converse(near)
+                logger.error("Starting a new proxy, because one died or hung.")
+            finally:
+                near.close()
+                await _dismiss(process)
+            await asyncio.sleep(PROXY_RESTART_S)
+
+    async def _spawn(self, mux: socket.socket) -> asyncio.subprocess.Process:
+        """It dies with the replica, or one that was stuck would keep the ports from the next."""
+        files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
+        folder = str(self._site.folder)
+        orders = proxy.ProxyConfig(folder, self._replica, mux.fileno(), files, self._admitted)
+        command = sys.executable, "-P", "-m", proxy.__name__, json.encode(orders)
+        return await asyncio.create_subprocess_exec(
+            *command, pass_fds=[mux.fileno(), *files.values()], preexec_fn=die_with_parent
+        )
+
+    async def _converse(self, near: socket.socket) -> None:
+        mux = Mux(self._hear)
+        await asyncio.get_running_loop().connect_accepted_socket(lambda: mux, near.dup())
+        self._muxes[mux] = 0
+        try:
+            while not mux.ended.is_set() and self._muxes[mux] < MOST_UNANSWERED:
+                self._muxes[mux] += 1
+                mux.send(Admit(self._admitted))
+                await at_most(PROXY_PING_S, mux.ended.wait())
+        finally:
+            del self._muxes[mux]
+            mux.close()
+
+    def _hear(self, mux: Mux, heard: Opened | Admit) -> None:
+        if isinstance(heard, Opened):
+            mux.open(heard, self._entrances[heard.port].protocol())
+        else:
+            self._muxes[mux] = 0
+
+
+async def _dismiss(process: asyncio.subprocess.Process) -> None:
+    """It passes on the last answers, and ends by itself."""
+    await at_most(PROXY_EXIT_S, process.wait())
+    if process.returncode is None:
+        process.kill()
+        await process.wait()

@@ -1,0 +1,70 @@
+"""Which credentials a replica lets in: those that have not expired and are not revoked.
+
+A token is a certificate's credential, signed by a replica so that a browser can show it. It keeps
+the certificate's time of issue, so revoking the certificate revokes every token made from it.
+"""
+
+import hmac
+import logging
+import math
+import time
+
+from hocket.site.config import Site
+from hocket.site.files import BadFile, read_toml
+from hocket.site.identity import Credential, Identity
+
+REREAD_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+class Authenticator:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._key = site.token_key_file.read_bytes()
+        self._revoked_ms = read_revoked(site)
+        self._read_s = -math.inf
+
+    def admits(self, credential: Credential, now_s: float) -> bool:
+        if time.monotonic() > self._read_s + REREAD_S:
+            self._read_s = time.monotonic()
+            try:
+                self._learn(read_revoked(self._site))
+            except BadFile as error:
+                log.error("Keeping the revocations as they were, because of %s", error)
+        revoked_ms = self._revoked_ms.get(str(credential.identity), -1)
+        return now_s < credential.expires_s and credential.issued_ms > revoked_ms
+
+    def token_for(self, credential: Credential) -> str:
+        claim = f"{credential.identity}~{credential.issued_ms}~{credential.expires_s}"
+        return f"{claim}~{self._signature(claim)}"
+
+    def credential_in(self, token: str) -> Credential | None:
+        claim, _, signature = token.rpartition("~")
+        if not token.isascii() or not hmac.compare_digest(signature, self._signature(claim)):
+            return None
+        identity, issued_ms, expires_s = claim.split("~")
+        return Credential(Identity.parse(identity), int(issued_ms), int(expires_s))
+
+    def _learn(self, revoked_ms: dict[str, int]) -> None:
+        """Nothing is forgotten, since a file that is being copied may be read half empty."""
+        for name, at_ms in revoked_ms.items():
+            self._revoked_ms[name] = max(at_ms, self._revoked_ms.get(name, at_ms))
+
+    def _signature(self, claim: str) -> str:
+        return hmac.new(self._key, claim.encode(), "sha256").hexdigest()
+
+
+def read_revoked(site: Site) -> dict[str, int]:
+    return read_toml(site.revoked_file, dict[str, int]) if site.revoked_file.exists() else {}
+
+
+def revoke(site: Site, identities: list[Identity]) -> None:
+    """Void all that has been issued to them so far. New credentials will work."""
+    revoked = read_revoked(site) | dict.fromkeys(map(str, identities), time.time_ns() // 10**6)
+    draft = site.revoked_file.with_suffix(".new")
+    draft.write_text(
+        "# Credentials that were issued up to these times (Unix, in ms) are void.\n"
+        + "".join(f'"{name}" = {at_ms}\n' for name, at_ms in sorted(revoked.items()))
+    )
+    draft.replace(site.revoked_file)

@@ -1,0 +1,174 @@
+"""Guarded transactions on the store, through whichever member answers.
+
+Only the outcome of a transaction that went through the store's own log is to be trusted. etcd 3.4
+has known bugs in its watches and in its reads after a pause, so nothing here watches, `transact`
+sends even a pure read through that log, and `peek` promises only data that was once committed.
+
+A restored store may have forgotten what a running replica remembers. So every request is also
+guarded on the time of the last restore, and a client that has seen one past never sees another.
+"""
+
+import logging
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import Struct, structs
+
+from hocket.model.errors import HocketError
+from hocket.store.gateway import Gateway, NoAnswer, NotTaken, OutcomeUnknown, StoreFull
+from hocket.store.timeouts import LONGEST_DEADLINE_S, SHORTEST_DEADLINE_S
+
+RESTORED_KEY = b"hocket-restored"
+LOG_PREFIX = b"hocket/log/"
+
+log = logging.getLogger(__name__)
+
+
+class StoreReplaced(HocketError):
+    """The store was restored since this client first used it. The replica must start afresh."""
+
+
+class Equals(Struct, frozen=True):
+    key: bytes
+    value: bytes
+
+
+class Absent(Struct, frozen=True):
+    key: bytes
+
+
+class Put(Struct, frozen=True):
+    key: bytes
+    value: bytes
+
+
+class Delete(Struct, frozen=True):
+    key: bytes
+    range_end: bytes = b""  # if given, every key from `key` up to but not including this
+
+
+class Range(Struct, frozen=True):
+    key: bytes
+    range_end: bytes = b""  # as in Delete
+    limit: int = 0  # 0: no limit
+
+
+Guard = Equals | Absent
+Operation = Put | Delete | Range
+
+
+class Item(Struct, frozen=True):
+    key: bytes
+    value: bytes = b""
+
+
+class TxnResult(Struct, frozen=True):
+    succeeded: bool  # every guard held
+    ranges: list[list[Item]]  # for each Range that was carried out, its items in key order
+
+
+class Store:
+    def __init__(self, gateway: Gateway, endpoints: Sequence[str]) -> None:
+        self.restored_s: int | None = None  # when; 0 if never; unknown until a request succeeds
+        self._gateway = gateway
+        self._endpoints = list(endpoints)  # the one in use comes first
+        self._deadline_s = SHORTEST_DEADLINE_S
+
+    async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
+        """Carry out `operations` if every guard holds. It is never sent a second time."""
+        if self.restored_s is None:
+            await self._run([], [], ordered=True)
+        return await self._run(guards, operations, ordered=True)
+
+    async def peek(self, *ranges: Range) -> TxnResult:
+        """What one member has, at one revision. It may be out of date."""
+        return await self._run([], ranges, ordered=False)
+
+    async def _run(
+        self, guards: Sequence[Guard], operations: Sequence[Operation], *, ordered: bool
+    ) -> TxnResult:
+        expected = self.restored_s
+        if expected is not None:
+            same_past = Equals(RESTORED_KEY, b"%d" % expected) if expected else Absent(RESTORED_KEY)
+            guards = [same_past, *guards]
+        # A write in either branch sends a transaction through the log. This one changes nothing,
+        # and is allowed in a full store.
+        ordering: list[Operation] = [Delete(b"hocket-nothing")] if ordered else []
+        request = {
+            "compare": [_compare(guard) for guard in guards],
+            "success": [_operation(step) for step in (Range(RESTORED_KEY), *operations)],
+            "failure": [_operation(step) for step in (Range(RESTORED_KEY), *ordering)],
+        }
+        answer = await self._call(request, ordered)
+        restored, *ranges = (r.response_range.kvs for r in answer.responses if r.response_range)
+        self._check_past(int(restored[0].value) if restored else 0)
+        return TxnResult(answer.succeeded, ranges)
+
+    def _check_past(self, restored_s: int) -> None:
+        if self.restored_s is None:
+            self.restored_s = restored_s
+        elif restored_s != self.restored_s:
+            raise StoreReplaced("the store was restored, so this replica must start afresh")
+
+    async def _call(self, request: object, ordered: bool) -> "_Transacted":
+        not_taken = []
+        for endpoint in list(self._endpoints):
+            began_s = time.monotonic()
+            try:
+                answer = await self._gateway.call(
+                    endpoint, "kv/txn", request, _Transacted, self._deadline_s
+                )
+            except StoreFull:
+                raise
+            except NotTaken as error:
+                not_taken.append(str(error))
+                self._leave(endpoint, error)
+            except OutcomeUnknown as error:
+                self._leave(endpoint, error)
+                raise
+            else:
+                if ordered:
+                    self._set_deadline(max(3 * (time.monotonic() - began_s), self._deadline_s / 2))
+                return answer
+        raise NotTaken("; ".join(not_taken))
+
+    def _leave(self, endpoint: str, error: OutcomeUnknown) -> None:
+        if endpoint == self._endpoints[0]:
+            log.debug("Turning to another store member, because %s", error)
+            self._endpoints.append(self._endpoints.pop(0))
+            if isinstance(error, NoAnswer):
+                self._set_deadline(1.25 * self._deadline_s)
+
+    def _set_deadline(self, deadline_s: float) -> None:
+        """Short, to leave a paused member quickly, but long enough for slow disks."""
+        self._deadline_s = min(max(deadline_s, SHORTEST_DEADLINE_S), LONGEST_DEADLINE_S)
+
+
+def _compare(guard: Guard) -> dict[str, Any]:
+    if isinstance(guard, Absent):
+        return {"key": guard.key, "target": "VERSION", "version": 0}
+    return {"key": guard.key, "target": "VALUE", "value": guard.value}
+
+
+def _operation(operation: Operation) -> dict[str, Any]:
+    match operation:
+        case Put():
+            return {"request_put": operation}
+        case Delete():
+            return {"request_delete_range": operation}
+        case Range():
+            return {"request_range": structs.asdict(operation) | {"serializable": True}}
+
+
+class _Items(Struct):
+    kvs: list[Item] = []
+
+
+class _Response(Struct):
+    response_range: _Items | None = None
+
+
+class _Transacted(Struct):
+    responses: list[_Response]
+    succeeded: bool = False

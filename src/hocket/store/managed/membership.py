@@ -1,0 +1,110 @@
+"""Changing the store's list of members, through a voter that has a leader."""
+
+import logging
+import re
+import secrets
+from collections.abc import Callable
+
+from msgspec import Struct, field
+
+from hocket.model.errors import HocketError
+from hocket.site.config import ReplicaAddress, Site
+from hocket.store.gateway import Gateway, Nothing
+from hocket.store.managed import joining
+from hocket.store.timeouts import MEMBERSHIP_S
+
+MOST_STEPS = 16
+
+# Nothing listens at a placeholder's address. The replica's own etcd would act on its messages.
+_PLACEHOLDER = "https://placeholder-{learner}-{port}@{host}:1"
+_PEER_URL = re.compile(
+    r"https://placeholder-(?P<learner>\d+)-(?P<its_port>\d+)@(?P<its_host>.+):1"
+    r"|https://(\w+@)?(?P<host>.+):(?P<port>\d+)"
+)
+
+log = logging.getLogger(__name__)
+
+
+class _Member(Struct):
+    id: int = field(name="ID")
+    peer_urls: list[str] = field(name="peerURLs")
+    learner: bool = field(name="isLearner", default=False)
+
+
+class _Members(Struct):
+    members: list[_Member]
+
+
+def new_peer_url(replica: ReplicaAddress) -> str:
+    """An address that no earlier life of the member had.
+
+    A joining etcd asks any peer which member has its address, and takes that identity. A peer that
+    lags would hand it the identity of the voter that it replaces, with none of that voter's log.
+    """
+    return replica.store_peer_url.replace("//", f"//{secrets.token_hex(6)}@")
+
+
+class Membership:
+    def __init__(self, gateway: Gateway, site: Site, through: int) -> None:
+        self._gateway = gateway
+        self._replicas = site.replicas
+        self._endpoint = site.replicas[through].store_url
+
+    async def replace(self, me: int, peer_url: str, has_had_its_turn: Callable[[int], bool]) -> str:
+        """Swap our stopped member for a new learner, and return etcd's `initial-cluster`.
+
+        Once the learner is added, the others hold all that the old member helped to commit.
+        `has_had_its_turn` says whether the join of a replica that is in the way may be undone.
+        """
+        listed, may_undo = await self._call("list", {}), False
+        for _ in range(MOST_STEPS):
+            added = next((member.id for member in listed if member.peer_urls == [peer_url]), None)
+            match joining.next_step(list(map(self._read, listed)), me, added, may_undo):
+                case joining.AddLearner():
+                    listed = await self._call("add", {"peerURLs": [peer_url], "isLearner": True})
+                case joining.AddPlaceholder(learner):
+                    log.warning("Undoing the join that replica %d left unfinished", learner.replica)
+                    listed = await self._call("add", {"peerURLs": [self._placeholder(learner)]})
+                case joining.Remove(member):
+                    listed = await self._call("remove", {"ID": str(member.id)})
+                case joining.Blocked(by):
+                    if not (may_undo := has_had_its_turn(by)):
+                        raise HocketError(f"replica {by} is joining, and gets a while to finish")
+                case joining.Ready():
+                    return ",".join(f"{self._name(one)}={one.peer_urls[0]}" for one in listed)
+        raise HocketError("the store's list of members keeps changing")
+
+    async def promote(self, peer_url: str) -> None:
+        for member in await self._call("list", {}):
+            if member.learner and member.peer_urls == [peer_url]:
+                request = {"ID": str(member.id)}
+                path = "cluster/member/promote"
+                await self._gateway.call(self._endpoint, path, request, Nothing, MEMBERSHIP_S)
+
+    def _placeholder(self, learner: joining.Member) -> str:
+        """etcd refuses a second member with the same address, so each learner gets one."""
+        replica = self._replicas[learner.replica]
+        return _PLACEHOLDER.format(
+            learner=learner.id, port=replica.store_peer_port, host=replica.host
+        )
+
+    def _read(self, member: _Member) -> joining.Member:
+        if url := _PEER_URL.fullmatch(member.peer_urls[0]):
+            address = url["host"] or url["its_host"], int(url["port"] or url["its_port"])
+            stands_in_for = int(url["learner"]) if url["learner"] else None
+            for number, replica in enumerate(self._replicas):
+                if (replica.host, replica.store_peer_port) == address:
+                    return joining.Member(member.id, number, member.learner, stands_in_for)
+        raise HocketError(
+            f"this site.toml does not list the store's member at {member.peer_urls[0]}, "
+            "so one of them is out of date; see Moving replicas in the runbook"
+        )
+
+    def _name(self, member: _Member) -> str:
+        known = self._read(member)
+        return f"placeholder-{known.id}" if known.stands_in_for else f"replica-{known.replica}"
+
+    async def _call(self, verb: str, request: object) -> list[_Member]:
+        path = f"cluster/member/{verb}"
+        answer = await self._gateway.call(self._endpoint, path, request, _Members, MEMBERSHIP_S)
+        return answer.members

@@ -1,0 +1,69 @@
+"""What supervisors, and an operator's commands, ask of a supervisor."""
+
+import asyncio
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from hocket.model.errors import HocketError
+from hocket.site.config import Site
+from hocket.store.managed.gossip import Gossip, merge
+from hocket.store.managed.rules import Order, Status
+from hocket.store.timeouts import SEED_QUIET_S, SUPERVISOR_S
+
+
+class SupervisorReport(Struct, frozen=True):
+    status: Status
+    note: str  # what it is doing or waiting for; empty when all is well
+    clock_s: float
+    gossip: Gossip
+
+
+class Supervisors:
+    def __init__(self, session: aiohttp.ClientSession, site: Site) -> None:
+        self._session = session
+        self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
+
+    async def view(self) -> list[Status | None]:
+        """Each member's status as it gives it, or else as another has heard it."""
+        reports = await self._reports()
+        answered = [report for report in reports if report]
+        heard = {n: one.status for report in answered for n, one in report.gossip.heard.items()}
+        return [report.status if report else heard.get(n) for n, report in enumerate(reports)]
+
+    async def gossip(self, me: int) -> Gossip:
+        others = ((n, report) for n, report in enumerate(await self._reports()) if n != me)
+        return merge(me, {n: (r.status, r.gossip) if r else None for n, r in others})
+
+    async def _reports(self) -> list[SupervisorReport | None]:
+        return await asyncio.gather(*map(self.report, range(len(self._urls))))
+
+    async def report(self, member: int) -> SupervisorReport | None:
+        timeout = aiohttp.ClientTimeout(total=SUPERVISOR_S)
+        try:
+            async with self._session.get(f"{self._urls[member]}/report", timeout=timeout) as answer:
+                return msgspec.json.decode(await answer.read(), type=SupervisorReport)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            return None
+
+    async def fetch_seed(self, member: int, proposal: str, target: Path) -> None:
+        url = f"{self._urls[member]}/seeds/{proposal}"
+        timeout = aiohttp.ClientTimeout(connect=SEED_QUIET_S, sock_read=SEED_QUIET_S)
+        try:
+            async with self._session.get(url, timeout=timeout, raise_for_status=True) as answer:
+                with target.open("wb") as file:
+                    async for chunk in answer.content.iter_any():
+                        file.write(chunk)
+        except aiohttp.ClientError as error:
+            raise HocketError(f"replica {member} did not send the seed: {error}") from None
+
+    async def give(self, member: int, order: Order) -> None:
+        url, body = f"{self._urls[member]}/order", msgspec.json.encode(order)
+        timeout = aiohttp.ClientTimeout(total=10 * SUPERVISOR_S)
+        try:
+            async with self._session.post(url, data=body, timeout=timeout, raise_for_status=True):
+                pass
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise HocketError(f"replica {member} may not have taken the order: {error}") from None

@@ -1,0 +1,106 @@
+"""etcd processes, which outlive the replica that started them and are found again by the next."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Self
+
+from hocket.model.errors import HocketError
+from hocket.store.managed.disk import DATA, LOG
+from hocket.store.programs import ENVIRONMENT, find_programs
+
+
+class Etcd:
+    def __init__(self, pid: int, child: subprocess.Popen[bytes] | None = None) -> None:
+        self.pid = pid
+        self._child = child
+        self._birth = _birth(pid)
+
+    @classmethod
+    def start(cls, folder: Path, settings: Mapping[str, object]) -> Self:
+        settings = {"data-dir": folder / DATA, "logger": "zap", "log-level": "warn", **settings}
+        with (folder / LOG).open("ab") as log:
+            child = subprocess.Popen(
+                [find_programs().etcd, *(f"--{name}={value}" for name, value in settings.items())],
+                cwd=folder,
+                env=ENVIRONMENT,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+        return cls(child.pid, child)
+
+    @classmethod
+    def find(cls, folder: Path) -> list[Self]:
+        """Those of our own that were started under a folder, whatever became of their files."""
+        mark = b"\0--data-dir=" + bytes(folder.resolve()) + b"/"
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if process.stat().st_uid == os.getuid() and mark in _read(process, "cmdline"):
+                    found.append(cls(int(process.name)))
+        return found
+
+    def is_alive(self) -> bool:
+        if self._child:
+            return self._child.poll() is None
+        return self._birth is not None and _birth(self.pid) == self._birth
+
+    def lives_in(self, folder: Path | None) -> bool:
+        """False once it has ended, or its folder has been deleted or swapped under it."""
+        cwd = f"/proc/{self.pid}/cwd"
+        try:
+            return self.is_alive() and folder is not None and folder.samefile(cwd)
+        except OSError:
+            return False
+
+    async def stop(self, grace_s: float = 0.0) -> None:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._end(signal.SIGTERM), grace_s)
+        await self._end(signal.SIGKILL)
+
+    async def _end(self, how: signal.Signals) -> None:
+        if self.is_alive():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, how)
+        while self.is_alive():  # noqa: ASYNC110 (it may not be our child, so nothing tells us)
+            await asyncio.sleep(0.02)
+
+
+async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:
+    """Run etcdctl or etcdutl to its end, and return what it printed."""
+    tool = await asyncio.create_subprocess_exec(
+        program,
+        *map(str, arguments),
+        cwd=cwd,
+        env=ENVIRONMENT,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+    )
+    try:
+        printed, complaint = await tool.communicate()
+    finally:
+        if tool.returncode is None:
+            tool.kill()
+    if tool.returncode:
+        last_line = complaint.decode(errors="replace").strip().rpartition("\n")[2]
+        raise HocketError(f"{program.name} failed: {last_line}")
+    return printed
+
+
+def _read(process: Path, name: str) -> bytes:
+    return (process / name).read_bytes()
+
+
+def _birth(pid: int) -> bytes | None:
+    """When a live process began, which tells it from a later one with the same id."""
+    try:
+        fields = _read(Path(f"/proc/{pid}"), "stat").rpartition(b")")[2].split()
+    except OSError:
+        return None
+    return None if fields[0] == b"Z" else fields[19]

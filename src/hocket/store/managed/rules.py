@@ -1,0 +1,343 @@
+"""When a store member may run. These rules are pure; `supervisor` carries them out.
+
+Raft is safe only while every voter remembers what it promised, and a disk that was rolled back
+looks just like one that crashed. So a running process is trusted and a disk is not: **a member
+that has stopped never starts again from its own disk.** It has two ways back.
+
+*Joining.* While the others have a leader, it has them remove it, and comes back as a new learner
+with an empty folder. It is promoted once it has caught up.
+
+*Bootstrapping.* With no leader anywhere, the members that still run stop too, and all compare
+disks. An acknowledged write is on a majority of them, and only a minority may have been rolled
+back, so some disk has it; and by Raft's own argument, so has the disk whose log is furthest on.
+That disk becomes the seed of a new *generation*: a new etcd cluster, which no older disk can take
+part in. This needs every member, since the one that is missing may hold the only true copy.
+
+*Vouching.* An operator, or the site in advance, may give their word that no disk was rolled back.
+Then any majority of disks that are not empty has every acknowledged write, and is enough to
+bootstrap. The missing members may even be running: a majority has stopped, so they can commit
+nothing.
+
+The members must agree on what they compared. Each stop has a name that is never used again, and a
+*proposal* lists every member's stop. A stop is promised to one proposal at most, and a proposal is
+bootstrapped only once all its stops are promised to it. So there was a moment when all were stopped
+with just these disks. A promise is also saved, so that the next generation's number is higher even
+if the only member that bootstrapped this one is missing, or has been rolled back and may yet be
+rolled forward.
+
+Links may be broken too. A member's view then has statuses that others *relayed* (see `gossip`).
+They count like any other, but it can join, or fetch a seed, only through a member that it reaches.
+"""
+
+import hashlib
+from collections.abc import Collection, Sequence
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from hocket.store.timeouts import LEADERLESS_S, STUCK_S
+
+Standing = Literal["behind", "caught up", "voter"]  # the first two are learners
+
+
+class Position(Struct, frozen=True, order=True):
+    """How far on a member's log is."""
+
+    generation: int
+    term: int
+    index: int
+
+
+class Order(Struct, frozen=True):
+    """An operator's word, for what the members cannot decide by themselves."""
+
+    kind: Literal["create", "vouch", "recover", "restore"]
+    without: frozenset[int] = frozenset()  # members that are off, and are not to be waited for
+    backup: str = ""  # a file on the machine that was given the order
+
+
+class Stop(Struct, frozen=True):
+    name: str
+    next_generation: int  # above all that this disk has promised, and no less than the time
+    disk: Position | None  # none: it is empty
+    order: Order | None = None
+
+
+class BootstrapProposal(Struct, frozen=True):
+    stops: tuple[Stop | None, ...]  # by member; none for one that is not waited for
+
+    @property
+    def name(self) -> str:
+        return hashlib.sha256(msgspec.json.encode(self, order="sorted")).hexdigest()[:16]
+
+    @property
+    def present(self) -> dict[int, Stop]:
+        return {member: stop for member, stop in enumerate(self.stops) if stop}
+
+    @property
+    def disks(self) -> dict[int, Position]:
+        return {member: stop.disk for member, stop in self.present.items() if stop.disk}
+
+    @property
+    def generation(self) -> int:
+        return max(stop.next_generation for stop in self.present.values())
+
+    @property
+    def furthest(self) -> int | None:
+        """The member whose log is furthest on, unless that log was only just begun.
+
+        Ties fall by chance, so that a member that fails to make the seed is not chosen for ever.
+        """
+        member = max(self.disks, key=lambda m: (self.disks[m], self.present[m].name), default=None)
+        return member if member is not None and self.disks[member].index else None
+
+    @property
+    def is_whole_if_intact(self) -> bool:
+        """Whether the furthest disk holds every acknowledged write, if none was rolled back."""
+        return len(self.disks) >= majority(len(self.stops)) and self.furthest is not None
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether it does even if a minority was."""
+        return all(self.stops) and self.is_whole_if_intact
+
+
+class Stopped(Struct, frozen=True, tag=True):
+    stop: Stop
+    promise: str | None = None  # a proposal's name
+
+
+class Busy(Struct, frozen=True, tag=True):
+    """Its process does not run, and its disk is being read or replaced."""
+
+
+class Running(Struct, frozen=True, tag=True):
+    generation: int
+    proposal: str | None = None  # the one that it was bootstrapped from, whose seed it offers
+    standing: Standing = "voter"
+    led: bool = False  # it is a voter that answers, and knows of a leader
+
+
+Status = Stopped | Busy | Running
+View = Sequence[Status | None]  # by member; none for one that is not heard of
+
+
+class Wait(Struct, frozen=True):
+    why: str = ""  # empty when all is well
+
+
+class Halt(Struct, frozen=True):
+    why: str
+
+
+class Join(Struct, frozen=True):
+    through: int
+    generation: int
+
+
+class Promote(Struct, frozen=True):
+    through: int
+
+
+class Promise(Struct, frozen=True):
+    proposal: BootstrapProposal
+
+
+class Retract(Struct, frozen=True):
+    """Take a new name for this stop, which voids its promise."""
+
+
+class Seed(Struct, frozen=True):
+    """Bootstrap a generation on what this member has."""
+
+    source: Literal["disk", "backup", "nothing"]
+    may_have_lost: bool
+
+
+class Follow(Struct, frozen=True):
+    """Bootstrap a generation on the seed that another member offers."""
+
+    seeder: int
+
+
+Instruction = Wait | Halt | Join | Promote | Promise | Retract | Seed | Follow
+
+
+def majority(members: int) -> int:
+    return members // 2 + 1
+
+
+def leading(view: View) -> dict[int, Running]:
+    """The voters that know of a leader, in the newest generation that has one."""
+    led = {n: s for n, s in enumerate(view) if isinstance(s, Running) and s.led}
+    newest = max((status.generation for status in led.values()), default=0)
+    return {member: status for member, status in led.items() if status.generation == newest}
+
+
+def missing(view: View, trust_disks: bool = False) -> list[int]:
+    """The members that do not answer, and must be waited for."""
+    silent = [member for member, status in enumerate(view) if status is None]
+    if len(silent) >= majority(len(view)):
+        return silent
+    if most_have_data(view) and (trust_disks or _ordered("vouch", view)):
+        return []
+    return [m for m in silent if not any(m in order.without for order in _orders(view))]
+
+
+def most_have_data(view: View) -> bool:
+    """Whether vouching would let the members that answer go on by themselves."""
+    empty = sum(stop.disk is None for stop in _stops(view))
+    return sum(status is not None for status in view) - empty >= majority(len(view))
+
+
+def decide(
+    me: int,
+    view: View,
+    leaderless_s: float,
+    trust_disks: bool = False,
+    relayed: Collection[int] = (),
+) -> Instruction:
+    """`leaderless_s` is how long there has been no leader, and no missing member to wait for."""
+    mine = view[me]
+    if isinstance(mine, Running):
+        return _while_running(mine, view, leaderless_s, trust_disks, relayed)
+    assert isinstance(mine, Stopped)
+    return _while_stopped(me, mine, view, leaderless_s, trust_disks, relayed)
+
+
+def _while_running(
+    mine: Running, view: View, leaderless_s: float, trust_disks: bool, relayed: Collection[int]
+) -> Instruction:
+    stopped = [s for s in view if isinstance(s, Stopped) and (s.promise or "") != mine.proposal]
+    if _ordered("restore", stopped):
+        return Halt("an operator ordered a restore")
+    if led := leading(view):
+        return _while_some_have_a_leader(mine, led, relayed)
+    if absent := missing(view, trust_disks):
+        return Wait(_waiting_for(absent, view))
+    if len(stopped) >= majority(len(view)) or (stopped and leaderless_s > LEADERLESS_S):
+        return Halt("too few members are running to elect a leader")
+    if (None in view or mine.standing != "voter") and leaderless_s > STUCK_S:
+        return Halt("too few of the members that run have a vote")
+    if relayed and leaderless_s > STUCK_S:  # those that reach a majority may all be behind
+        return Halt("the members elect no leader over the links that are left")
+    return Wait("the store is electing a leader")
+
+
+def _while_some_have_a_leader(
+    mine: Running, led: dict[int, Running], relayed: Collection[int]
+) -> Instruction:
+    if any(status.generation > mine.generation for status in led.values()):
+        return Halt("the others have bootstrapped a newer generation")
+    through = min(led.keys() - relayed, default=None)
+    if mine.standing == "caught up" and through is not None:
+        return Promote(through)
+    if relayed:
+        return Wait(_broken_links(relayed))
+    return Wait("it is catching up" if mine.standing == "behind" else "")
+
+
+def _while_stopped(
+    me: int,
+    mine: Stopped,
+    view: View,
+    leaderless_s: float,
+    trust_disks: bool,
+    relayed: Collection[int],
+) -> Instruction:
+    for member, status in enumerate(view):
+        has_the_seed = (
+            mine.promise and isinstance(status, Running) and status.proposal == mine.promise
+        )
+        if has_the_seed and member not in relayed:
+            return Follow(member)
+    if (led := leading(view)) and not _ordered("restore", view):
+        through = min(led.keys() - relayed, default=None)
+        if through is None:
+            return Wait(_broken_links(relayed))
+        return Join(through, led[through].generation)
+    if absent := missing(view, trust_disks):
+        return Wait(_waiting_for(absent, view))
+    if any(isinstance(status, Running | Busy) for status in view):
+        return Wait("the members that still run have yet to elect a leader or to stop")
+    if None in view and not _orders(view) and leaderless_s <= LEADERLESS_S:
+        return Wait("the site trusts its disks, so the missing replicas get only a moment to come")
+    return _while_all_are_stopped(me, mine, view, trust_disks)
+
+
+def _while_all_are_stopped(me: int, mine: Stopped, view: View, trust_disks: bool) -> Instruction:
+    proposal = BootstrapProposal(
+        tuple(status.stop if isinstance(status, Stopped) else None for status in view)
+    )
+    promises = {status.promise for status in view if isinstance(status, Stopped)}
+    if mine.promise not in (None, proposal.name):
+        return Retract()
+    seeding = _seeding(proposal, trust_disks)
+    if isinstance(seeding, Wait):
+        return seeding
+    seeder, seed = seeding
+    if seeder == me and promises == {proposal.name}:
+        return seed
+    if mine.promise is None and promises <= {None, proposal.name}:
+        return Promise(proposal)
+    return Wait("the members are agreeing on the store's next generation")
+
+
+def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed] | Wait:
+    """Which member makes the seed, and from what."""
+    orders = {stop.order.kind: member for member, stop in proposal.present.items() if stop.order}
+    if "restore" in orders:
+        return orders["restore"], Seed("backup", may_have_lost=True)
+    if proposal.furthest is not None and (proposal.is_whole or "recover" in orders):
+        return proposal.furthest, Seed("disk", may_have_lost=not proposal.is_whole)
+    if (
+        proposal.furthest is not None
+        and proposal.is_whole_if_intact
+        and (trust_disks or "vouch" in orders)
+    ):
+        return proposal.furthest, Seed("disk", may_have_lost=False)
+    if proposal.furthest is not None:
+        return Wait(
+            "most members' disks are empty, so acknowledged jobs may be lost; put the disks back, "
+            "or run `hocket store recover` to go on with what is left"
+        )
+    if "create" in orders and not proposal.disks:
+        return orders["create"], Seed("nothing", may_have_lost=False)
+    return Wait(
+        "no member has any data; run `hocket store create` if this is a new site, "
+        "and otherwise put the disks back or run `hocket store restore BACKUP`"
+    )
+
+
+def _stops(view: View) -> list[Stop]:
+    return [status.stop for status in view if isinstance(status, Stopped)]
+
+
+def _orders(view: View) -> list[Order]:
+    return [stop.order for stop in _stops(view) if stop.order]
+
+
+def _ordered(kind: str, view: View) -> bool:
+    return any(order.kind == kind for order in _orders(view))
+
+
+def _broken_links(relayed: Collection[int]) -> str:
+    others = " and ".join(map(str, sorted(relayed)))
+    return f"it hears of replica {others} only through others; mend the network between them"
+
+
+def _waiting_for(absent: list[int], view: View) -> str:
+    if most_have_data(view):
+        way_on = (
+            "run `hocket store vouch` to go on without it. If another replica's disk may have been "
+            "put back from a copy, run `hocket store recover` instead"
+        )
+    elif len(absent) < majority(len(view)):
+        way_on = "if it is gone for good run `hocket store recover`, as another's disk is empty"
+    else:
+        way_on = "if most machines are gone for good, replace them and run `hocket store recover`"
+    return (
+        f"the store has no leader, and replica {' and '.join(map(str, absent))} may hold writes "
+        f"that no other disk has; bring it back, or {way_on}"
+    )

@@ -1,0 +1,280 @@
+"""Runs one replica's store member: it looks around, asks `rules` what to do, and does it."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from msgspec import structs
+
+from hocket.model.errors import HocketError
+from hocket.site.config import Site
+from hocket.site.tls import supervisor_context
+from hocket.store import metrics
+from hocket.store.gateway import Gateway, OutcomeUnknown
+from hocket.store.managed import maintenance, rules
+from hocket.store.managed.disk import SEED, Life, MemberDisk, last_words
+from hocket.store.managed.gossip import Gossip
+from hocket.store.managed.joining import Patience
+from hocket.store.managed.membership import Membership, new_peer_url
+from hocket.store.managed.peers import SupervisorReport, Supervisors
+from hocket.store.managed.process import Etcd
+from hocket.store.managed.rules import BootstrapProposal, Busy, Order, Running, Stop, Stopped, View
+from hocket.store.managed.seed import make_seed, unpack
+from hocket.store.timeouts import FASTEST_POLL_S, LONGEST_POLL_GAP_S, ORDER_LIFE_S, SLOWEST_POLL_S
+
+log = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(
+        self, site: Site, me: int, folder: Path, gateway: Gateway, quota_bytes: int
+    ) -> None:
+        self.status: rules.Status = Busy()
+        self.note = "it is starting"
+        self._site, self._me, self._gateway, self._quota_bytes = site, me, gateway, quota_bytes
+        self._replica = site.replicas[me]
+        self._disk = MemberDisk(folder)
+        self._peers = Supervisors(gateway.session, site)
+        self._gossip = Gossip()
+        self._janitor = maintenance.Janitor(gateway, self._replica.store_url)
+        self._patience = Patience()
+        self._etcd: Etcd | None = None
+        self._life: Life | None = None
+        self._promised: BootstrapProposal | None = None
+        self._order: Order | None = None  # given, and not yet taken up
+        self._stamp: object = None  # of the disk, when its position was read
+        self._changed_s = self._looked_s = time.monotonic()
+        self._leaderless_s = 0.0
+
+    @contextlib.asynccontextmanager
+    async def serving(self) -> AsyncIterator[None]:
+        """Holding the port also keeps a second supervisor off this member."""
+        app = web.Application(client_max_size=2**14)
+        app.router.add_get("/report", self._serve_report)
+        app.router.add_get("/seeds/{proposal}", self._serve_seed)
+        app.router.add_post("/order", self._serve_order)
+        runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            context = supervisor_context(self._site, self._me)
+            address = self._replica.host, self._replica.supervisor_port
+            await web.TCPSite(runner, *address, ssl_context=context).start()
+            await self._adopt()
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._take_stock()
+                await self._step(await self._look())
+            except (HocketError, OSError) as error:
+                self._say(f"it will try again: {error}")
+                await asyncio.sleep(SLOWEST_POLL_S)
+            except Exception:
+                log.exception("The store's supervisor met a bug, and will try again")
+                await asyncio.sleep(SLOWEST_POLL_S)
+            calm_s = time.monotonic() - self._changed_s
+            await asyncio.sleep(min(max(calm_s / 20, FASTEST_POLL_S), SLOWEST_POLL_S))
+
+    async def _adopt(self) -> None:
+        life = self._disk.life()
+        for etcd in Etcd.find(self._disk.folder):
+            if life and etcd.lives_in(self._disk.current()):
+                log.info("Adopting store member process %d, which kept running", etcd.pid)
+                self._enter(etcd, life, "voter")
+            else:
+                log.info("Ending store process %d, because its folder is not in use", etcd.pid)
+                await etcd.stop()
+
+    async def _take_stock(self) -> None:
+        """Bring our own status up to date."""
+        current = self._disk.current()
+        if self._etcd and not self._etcd.lives_in(current):
+            words = last_words(current) if current else "nothing"
+            await self._halt(f"it ended or lost its folder; it last said {words}")
+        if self._order:
+            await self._halt("an operator gave an order")
+        if self._etcd:
+            await self._check_health()
+        elif self._stop_is_out_of_date():
+            first_start = Order("create") if self._site.new_store_file.exists() else None
+            order, self._order = self._order or first_start, None
+            self._become(Busy())
+            self._stamp = self._disk.stamp()
+            self._stop_anew(await asyncio.to_thread(self._disk.position), order)
+
+    def _stop_is_out_of_date(self) -> bool:
+        if not isinstance(self.status, Stopped) or self._order or self._stamp != self._disk.stamp():
+            return True
+        return bool(self.status.stop.order) and time.monotonic() - self._changed_s > ORDER_LIFE_S
+
+    def _stop_anew(self, position: rules.Position | None, order: Order | None) -> None:
+        stop = Stop(secrets.token_hex(8), self._disk.next_generation(), position, order)
+        self._become(Stopped(stop))
+
+    async def _check_health(self) -> None:
+        assert isinstance(self.status, Running) and self._life
+        if self.status.standing == "behind":
+            position = await asyncio.to_thread(self._disk.position)
+            if position and position.index >= self._life.joined_at:
+                self._become(structs.replace(self.status, standing="caught up"))
+        elif self.status.standing == "voter":
+            await self._check_voter(self.status, self._life.quota_bytes)
+        self._disk.trim_log()
+
+    async def _check_voter(self, status: Running, quota_bytes: int) -> None:
+        try:
+            health = await maintenance.ask_health(self._gateway, self._replica.store_url)
+        except OutcomeUnknown:
+            self._become(structs.replace(status, led=False))
+            return
+        if health.is_learner:  # it was adopted halfway through joining
+            self._become(structs.replace(status, standing="behind"))
+            return
+        self._become(structs.replace(status, led=True))
+        self._patience = Patience()
+        metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / quota_bytes)
+        with contextlib.suppress(OutcomeUnknown):
+            await self._janitor.tidy(health, quota_bytes)
+
+    async def _look(self) -> View:
+        self._gossip = await self._peers.gossip(self._me)
+        view = self._gossip.view(self._me, self.status, len(self._site.replicas))
+        before_s, self._looked_s = self._looked_s, time.monotonic()
+        self._leaderless_s += min(self._looked_s - before_s, LONGEST_POLL_GAP_S)
+        if rules.leading(view) or rules.missing(view, self._site.trust_disks):
+            self._leaderless_s = 0.0
+        return view
+
+    async def _step(self, view: View) -> None:
+        trust_disks, relayed = self._site.trust_disks, self._gossip.relayed
+        match rules.decide(self._me, view, self._leaderless_s, trust_disks, relayed):
+            case rules.Wait(why):
+                self._say(why)
+            case rules.Halt(why):
+                await self._halt(why)
+            case rules.Join(through, generation):
+                await self._join(through, generation, view)
+            case rules.Promote(through):
+                await self._promote(through)
+            case rules.Promise(proposal):
+                assert isinstance(self.status, Stopped)
+                await asyncio.to_thread(self._disk.promise, proposal.generation)
+                self._promised = proposal
+                self._become(Stopped(self.status.stop, proposal.name))
+            case rules.Retract():
+                assert isinstance(self.status, Stopped)
+                self._stop_anew(self.status.stop.disk, self.status.stop.order)
+            case rules.Seed() | rules.Follow() as how:
+                await self._bootstrap(how)
+
+    async def _halt(self, why: str) -> None:
+        if self._etcd:
+            log.warning("Stopping the store member, because %s", why)
+            await self._etcd.stop()
+            self._etcd = None
+
+    async def _join(self, through: int, generation: int, view: View) -> None:
+        def has_had_its_turn(other: int) -> bool:
+            return self._patience.has_run_out(time.monotonic(), view[other] is not None)
+
+        self._say("it is joining as a new learner, because its disk may be out of date")
+        self._become(Busy())
+        peer_url = new_peer_url(self._replica)
+        scratch = await asyncio.to_thread(self._disk.new_scratch)
+        membership = Membership(self._gateway, self._site, through)
+        members = await membership.replace(self._me, peer_url, has_had_its_turn)
+        health = await maintenance.ask_health(self._gateway, self._site.replicas[through].store_url)
+        await self._begin(Life(generation, peer_url, joined_at=health.raft_index), scratch, members)
+
+    async def _promote(self, through: int) -> None:
+        assert isinstance(self.status, Running) and self._life
+        self._say("it has caught up, and asks to vote")
+        await Membership(self._gateway, self._site, through).promote(self._life.peer_url)
+        self._become(structs.replace(self.status, standing="voter"))
+
+    async def _bootstrap(self, how: rules.Seed | rules.Follow) -> None:
+        proposal = self._promised
+        assert proposal
+        scratch = await asyncio.to_thread(self._disk.new_scratch)
+        try:
+            if isinstance(how, rules.Follow):
+                self._say(f"it is bootstrapping a generation on the seed of replica {how.seeder}")
+                await self._peers.fetch_seed(how.seeder, proposal.name, scratch / SEED)
+            else:
+                self._say(
+                    f"it is bootstrapping a generation on its own seed, made from {how.source}"
+                )
+                order = proposal.present[self._me].order
+                backup = Path(order.backup) if order else None
+                source = {"disk": self._disk.current(), "backup": backup}.get(how.source)
+                await make_seed(scratch, source, how.may_have_lost)
+                if self._stamp != self._disk.stamp():
+                    raise HocketError("its disk changed after the members had compared theirs")
+            replicas = enumerate(self._site.replicas)
+            members = ",".join(f"replica-{n}={replica.store_peer_url}" for n, replica in replicas)
+            life = Life(proposal.generation, self._replica.store_peer_url, proposal.name)
+            bootstrapping = self._membership(life, members) | {
+                "initial-cluster-token": proposal.name
+            }
+            await unpack(scratch / SEED, scratch, bootstrapping)
+            await self._begin(life, scratch, members)
+        except (HocketError, OSError):
+            self._become(Busy())  # a promise is good for one try
+            raise
+
+    async def _begin(self, life: Life, scratch: Path, members: str) -> None:
+        life = structs.replace(life, quota_bytes=self._quota_bytes)
+        settings = await asyncio.to_thread(
+            maintenance.settings, self._site, self._me, life.quota_bytes
+        )
+        settings |= self._membership(life, members) | {"initial-cluster-state": "existing"}
+        folder = await asyncio.to_thread(self._disk.begin, life, scratch)
+        if self._site.new_store_file.exists():  # otherwise the folder may be read-only
+            self._site.new_store_file.unlink(missing_ok=True)
+        self._enter(Etcd.start(folder, settings), life, "voter" if life.proposal else "behind")
+
+    def _membership(self, life: Life, members: str) -> dict[str, object]:
+        return {
+            "name": f"replica-{self._me}",
+            "initial-advertise-peer-urls": life.peer_url,
+            "initial-cluster": members,
+        }
+
+    def _enter(self, etcd: Etcd, life: Life, standing: rules.Standing) -> None:
+        self._etcd, self._life, self._leaderless_s = etcd, life, 0.0
+        self._become(Running(life.generation, life.proposal, standing))
+
+    def _become(self, status: rules.Status) -> None:
+        if status != self.status:
+            self.status, self._changed_s = status, time.monotonic()
+            metrics.VOTES.labels(self._me).set(isinstance(status, Running) and status.led)
+
+    def _say(self, note: str) -> None:
+        if note != self.note:
+            self.note = note
+            log.info("Store member %d: %s", self._me, note or "it is running")
+
+    async def _serve_report(self, _: web.Request) -> web.Response:
+        report = SupervisorReport(self.status, self.note, time.time(), self._gossip)
+        return web.Response(body=msgspec.json.encode(report))
+
+    async def _serve_seed(self, request: web.Request) -> web.StreamResponse:
+        current = self._disk.current()
+        if not (current and self._life and self._life.proposal == request.match_info["proposal"]):
+            raise web.HTTPNotFound
+        # Not a FileResponse, which over TLS may send 16 KiB at a time, each by way of a thread.
+        return web.Response(body=(current / SEED).open("rb"))
+
+    async def _serve_order(self, request: web.Request) -> web.Response:
+        self._order = msgspec.json.decode(await request.read(), type=Order)
+        log.warning("An operator gave the store an order: %s", self._order)
+        return web.Response()

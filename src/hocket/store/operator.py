@@ -1,0 +1,225 @@
+"""What an operator does to the store. It takes a replica's credentials, so a replica's machine."""
+
+import asyncio
+import contextlib
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Struct
+
+from hocket.model.errors import HocketError
+from hocket.model.formats import STATE
+from hocket.site.config import Site
+from hocket.site.tls import store_context
+from hocket.store.client import LOG_PREFIX, Store, StoreReplaced
+from hocket.store.gateway import Gateway, OutcomeUnknown
+from hocket.store.managed import maintenance
+from hocket.store.managed.disk import sync
+from hocket.store.managed.peers import Supervisors
+from hocket.store.managed.process import run_tool
+from hocket.store.managed.rules import (
+    Order,
+    Position,
+    Running,
+    Stop,
+    Stopped,
+    View,
+    leading,
+    majority,
+    most_have_data,
+)
+from hocket.store.managed.seed import read_first
+from hocket.store.programs import find_programs
+from hocket.store.timeouts import BOOTSTRAPPING_S
+
+MOST_CLOCK_ERROR_S = 5.0
+
+
+class MemberView(Struct):
+    replica: int
+    state: Literal["voter", "leaderless", "joining", "stopped", "empty", "silent"]
+    note: str
+    index: int | None = None
+    size_bytes: int | None = None
+    generation: int | None = None
+    clock_error_ms: float = 0.0  # it is at least this far ahead of this machine
+
+
+def local_replica(site: Site) -> int | None:
+    here = (n for n in range(len(site.replicas)) if site.store_credentials_file(n).exists())
+    return next(here, None)
+
+
+@contextlib.asynccontextmanager
+async def operate(site: Site, replica: int | None = None) -> AsyncIterator["Operator"]:
+    replica = local_replica(site) if replica is None else replica
+    if replica is None:
+        raise HocketError(
+            f"{site.folder} has no store credentials; run this on a replica's machine"
+        )
+    gateway = Gateway(store_context(site, replica))
+    async with gateway.session:
+        yield Operator(site, replica, gateway)
+
+
+class Operator:
+    def __init__(self, site: Site, me: int, gateway: Gateway) -> None:
+        self._site, self._me, self._gateway = site, me, gateway
+        self._peers = Supervisors(gateway.session, site)
+
+    async def members(self) -> list[MemberView]:
+        return await asyncio.gather(*map(self._member, range(len(self._site.store_urls))))
+
+    async def absent(self) -> frozenset[int]:
+        """The replicas that do not answer, which must be few enough to go on without."""
+        view = await self._view()
+        absent = frozenset(member for member, status in enumerate(view) if status is None)
+        if self._me in absent or len(absent) >= majority(len(view)):
+            raise HocketError(
+                f"replica {' and '.join(map(str, sorted(absent)))} does not answer; first start "
+                "`hocket scheduler` here and on most of the others, with empty disks if need be"
+            )
+        return absent
+
+    async def create(self) -> None:
+        for member, status in enumerate(await self._view()):
+            if status is None:
+                raise HocketError(f"replica {member} does not answer; start every replica first")
+            if not isinstance(status, Stopped) or status.stop.disk:
+                raise HocketError(f"replica {member} has a store already, so nothing was done")
+        await self._carry_out(Order("create"))
+
+    async def check_vouching(self) -> None:
+        """Raises unless the operator's word is all that the store waits for."""
+        view = await self._view()
+        if leading(view):
+            raise HocketError("the store has a leader, so there is nothing to vouch for")
+        if not most_have_data(view):
+            raise HocketError(
+                "vouching needs most replicas running with their disks, so nothing was done; "
+                "start them, mount the disks, or run `hocket store recover`"
+            )
+        if not await self._is_connected_to_most():
+            raise HocketError(
+                f"replica {self._me} and most of the others do not reach each other both ways, so "
+                "nothing was done; mend the network, or run this on another replica's machine"
+            )
+
+    async def vouch(self) -> None:
+        await self.check_vouching()
+        await self._carry_out(Order("vouch"))
+
+    async def recover(self, without: frozenset[int]) -> None:
+        view = await self._view()
+        if leading(view):
+            raise HocketError("the store has a leader, so there is nothing to recover from")
+        if all(s is None or (isinstance(s, Stopped) and not s.stop.disk) for s in view):
+            raise HocketError("no member that answers has any data; restore a backup instead")
+        await self._check_clocks()
+        await self._carry_out(Order("recover", without))
+
+    async def restore(self, backup: Path, without: frozenset[int]) -> None:
+        backup = await asyncio.to_thread(backup.resolve, strict=True)
+        if entry := await _read_backup(backup):
+            STATE.check_message(f"nothing was done, because {backup}", entry)
+        await self._check_clocks()
+        await self._carry_out(Order("restore", without, str(backup)), int(time.time()))
+
+    async def back_up(self, target: Path) -> None:
+        """The backup holds all that was acknowledged before this call."""
+        target = await asyncio.to_thread(target.resolve)
+        credentials = self._site.store_credentials_file(self._me)
+        tls = (
+            f"--cacert={self._site.store_ca_file}",
+            f"--cert={credentials}",
+            f"--key={credentials}",
+        )
+        endpoint = await self._current_endpoint()
+        with tempfile.TemporaryDirectory(dir=target.parent) as private:
+            draft = Path(private) / "backup"
+            save = "snapshot", "save", draft, f"--endpoints={endpoint}", "--command-timeout=600s"
+            await run_tool(find_programs().etcdctl, *save, *tls, cwd=draft.parent)
+            await _read_backup(draft)
+            draft.chmod(0o600)
+            sync(draft)
+            draft.rename(target)
+        sync(target.parent)
+
+    async def _view(self) -> View:
+        if self._site.store_endpoints:
+            raise HocketError("this site brings its own etcd, so manage it with etcd's own tools")
+        return await self._peers.view()
+
+    async def _is_connected_to_most(self) -> bool:
+        heard = (await self._peers.gossip(self._me)).heard
+        return 1 + len(heard) >= majority(len(self._site.replicas))
+
+    async def _member(self, number: int) -> MemberView:
+        member = MemberView(number, "silent", "its etcd does not answer, or knows of no leader")
+        with contextlib.suppress(OutcomeUnknown):
+            health = await maintenance.ask_health(self._gateway, self._site.store_urls[number])
+            note = "; ".join(health.errors)
+            member = MemberView(number, "voter", note, health.raft_index, health.db_size)
+        if self._site.store_endpoints:
+            return member
+        await self._peers.report(number)  # so that the handshake is not in the timed trip
+        asked_s, report, answered_s = time.time(), await self._peers.report(number), time.time()
+        if report is None:
+            member.note = "its replica does not answer; start `hocket scheduler` there"
+            return member
+        member.note = report.note or member.note
+        nearest_s = min(max(report.clock_s, asked_s), answered_s)
+        member.clock_error_ms = 1000 * (report.clock_s - nearest_s)
+        match report.status:
+            case Running(generation, standing="voter"):
+                member.generation = generation
+                member.state = "voter" if member.state == "voter" else "leaderless"
+            case Stopped(Stop(disk=None)):
+                member.state = "empty"
+            case Stopped(Stop(disk=Position(generation, _, index))):
+                member.state, member.generation, member.index = "stopped", generation, index
+            case _:
+                member.state = "joining"
+        return member
+
+    async def _check_clocks(self) -> None:
+        """The time of a restore decides which submission keys are too old to be run again."""
+        for member in await self.members():
+            if abs(error_s := member.clock_error_ms / 1000) > MOST_CLOCK_ERROR_S:
+                raise HocketError(
+                    f"the clock of replica {member.replica} is {error_s:+.0f} s from this "
+                    "machine's, so nothing was done; put the clocks right first"
+                )
+
+    async def _current_endpoint(self) -> str:
+        """A member that has just applied a transaction of ours, and so all before it."""
+        for endpoint in self._site.store_urls * 3:
+            with contextlib.suppress(OutcomeUnknown):
+                await Store(self._gateway, [endpoint]).transact([], [])
+                return endpoint
+        raise HocketError("the store has no leader; `hocket store status` says what to do")
+
+    async def _carry_out(self, order: Order, restored_since_s: int = 0) -> None:
+        await self._peers.give(self._me, order)
+        deadline_s = time.monotonic() + BOOTSTRAPPING_S
+        while time.monotonic() < deadline_s:
+            for endpoint in self._site.store_urls:
+                with contextlib.suppress(OutcomeUnknown, StoreReplaced):
+                    store = Store(self._gateway, [endpoint])
+                    await store.transact([], [])
+                    if (store.restored_s or 0) >= restored_since_s:
+                        return
+            await asyncio.sleep(0.1)
+        raise HocketError("it has not been done; see `hocket store status` and the replicas' logs")
+
+
+async def _read_backup(backup: Path) -> bytes:
+    """Checks that it is whole, and returns the first entry of its log, if it has one."""
+    with tempfile.TemporaryDirectory() as scratch:
+        try:
+            return await read_first(Path(scratch), backup, LOG_PREFIX)
+        except HocketError as error:
+            raise HocketError(f"{backup} is not a whole backup ({error})") from None

@@ -1,0 +1,192 @@
+from collections.abc import Iterator
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from hocket.agent.core.events import (
+    ApplyPlan,
+    Audit,
+    Disconnected,
+    Event,
+    ForgetTask,
+    Instruction,
+    Leave,
+    StartTask,
+    StopTask,
+    Survivor,
+    TaskGone,
+    TaskId,
+    TaskLasted,
+    TaskStarted,
+)
+from hocket.agent.core.state import AgentState
+from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, Status, TaskStatus
+from tests.agent.launches import launch
+
+ONE = TaskId("1", 1)
+DONE = Exit("exited", 0)
+
+
+def desired(position: int, *launches: Launch, epoch: int = 5, to: str = "boot.0") -> Desired:
+    return Desired(epoch, position, 0, to, launches)
+
+
+def status(*tasks: TaskStatus, incarnation: str = "boot.0", replaces: str = "boot.0") -> Status:
+    return Status(incarnation, replaces, "here", 29_500, tasks)
+
+
+def feed(state: AgentState, *events: Event) -> list[Instruction]:
+    """What the last event brings about, less the audit."""
+    for event in events:
+        instructions = state.handle(event)
+        state.validate()
+    return [each for each in instructions if not isinstance(each, Audit)]
+
+
+def verdicts(state: AgentState, event: Event) -> list[str]:
+    return [each.verdict for each in state.handle(event) if isinstance(each, Audit)]
+
+
+@pytest.fixture
+def state() -> Iterator[AgentState]:
+    state = AgentState("boot", "here", 29_500)
+    yield state
+    state.validate()
+
+
+def test_it_obeys_nothing_until_it_is_registered(state: AgentState) -> None:
+    state.adopt([Survivor(ONE, (1,))])
+    assert feed(state, desired(9, launch("2"), to="old")) == [
+        status(TaskStatus("1", 1), replaces="old")
+    ]
+    assert verdicts(state, Pong(0, 0, epoch=7)) == []
+    assert state.epoch == 0
+
+
+def test_a_task_runs_once_and_is_remembered_until_it_is_omitted(state: AgentState) -> None:
+    job = launch()
+    assert feed(state, desired(1, job)) == [StartTask(job), status()]
+    assert feed(state, desired(1, job)) == []
+    assert feed(state, TaskStarted(ONE)) == [status(TaskStatus("1", 1))]
+    assert feed(state, TaskGone(ONE, DONE)) == [status(TaskStatus("1", 1, DONE))]
+    assert feed(state, Disconnected(), desired(2, job)) == [status(TaskStatus("1", 1, DONE))]
+    assert feed(state, desired(3)) == [ForgetTask(ONE), status()]
+    assert [type(each) for each in feed(state, desired(2, job))] == [Leave]
+
+
+@pytest.mark.parametrize("stale", [desired(99, launch(), epoch=5), Pong(0, 0, 5), NewEpoch(5)])
+def test_an_older_epoch_is_rejected_and_does_nothing(state: AgentState, stale: Event) -> None:
+    feed(state, desired(1))
+    assert verdicts(state, Pong(0, 0, epoch=6)) == ["accept"]
+    assert verdicts(state, stale) == ["reject"]
+    assert [type(each) for each in feed(state, stale)] == [Leave]
+
+
+def test_a_stop_that_comes_before_the_start_is_reported_as_unstarted(state: AgentState) -> None:
+    unstarted = TaskStatus("1", 1, Exit("unstarted"))
+    assert feed(state, desired(2, launch(stop=True))) == [status(unstarted)]
+
+
+def test_orders_that_come_while_a_task_starts_follow_its_start(state: AgentState) -> None:
+    later = launch(stop=True, version=2)
+    assert feed(state, desired(1, launch()), desired(2, later)) == []
+    assert feed(state, TaskStarted(ONE))[:2] == [
+        ApplyPlan(later),
+        StopTask(ONE, "the scheduler says so"),
+    ]
+
+
+@pytest.mark.parametrize("next_one", [launch("2"), launch("1", attempt=2, slots=(1,))])
+def test_an_orphan_keeps_out_its_slot_and_its_own_job(state: AgentState, next_one: Launch) -> None:
+    state.adopt([Survivor(ONE, (0,))])
+    assert feed(state, desired(1, next_one)) == [
+        StopTask(ONE, "it is an orphan"),
+        status(TaskStatus("1", 1)),
+    ]
+    assert feed(state, TaskGone(ONE, DONE)) == [ForgetTask(ONE), StartTask(next_one), status()]
+
+
+def test_orphans_can_be_spared(state: AgentState) -> None:
+    state.adopt([Survivor(ONE, (0,))])
+    assert feed(state, replace(desired(1), spared=("1",))) == [status(TaskStatus("1", 1))]
+
+
+def test_a_survivor_takes_its_own_version_again_and_never_an_older(state: AgentState) -> None:
+    state.adopt([Survivor(ONE, (0,), version=4)])
+    assert verdicts(state, desired(1, launch(version=3))) == ["accept", "reject"]
+    assert feed(state, desired(2, launch(version=3))) == []
+    assert feed(state, desired(3, launch(version=4))) == [ApplyPlan(launch(version=4))]
+    assert feed(state, desired(4, launch(version=4))) == []
+
+
+def test_once_fenced_it_registers_anew_with_all_that_may_run(state: AgentState) -> None:
+    feed(state, desired(1, launch("1"), launch("2")))
+    assert feed(state, desired(2, to="")) == [
+        status(TaskStatus("1", 1), incarnation="boot.1", replaces="")
+    ]
+    assert StartTask(launch("2")) not in feed(state, TaskGone(ONE, DONE))
+
+
+@settings(deadline=None, derandomize=True)
+@given(st.data())
+def test_no_order_of_messages_starts_a_task_twice_or_lowers_a_version(data: st.DataObject) -> None:
+    log = [
+        desired(
+            position,
+            *(
+                launch(str(job), slots=(job % 2,), version=position, stop=position > job + 1)
+                for job in range(max(0, position - 2), position + 1)
+            ),
+            epoch=position // 3,
+        )
+        for position in range(8)
+    ]
+    state = AgentState("boot", "here", 29_500)
+    versions: dict[str, int] = {}
+    to_come: list[Event] = []
+    for _ in range(30):
+        event = data.draw(st.sampled_from([*log, Disconnected(), *to_come * 4]))
+        if event in to_come:
+            to_come.remove(event)
+        if isinstance(event, TaskStarted):
+            to_come.append(TaskGone(event.task, DONE))
+        for instruction in feed(state, event):
+            match instruction:
+                case StartTask(Launch(job=job, version=version)):
+                    assert job not in versions
+                    versions[job] = version
+                    to_come.append(TaskStarted(TaskId(job, 1)))
+                case ApplyPlan(Launch(job=job, version=version)):
+                    assert version > versions[job]
+                    versions[job] = version
+
+
+BURST = [launch(str(slot), slots=(slot,)) for slot in range(8)]
+
+
+def started(instructions: list[Instruction]) -> list[str]:
+    return [each.launch.job for each in instructions if isinstance(each, StartTask)]
+
+
+@pytest.mark.parametrize("doing_well", [TaskLasted(ONE), TaskGone(ONE, DONE)])
+def test_a_burst_waits_until_one_of_its_first_three_does_well(doing_well: Event) -> None:
+    state, first = AgentState("boot", "here", 29_500, ramps_up=True), TaskId("0", 1)
+    assert started(feed(state, desired(1, *BURST))) == ["0", "1", "2"]
+    assert not started(feed(state, TaskGone(first, Exit("exited", 1)), TaskLasted(first)))
+    assert not started(feed(state, desired(2, *BURST[1:])))
+    assert started(feed(state, TaskStarted(ONE), doing_well)) == ["3", "4", "5", "6", "7"]
+
+
+def test_after_three_failures_the_rest_are_handed_back_and_jobs_start_singly() -> None:
+    state = AgentState("boot", "here", 29_500, ramps_up=True)
+    feed(state, desired(1, *BURST))
+    for slot in range(3):
+        crash = TaskGone(TaskId(str(slot), 1), Exit("exited", 1))
+        said = feed(state, crash, desired(2 + slot, *BURST[slot + 1 :]))
+        assert not started(said)
+    assert isinstance(said[-1], Status)
+    assert [task.exit and task.exit.cause for task in said[-1].tasks] == ["unstarted"] * 5
+    again = [replace(each, attempt=2) for each in BURST[3:]]
+    assert started(feed(state, desired(5), desired(6, *again))) == ["3"]

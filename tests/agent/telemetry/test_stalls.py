@@ -1,0 +1,133 @@
+"""When an agent says that a task has stopped looping."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from hocket.agent.core.events import TaskId, TaskStalled
+from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, StallNote, write_entry
+from hocket.agent.telemetry.loops import Progress
+from hocket.agent.telemetry.stalls import Stalls
+from hocket.gate.channel import CHANNEL_BYTES, Loop, ring_of, write_loop
+from tests.agent.launches import launch
+
+
+class Server:
+    """One task with a real launch table, under an agent that looks every 2 s."""
+
+    def __init__(self, table: LaunchTable) -> None:
+        self.launch = launch()
+        self.traffic: Progress | None = None
+        self._table, self._entry = table, LaunchEntry("1", 1, [0], 7, None)
+        self._memory = bytearray(CHANNEL_BYTES)
+        self._loops = 0
+        self._now_s = 0.0
+        self.restart_agent()
+
+    def restart_agent(self) -> None:
+        write_entry(self._table.descriptor, self._entry)
+        self._stalls = Stalls(self, lambda _: self.traffic, self._now_s)
+
+    def gate_file(self, name: TaskId) -> bytes:
+        return bytes(self._memory)
+
+    def stall_note(self, name: TaskId) -> StallNote | None:
+        return self._table.stall_note(self._entry)
+
+    def keep_stall_note(self, name: TaskId, note: StallNote) -> None:
+        self._table.keep_stall_note(self._entry, note)
+
+    def loop(self, times: int = 20) -> list[float]:
+        for _ in range(times):
+            self._loops += 1
+            loop = Loop(self._loops, 1, 0.0, 90.0, 0.0, 10.0, 0.0, 0, 0.0)
+            write_loop(ring_of(self._memory), loop)
+        return self.wait(2)
+
+    def wait(self, seconds: int) -> list[float]:
+        """What the agent says meanwhile."""
+        said: list[TaskStalled] = []
+        for _ in range(seconds // 2):
+            self._now_s += 2
+            said += self._stalls.look([self.launch], self._now_s)
+        assert all(event.task == TaskId("1", 1) for event in said)
+        return [event.stalled_s for event in said]
+
+    def look_away(self, seconds: int) -> None:
+        self._now_s += seconds
+
+
+@pytest.fixture
+def server(tmp_path: Path) -> Iterator[Server]:
+    table = LaunchTable(tmp_path / "table", "site")
+    yield Server(table)
+    os.close(table.descriptor)
+
+
+def test_a_steady_loop_stalls_after_40_s_and_may_go_on(server: Server) -> None:
+    assert server.wait(600) + server.loop() + server.loop() + server.wait(40) == []
+    assert server.wait(2) == [40]
+    assert server.wait(600) + server.loop() == [0]
+
+
+def test_a_job_that_has_hardly_looped_never_stalls(server: Server) -> None:
+    assert server.loop(3) + server.wait(3600) == []
+
+
+def test_a_user_may_ask_for_more_patience(server: Server) -> None:
+    server.launch = launch(hung_after_s=600)
+    assert server.loop() + server.wait(600) == []
+    assert server.wait(2) == [600]
+
+
+def test_the_longest_pause_sets_the_limit_for_the_next_agent_too(server: Server) -> None:
+    assert server.loop() + server.wait(28) + server.loop() == []
+    server.restart_agent()
+    assert server.wait(120) == []
+    assert server.wait(2) == [120]
+
+
+def test_a_new_agent_counts_on_from_where_the_last_one_was(server: Server) -> None:
+    assert server.loop() == []
+    for _ in range(4):
+        assert server.wait(10) == []
+        server.look_away(60)
+        server.restart_agent()
+    assert server.wait(2) == [40]
+    server.restart_agent()
+    assert server.wait(10) + server.loop() == [0]
+
+
+def test_a_new_agent_counts_on_for_a_job_with_no_gate(server: Server) -> None:
+    server.traffic = Progress(500, is_habit=True)
+    assert server.wait(32) == []
+    server.restart_agent()
+    server.traffic = None
+    assert server.wait(2) == []
+    server.traffic = Progress(0, is_habit=False)
+    assert server.wait(10) == [40]
+
+
+def test_a_new_agent_that_is_cut_off_gives_the_full_time_again(server: Server) -> None:
+    assert server.loop() + server.wait(38) == []
+    server.restart_agent()
+    server.look_away(60)
+    assert server.wait(40) == []
+
+
+def test_time_in_which_the_agent_was_away_does_not_count(server: Server) -> None:
+    assert server.loop() + server.wait(30) == []
+    server.look_away(3600)
+    assert server.wait(40) == []
+    assert server.wait(4) == [40]
+    server.look_away(3600)
+    assert server.wait(10) == []  # what it had seen is still true
+
+
+def test_traffic_stands_in_for_a_gate_while_it_can_be_seen(server: Server) -> None:
+    server.traffic = Progress(1, is_habit=True)
+    assert server.wait(44) == [40]
+    server.traffic = None
+    assert server.wait(600) == [0]

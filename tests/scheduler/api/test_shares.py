@@ -1,0 +1,112 @@
+"""One limit on each caller, on every route."""
+
+import asyncio
+import resource
+import socket
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import pytest
+from aiohttp import web
+
+from hocket import web as dashboard
+from hocket.scheduler.api import server, shares
+from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.transport.rate_limiter import MOST_OF_ONE_IDENTITY
+from hocket.site.authenticator import revoke
+from hocket.site.authority import issue
+from hocket.site.identity import Identity
+from hocket.site.tls import client_context
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+MOST_FILES = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+
+
+def test_every_route_passes_the_same_limit(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    apps: list[web.Application] = []
+
+    def mount(app: web.Application) -> None:
+        apps.append(app)
+        dashboard.mount(app)
+
+    with Served(tmp_path, 1, mount) as served:
+        monkeypatch.setattr(shares, "OVER_LIMIT_WAIT_S", 0.001)
+        table = [
+            (it.method, it.resource.canonical) for it in apps[0].router.routes() if it.resource
+        ]
+        assert {("GET", "/metrics"), ("GET", "/openapi.json"), ("GET", "/")} < set(table)
+        bob = served.http(Identity("user", "bob"))
+        for caller in served.http(Identity("user", "alice")), served.http(None):
+            with patch.object(shares, "UNMEASURED_S", 3600.0):
+                request(caller, "GET", "/healthz")
+            for method, path in [*table, ("GET", "/nowhere"), ("PATCH", "/v1/jobs")]:
+                path = path.replace("{", "").replace("}", "")
+                assert request(caller, method, path)[0] == 429, (method, path)
+        eventually(lambda: request(bob, "GET", "/metrics")[0] == 200)
+    assert set(table) >= {tuple(label.split()) for label in server.SURVEYS}
+
+
+def test_processor_time_is_charged_to_its_caller_and_waiting_is_not(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    used_s = [0.0]
+    monkeypatch.setattr(time, "thread_time", lambda: used_s[0])
+    monkeypatch.setattr(shares, "OVER_LIMIT_WAIT_S", 0.01)
+
+    async def compute() -> None:
+        await asyncio.sleep(0)
+        used_s[0] += 3600.0
+
+    async def wait() -> None:
+        for _ in range(5):
+            await asyncio.sleep(0)
+
+    async def play() -> None:
+        limit = shares.Shares()
+        first: dict[str, Callable[[], Awaitable[None]]] = {"bob": wait, "alice": compute}
+        await asyncio.gather(*(limit.serve(who, False, work) for who, work in first.items()))
+        await limit.serve("bob", False, wait)
+        with pytest.raises(Refused, match="alice has sent too many"):
+            await limit.serve("alice", False, wait)
+
+    asyncio.run(play())
+
+
+@pytest.mark.parametrize(("preempted_s", "charged_s"), [(0.05, 0.05), (60.0, shares.BURST_S)])
+def test_time_without_a_processor_is_charged_too_but_not_a_long_pause(
+    monkeypatch: pytest.MonkeyPatch, preempted_s: float, charged_s: float
+) -> None:
+    moments_s, charges_s = iter([0.0, preempted_s]), list[float]()
+    clocks = SimpleNamespace(monotonic=lambda: next(moments_s), thread_time=lambda: 0.0)
+    monkeypatch.setattr(shares, "time", clocks)
+    monkeypatch.setattr(shares._Share, "charge", lambda _, used_s: charges_s.append(used_s))
+
+    async def work() -> None:
+        pass
+
+    asyncio.run(shares.Shares().serve("alice", False, work))
+    assert charges_s == [shares.UNMEASURED_S, charged_s]
+
+
+def test_a_revoked_certificate_uses_none_of_its_replacements_share(tmp_path: Path) -> None:
+    alice = Identity("user", "alice")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (MOST_FILES, MOST_FILES))
+    with Served(tmp_path, 1) as served:
+        thief, stolen = served.http(alice), client_context(served.site, alice)
+        revoke(served.site, [alice])
+        eventually(lambda: request(thief, "GET", "/metrics")[0] == 401)
+        issue(served.site, [alice])
+        owner = served.http(alice)
+        assert request(owner, "GET", "/metrics")[0] == 200
+
+        address = served.site.replicas[0].host, served.site.replicas[0].api_port
+        for _ in range(MOST_OF_ONE_IDENTITY):
+            served.stack.enter_context(stolen.wrap_socket(socket.create_connection(address)))
+        thief.close()
+        with patch.object(shares, "UNMEASURED_S", 3600.0):
+            assert request(thief, "GET", "/metrics")[0] == 429
+        assert request(owner, "GET", "/metrics")[0] == 200

@@ -1,0 +1,83 @@
+"""The store holds one snapshot and one draft at most, whatever becomes of those who write them."""
+
+import asyncio
+import zlib
+from contextlib import closing
+from unittest.mock import Mock
+
+import pytest
+
+from hocket.scheduler.core import snapshot
+from hocket.scheduler.replication import compaction
+from hocket.scheduler.replication.log import Log, Manifest
+from hocket.store.client import Put
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.served import MemoryStore
+from tests.scheduler.simulation.nodes import Node
+from tests.scheduler.simulation.world import CLUSTER, World
+
+DEATHS = 8
+
+
+def test_leaders_that_die_in_mid_snapshot_leave_one_draft(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 10_000)
+    monkeypatch.setattr(snapshot, "CHUNK_BYTES", 16)
+    with closing(World(0)) as world:
+        nodes, deaths, most = world.network.nodes, 0, 0
+
+        def written(put: Put) -> None:
+            nonlocal deaths, most
+            world.checks.written(put)
+            keys = (key.split(b"/") for key in world.store.pasts[-1])
+            most = max(most, len({key[2] for key in keys if key[1:2] == [b"snapshots"]}))
+            third_chunk = put.key.startswith(b"hocket/snapshots/") and put.key.endswith(
+                b"/00000002"
+            )
+            if third_chunk and deaths < DEATHS:
+                deaths, leader = deaths + 1, world.checks.truth.ledger.leader or 0
+                nodes[leader].crash()
+                nodes[leader] = Node(leader, CLUSTER, world.network, world.store)
+
+        monkeypatch.setattr(world.store, "_written", written)
+        world.timeline.run_until(60.0)
+        assert deaths == DEATHS
+        assert b"hocket/snapshot" in world.store.pasts[-1]
+        assert most <= 2
+
+
+def test_a_deposed_writer_can_neither_add_to_its_draft_nor_harm_the_next() -> None:
+    async def story() -> None:
+        log, none = Log(MemoryStore()), Manifest()
+        assert await log.begin_snapshot(none, 5)
+        assert await log.put_chunk(5, 0, b"old")
+        assert await log.begin_snapshot(none, 9)
+        assert not await log.put_chunk(5, 1, b"late")
+        assert not await log.publish_snapshot(Manifest(5, 1))
+        assert not await log.begin_snapshot(none, 6)
+        assert not await log.begin_snapshot(none, 9)
+        assert await log.publish_snapshot(Manifest(9))
+        assert not await log.begin_snapshot(none, 12), "that would delete the published one"
+
+    asyncio.run(story())
+
+
+def test_a_replica_does_other_work_between_the_chunks_that_it_loads(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(snapshot, "CHUNK_BYTES", 16)
+    chunks = [zlib.compress(chunk) for chunk in snapshot.encode(Driver().state)]
+    unread = iter(chunks)
+
+    async def peek(*ranges: object) -> Mock:
+        return Mock(ranges=[[Mock(value=next(unread))] for _ in ranges])
+
+    async def count_turns() -> int:
+        manifest, turns = Manifest(position=1, chunks=len(chunks)), 0
+        loading = asyncio.create_task(Log(Mock(peek=peek)).load_snapshot(manifest))
+        while not loading.done():
+            await asyncio.sleep(0)
+            turns += 1
+        assert loading.result()
+        return turns
+
+    assert asyncio.run(count_turns()) >= len(chunks) > 10

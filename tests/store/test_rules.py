@@ -1,0 +1,118 @@
+from collections.abc import Sequence
+from typing import Literal
+
+import pytest
+
+from hocket.store.managed import rules
+from hocket.store.managed.rules import (
+    BootstrapProposal,
+    Follow,
+    Halt,
+    Join,
+    Order,
+    Position,
+    Promise,
+    Running,
+    Seed,
+    Stop,
+    Stopped,
+    Wait,
+    decide,
+)
+from hocket.store.timeouts import LEADERLESS_S
+
+
+def stopped(index: int | None, order: Order | None = None) -> Stopped:
+    return Stopped(Stop(f"at {index}", 0, Position(1, 1, index) if index else None, order))
+
+
+def promised(view: Sequence[Stopped | None]) -> list[Stopped | None]:
+    proposal = BootstrapProposal(tuple(status.stop if status else None for status in view))
+    return [status and Stopped(status.stop, proposal.name) for status in view]
+
+
+def why(instruction: rules.Instruction) -> str:
+    assert isinstance(instruction, Wait)
+    return instruction.why
+
+
+def test_a_stopped_member_joins_the_newest_generation_with_a_leader() -> None:
+    view: rules.View = [stopped(9), Running(1, led=True), Running(2, led=True)]
+    assert decide(0, view, 0) == Join(through=2, generation=2)
+    assert isinstance(decide(1, view, 0), Halt)
+
+
+def test_a_lone_survivor_keeps_running_until_everyone_is_back() -> None:
+    assert "replica 2" in why(decide(0, [Running(1), stopped(5), None], 99))
+    assert isinstance(decide(0, [Running(1), stopped(5), stopped(4)], 0), Halt)
+
+
+def test_two_survivors_are_given_time_to_elect() -> None:
+    view: rules.View = [Running(1), Running(1), stopped(4)]
+    assert isinstance(decide(0, view, 1), Wait)
+    assert isinstance(decide(0, view, 2 * LEADERLESS_S), Halt)
+
+
+def test_the_furthest_disk_is_the_seed_once_all_have_promised() -> None:
+    view = [stopped(5), stopped(9), stopped(None)]
+    assert isinstance(decide(1, view, 0), Promise)
+    agreed = promised(view)
+    assert isinstance(decide(1, [view[0], *agreed[1:]], 0), Wait)
+    assert isinstance(decide(0, agreed, 0), Wait)
+    assert decide(1, [stopped(6), *agreed[1:]], 0) == rules.Retract()
+    assert decide(1, agreed, 0) == Seed("disk", may_have_lost=False)
+    assert agreed[0]
+    bootstrapping = [agreed[0], Running(2, agreed[0].promise), agreed[2]]
+    assert decide(0, bootstrapping, 0) == Follow(1)
+    assert isinstance(decide(1, bootstrapping, 99), Wait)
+
+
+@pytest.mark.parametrize(
+    ("indexes", "command", "source"),
+    [((None, None, None), "create", "nothing"), ((7, None, None), "recover", "disk")],
+)
+def test_empty_disks_wait_for_the_operator(
+    indexes: tuple[int | None, ...],
+    command: Literal["create", "recover"],
+    source: Literal["nothing", "disk"],
+) -> None:
+    view = [stopped(index) for index in indexes]
+    assert f"hocket store {command}" in why(decide(0, promised(view), 0))
+    view[0] = stopped(indexes[0], Order(command))
+    assert decide(0, promised(view), 0) == Seed(source, may_have_lost=command == "recover")
+
+
+def test_no_order_to_create_wipes_a_disk_with_data() -> None:
+    view = [stopped(None, Order("create")), stopped(None), stopped(7)]
+    assert all(isinstance(decide(me, promised(view), 0), Wait) for me in range(3))
+
+
+def test_no_order_lets_a_minority_go_on() -> None:
+    view = [stopped(7, Order("recover", without=frozenset({1, 2}))), None, None]
+    assert isinstance(decide(0, promised(view), 0), Wait)
+
+
+def test_a_majority_that_waits_names_the_command_that_fits() -> None:
+    assert "hocket store vouch" in why(decide(0, [Running(1), stopped(5), None], 99))
+    for view in [Running(1), stopped(None), None], [stopped(5), None, None]:
+        assert "vouch" not in why(decide(0, view, 99))
+        assert "hocket store recover" in why(decide(0, view, 99))
+
+
+def test_a_majority_that_is_vouched_for_goes_on_with_nothing_held() -> None:
+    view = [stopped(5, Order("vouch")), stopped(9), None]
+    assert decide(1, promised(view), 0) == Seed("disk", may_have_lost=False)
+    assert isinstance(decide(1, [view[0], Running(1), None], 99), Halt)
+
+
+def test_vouching_counts_no_empty_disk_and_stops_no_member_in_vain() -> None:
+    vouching = stopped(None, Order("vouch"))
+    assert isinstance(decide(1, promised([vouching, stopped(9), None]), 99), Wait)
+    assert isinstance(decide(1, promised([vouching, stopped(9), stopped(None)]), 99), Wait)
+    assert isinstance(decide(1, [vouching, Running(1), None], 99), Wait)
+
+
+def test_a_site_that_trusts_its_disks_still_gives_the_last_replica_a_moment() -> None:
+    view = [stopped(5), stopped(9), None]
+    assert isinstance(decide(1, view, 1, trust_disks=True), Wait)
+    assert isinstance(decide(1, view, 2 * LEADERLESS_S, trust_disks=True), Promise)
