@@ -9,7 +9,15 @@ import pytest
 from hocket.model.messages import Exit, Status
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import backoff, commands, lifecycle, machine, presence, validator
+from hocket.scheduler.core import (
+    backoff,
+    commands,
+    lifecycle,
+    machine,
+    presence,
+    transitions,
+    validator,
+)
 from hocket.scheduler.core.records import Server, Task
 from hocket.scheduler.core.state import State
 from hocket.scheduler.planning.planner_host import PlannerHost
@@ -147,7 +155,7 @@ def stop_jobs_on_silence(patch: pytest.MonkeyPatch) -> None:
         presence.detach(state, command)
         for number in command.servers:
             for task in state.servers[number].tasks:
-                lifecycle.stop(state, state.jobs[task.job], "failure", "its server is silent")
+                transitions.stop(state, state.jobs[task.job], "failure", "its server is silent")
 
     patch.setitem(machine._HANDLERS, commands.Detached, detach)
 

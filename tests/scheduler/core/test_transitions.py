@@ -4,14 +4,19 @@ from hocket.model.api import FINISHED, JobState
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.records import StopCause
-from hocket.scheduler.core.transitions import SEQUELS, TRANSITIONS
+from hocket.scheduler.core.transitions import ENDINGS, OVERRIDES, TRANSITIONS
 from tests.scheduler.core.driver import Driver
 
 
 def test_the_tables_cover_every_state_and_cause_and_nothing_follows_an_end() -> None:
     assert set(TRANSITIONS) == set(get_args(JobState))
-    assert set(SEQUELS) == set(get_args(StopCause))
+    assert set(OVERRIDES) == set(ENDINGS) - {None} == set(get_args(StopCause))
     assert {state for state, moves in TRANSITIONS.items() if not moves} == FINISHED
+
+
+def test_a_cancellation_overrides_every_other_cause_and_is_never_overridden() -> None:
+    assert OVERRIDES["cancellation"] == set(OVERRIDES) - {"cancellation"}
+    assert not any("cancellation" in earlier for earlier in OVERRIDES.values())
 
 
 def test_restarts_are_counted_until_none_is_left(site: Driver) -> None:

@@ -109,12 +109,6 @@ def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:
         state.changes.facts.append(StoppableChanged(other.id, ledger.planner_may_stop(other)))
 
 
-def is_requeued_at_limit(job: Job) -> bool:
-    """Not if it failed to save, or it would repeat the same work for ever."""
-    asked = job.stop_cause == "time_limit" and job.spec.requeue_at_limit
-    return asked and job.stops[-1].outcome not in UNSAVED
-
-
 def resume(state: State, job: Job) -> Job:
     """Notes how long a job that is placed again had waited since its stop."""
     if not job.stops or job.stops[-1].attempt != job.attempt:

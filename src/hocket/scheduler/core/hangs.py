@@ -7,7 +7,7 @@ restart. That needs every server to be connected, so that their word is known to
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.scheduler.core import lifecycle
+from hocket.scheduler.core import lifecycle, transitions
 from hocket.scheduler.core.commands import RestartHung
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
@@ -34,4 +34,4 @@ def restart(state: State, command: RestartHung) -> None:
     job = state.jobs.get(command.job)
     if job and job.attempt == command.attempt and is_due_for_restart(state, job):
         quiet = words.duration(state.ledger.at_s - job.last_loop_s)
-        lifecycle.stop(state, job, "hang", f"it hung, and made no loop for {quiet}")
+        transitions.stop(state, job, "hang", f"it hung, and made no loop for {quiet}")

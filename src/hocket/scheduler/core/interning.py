@@ -1,4 +1,7 @@
-"""Jobs that are alike share their words. A sweep repeats nearly all of them, thousands of times."""
+"""Interning: equal values in different jobs are stored once, to save memory.
+
+The thousands of jobs of a parameter sweep repeat nearly all their arguments and variables.
+"""
 
 from collections.abc import Hashable
 from functools import lru_cache
@@ -11,6 +14,8 @@ from hocket.scheduler.core.records import Job
 
 WORDS_KEPT = 8192
 LONGEST_WORD = 256
+
+_OFTEN_ALIKE = set(Request.__struct_fields__) - {"name", "number", "submit_s", "declared"}
 
 
 def interned(job: Job) -> Job:
@@ -30,17 +35,9 @@ def interned(job: Job) -> Job:
 
 def interned_request(request: Request) -> Request:
     """An equal request. A planner keeps one for every job."""
-    return replace(
-        request,
-        user=_first_equal(request.user),
-        tenant=_first_equal(request.tenant),
-        declared=request.declared and _interned_profile(request.declared),
-        time_limit_s=_first_equal(request.time_limit_s),
-        mesh=_first_equal(request.mesh),
-        ran_s=_first_equal(request.ran_s),
-        grace_s=_first_equal(request.grace_s),
-        save_limit_s=_first_equal(request.save_limit_s),
-    )
+    alike = {name: _first_equal(getattr(request, name)) for name in _OFTEN_ALIKE}
+    declared = request.declared and _interned_profile(request.declared)
+    return replace(request, declared=declared, **alike)
 
 
 def _interned_profile(profile: Profile) -> Profile:

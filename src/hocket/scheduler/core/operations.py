@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import UNSAVED, Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
-from hocket.scheduler.core import bad_servers, commands, lifecycle
+from hocket.scheduler.core import bad_servers, commands, transitions
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import Server
@@ -46,7 +46,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in UNSAVED
         would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
         if job.is_stoppable and not (job.stop_cause or job.gone_tasks or would_lose_work):
-            lifecycle.stop_to_save(state, job, f"{name} is being drained")
+            transitions.stop_to_save(state, job, f"{name} is being drained")
     staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
     return Done(f"{words.count(len(jobs) - len(staying), 'job')} will leave {name}{rest}.")

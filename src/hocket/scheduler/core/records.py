@@ -20,24 +20,33 @@ from hocket.model.spec import JobSpec
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
-# `transitions` says what follows each.
-StopCause = Literal["cancellation", "time_limit", "withdrawal", "hang", "failure", "checkpoint"]
+# Why an attempt was told to stop. `transitions` says what follows each.
+StopCause = Literal[
+    "cancellation",
+    "time_limit",
+    "withdrawal",  # a server could not start its task, and no task is known to have started
+    "hang",
+    "failure",
+    "checkpoint",  # it is to save and be queued again
+]
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
 
 
 class Job(Struct, frozen=True, omit_defaults=True, gc=False):
+    """A job as the scheduler knows it. Times named `uptime` are by `Ledger.uptime_s`."""
+
     id: str
     user: str
-    key: str
-    spec: JobSpec
+    key: str  # of its submission
+    spec: JobSpec  # what the user asked for
     size_bytes: int  # roughly what it costs a replica to remember
     submitted_s: float
-    timing: bool
-    recipe: str = ""
+    timing: bool  # it may be given turns; its user can switch that while it runs
+    recipe: str = ""  # shared by its user's jobs that run alike
     state: JobState = "queued"
-    reason: str = ""
-    cancelled: bool = False
+    reason: str = ""  # why it is held, stopping or finished
+    cancelled: bool = False  # from the request on, while it may still be stopping or held
     restored: bool = False  # it comes from a backup, and may have run since
     released_to: int | None = None  # a server where it ran, after a release that the backup lacks
     finished_s: float | None = None
@@ -47,18 +56,18 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     attempt: int = 0  # rises with every placement
     restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
     placements: tuple[tuple[int, Placement], ...] = ()  # of the last few attempts, numbered
-    peers: tuple[Peer, ...] = ()
+    peers: tuple[Peer, ...] = ()  # where its tasks listen, by node rank
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
     started_tasks: int = 0
-    gone_tasks: int = 0
-    stalled_tasks: int = 0
+    gone_tasks: int = 0  # proven to have no process left
+    stalled_tasks: int = 0  # that have stopped looping
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
-    exit_code: int | None = None
+    exit_code: int | None = None  # of the first task to fail, or 0 on success
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     stopped_uptime_s: float = 0.0  # and when
-    loss: float = 0.0
-    partly_released: bool = False
+    loss: float = 0.0  # the share of its time that it lost to the network
+    partly_released: bool = False  # some tasks linger, and the servers of the rest are free again
     freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
@@ -74,9 +83,9 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     avoid: tuple[int, ...] = ()  # servers on which it, or its user's other jobs, failed
     avoid_until_s: float = 0.0
 
-    version: int = 0
+    version: int = 0  # of its plan
     plan: Plan = Plan()
-    profile: Profile | None = None
+    profile: Profile | None = None  # its loop and burst, declared or learned
 
     @property
     def placement(self) -> Placement:
@@ -121,13 +130,19 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return self.backoff_until_s or self.avoid_until_s if self.state == "queued" else 0.0
 
     @property
+    def live_accelerators(self) -> int:
+        """Those of its tasks that are not gone yet."""
+        return self.spec.accelerators - self.accelerators_of(self.gone_tasks)
+
+    def accelerators_of(self, tasks: int) -> int:
+        return tasks * len(self.placement.slots)
+
+    @property
     def held_accelerators(self) -> int:
         """As a quota counts them: all until it is partly released, and then those that linger."""
         if not self.is_placed:
             return 0
-        return self.spec.accelerators - self.partly_released * self.gone_tasks * len(
-            self.placement.slots
-        )
+        return self.live_accelerators if self.partly_released else self.spec.accelerators
 
     def accelerator_s(self, uptime_s: float) -> float:
         """What its latest attempt has taken by then."""

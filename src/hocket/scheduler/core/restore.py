@@ -11,7 +11,7 @@ are numbered from the time of the restore, and each agent that registers says wh
 from msgspec.structs import replace
 
 from hocket.scheduler.core.commands import Restored
-from hocket.scheduler.core.lifecycle import hold
+from hocket.scheduler.core.holds import hold
 from hocket.scheduler.core.presence import disowned
 from hocket.scheduler.core.state import State
 

@@ -69,8 +69,18 @@ class State:
         for name in PLACED:
             yield from self.by_state[name].values()
 
-    def astray_on(self, job_id: str) -> set[int]:
+    def orphaned_on(self, job_id: str) -> set[int]:
+        """The servers that run a task of this job which the log does not know."""
         return {number for number, jobs in self.orphans.items() if job_id in jobs}
+
+    def why_it_may_run(self, job_id: str) -> str | None:
+        """Why an attempt that the restored backup does not know of may still be running."""
+        if servers := self.orphaned_on(job_id):
+            return f"it still runs on {self.server_name(min(servers))}"
+        if self.unheard:
+            name, since = self.server_name(min(self.unheard)), "since the restore"
+            return f"it may be running on {name}, which has not reported or been fenced {since}"
+        return None
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""

@@ -1,18 +1,34 @@
-"""A job's life as two tables: the changes of its state, and what follows each way to be stopped.
+"""Every change of a job's state, as three tables.
 
     queued -> starting -> running -> succeeded
       ^           '---------'-> stopping -> failed, cancelled
       '----------------------------'
 
+`TRANSITIONS` has the arrows. A job that is `stopping` also has a cause: `OVERRIDES` says which
+cause may replace which, and `ENDINGS` says where the job goes once all its tasks are gone.
+
 Every placement begins a new numbered *attempt*. A *restart* is an attempt that follows a failure,
-and only those count against the number that the user allowed.
+and only those count against the number that the user allowed. The state `held` is reached only
+after the store has been restored from a backup: see `holds`.
+
+Only `move` changes a job's state, and only `stop` gives it a cause.
+These modules decide when an event happens:
+
+    place                       `validator`, on the planner's decision
+    run, and all of `ENDINGS`   `lifecycle`, on agents' reports
+    stop                        `exits`, `hangs`, `validator`, `operations` (a drain), `lifecycle`
+    cancel, release             `lifecycle`, on a person's request
+    hold                        `restore` and `lifecycle`
 """
 
+from collections.abc import Callable
 from typing import Literal
 
 from msgspec.structs import replace
 
-from hocket.model.api import JobState
+from hocket.model.api import UNSAVED, JobState
+from hocket.model.planning import JobStopping
+from hocket.scheduler.core import checkpoints
 from hocket.scheduler.core.records import Job, StopCause
 from hocket.scheduler.core.state import State
 
@@ -36,24 +52,103 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "cancelled": {},
 }
 
-# What becomes of a stopping job once every task is gone.
-Sequel = Literal[
-    "cancel",
+# For each cause, the earlier ones that it may replace while the job is stopping.
+OVERRIDES: dict[StopCause, set[StopCause]] = {
+    "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint"},
+    "time_limit": {"checkpoint", "failure"},  # other tasks crash when the first reaches its limit
+    "failure": {"withdrawal", "failure"},  # a task did start after all, or a better reason is known
+    "hang": set(),
+    "checkpoint": set(),
+    "withdrawal": set(),
+}
+
+# The last three put the job back in the queue. If it comes from a backup, they hold it instead.
+Ending = Literal[
+    "succeed",
     "fail",
-    "restart",  # it is queued if it has a restart left, and otherwise fails
-    "requeue",  # it is queued, and uses none of its restarts
+    "cancel",
+    "hold",
+    "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
+    "restart",  # uses one of its restarts, after a backoff
+    "renew",  # with a new time limit, at the back of the queue
+    "requeue",  # in its old place
+]
+Condition = Callable[[State, Job], bool]
+
+
+def _always(state: State, job: Job) -> bool:
+    return True
+
+
+def _has_restarts_left(state: State, job: Job) -> bool:
+    return job.has_restarts_left
+
+
+def _had_finished(state: State, job: Job) -> bool:
+    """Every task had exited with 0 before the signal to save reached it."""
+    return job.stops[-1].outcome == "finished"
+
+
+def _saved_to_go_on(state: State, job: Job) -> bool:
+    """A job that failed to save is not renewed, or it would repeat the same work for ever."""
+    return job.spec.requeue_at_limit and job.stops[-1].outcome not in UNSAVED
+
+
+def _may_have_run_again(state: State, job: Job) -> bool:
+    """In a later attempt, which the restored backup does not know of."""
+    return job.restored and (job.has_restarts_left or job.spec.stoppable or not job.started_tasks)
+
+
+def _may_still_be_running(state: State, job: Job) -> bool:
+    return _may_have_run_again(state, job) and state.why_it_may_run(job.id) is not None
+
+
+_AFTER_FAILURE: list[tuple[Condition, Ending]] = [
+    (_has_restarts_left, "restart"),
+    (_may_have_run_again, "hold"),
+    (_always, "fail"),
 ]
 
-SEQUELS: dict[StopCause, Sequel] = {
-    "cancellation": "cancel",
-    "time_limit": "fail",  # unless it asked to be requeued then, and has saved
-    "failure": "restart",
-    "hang": "restart",
-    "checkpoint": "requeue",
-    "withdrawal": "requeue",  # it becomes a failure unless every task proves to be unstarted
+# By the cause of the stop, if there was one. The first row whose condition holds applies.
+ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
+    None: [(_always, "succeed")],
+    "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
+    "time_limit": [(_saved_to_go_on, "renew"), (_always, "fail")],
+    "failure": _AFTER_FAILURE,
+    "hang": _AFTER_FAILURE,
+    "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],
+    "withdrawal": [(_always, "requeue")],
 }
 
 
 def move(state: State, job: Job, event: Event, sentence: str) -> Job:
-    """The only way for a job to change its state. The sentence goes into its history."""
+    """Changes a job's state and stores the job. The sentence goes into its history."""
     return state.put_job(replace(job, state=TRANSITIONS[job.state][event]), sentence)
+
+
+def may_stop(job: Job, cause: StopCause) -> bool:
+    return job.stop_cause is None or job.stop_cause in OVERRIDES[cause]
+
+
+def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
+    """Tells the agents to end this attempt, unless it is stopping for a cause that comes first."""
+    if not may_stop(job, cause):
+        return job
+    state.changes.servers.update(job.placement.servers)
+    if job.state != "stopping":
+        job = replace(job, stopped_uptime_s=state.ledger.uptime_s)
+        if not job.partly_released:
+            saving = cause == "checkpoint"
+            state.changes.facts.append(JobStopping(job.id, state.ledger.at_s, saving))
+    job = replace(job, stop_cause=cause, reason=reason)
+    doing = "is told to save a checkpoint" if cause == "checkpoint" else "is stopping"
+    return move(state, job, "stop", f"{doing}, because {reason}")
+
+
+def stop_to_save(state: State, job: Job, reason: str) -> Job:
+    return stop(state, checkpoints.begin(state, job, reason), "checkpoint", reason)
+
+
+def ending(state: State, job: Job) -> Ending:
+    """What becomes of a job whose last task is gone."""
+    return next(then for holds, then in ENDINGS[job.stop_cause] if holds(state, job))

@@ -7,13 +7,12 @@ from msgspec.structs import replace
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
 from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start, Stop, StopReason
-from hocket.scheduler.core import backoff, checkpoints, lifecycle, recipes
+from hocket.scheduler.core import backoff, checkpoints, recipes, transitions
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.plans import describe, put_plan
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
-from hocket.scheduler.core.transitions import move
 
 PLACEMENTS_KEPT = 5  # the logs of earlier attempts can no longer be found
 SERVERS_NAMED = 4
@@ -108,9 +107,8 @@ def _start(state: State, job: Job, start: Start) -> None:
         plan=start.plan,
         profile=start.profile,
     )
-    move(
-        state, placed, "place", f"was placed on {_names(state, placement)}, {describe(start.plan)}"
-    )
+    sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
+    transitions.move(state, placed, "place", sentence)
 
 
 def _stop(state: State, job: Job, stop: Stop) -> None:
@@ -119,7 +117,7 @@ def _stop(state: State, job: Job, stop: Stop) -> None:
         _give_up_room(state, stop.for_job)
     else:
         other = f"job {stop.for_job}" if stop.for_job else "another job"
-        lifecycle.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
+        transitions.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
 
 
 def _give_up_room(state: State, name: str | None) -> None:

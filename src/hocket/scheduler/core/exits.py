@@ -1,0 +1,81 @@
+"""What the exit of one task means for its job: whether the job stops, and for which cause."""
+
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit
+from hocket.scheduler.core import backoff, bad_servers, checkpoints
+from hocket.scheduler.core.records import Job, Task
+from hocket.scheduler.core.state import State
+from hocket.scheduler.core.transitions import may_stop, stop, stop_to_save
+
+
+def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
+    """Stops the job, or changes the cause of its stop, if this task's exit calls for that."""
+    number = job.placement.servers[task.node_rank]
+    failure = _failure(task, state.server_name(number), end)
+    if end.cause == "time_limit" and _ends_for_time_limit(job):
+        return _stop_at_time_limit(state, replace(job, exit_code=end.code), failure)
+    if job.stop_cause == "withdrawal" and end.cause != "unstarted":
+        return stop(state, job, "failure", f"{job.reason}, and task {task.node_rank} may have run")
+    if end.cause == "lost" and _blames_a_healthy_peer(state, job, number):
+        job = backoff.avoiding(replace(job, exit_code=None, avoid=job.avoid[:-1]), number)
+        return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
+    if job.stop_cause or end.is_success:
+        return job
+    if end.cause == "unstarted" and len(job.placement.servers) == 1:
+        return stop(state, job, "withdrawal", failure)
+    if end.save:
+        return stop_to_save(state, job, "it was told to save after the backup that was restored")
+    if end.cause == "exited" and (silent := _silent_peer(state, job)) is not None:
+        reason = f"{state.server_name(silent)} went silent, and then {failure}"
+        return stop(
+            state, backoff.avoiding(replace(job, exit_code=end.code), silent), "failure", reason
+        )
+    job = backoff.avoiding(replace(job, exit_code=end.code), number)
+    job = stop(state, job, "failure", failure)
+    if end.cause != "lost":
+        bad_servers.blame(state, job, number)
+    return job
+
+
+def _silent_peer(state: State, job: Job) -> int | None:
+    """When a server dies, the job's processes on the healthy ones fail for want of it."""
+    holding = (n for n in job.placement.servers if state.servers[n].task_of(job.id))
+    return next((n for n in holding if state.servers[n].replica is None), None)
+
+
+def _blames_a_healthy_peer(state: State, job: Job, lost: int) -> bool:
+    """The exit of a healthy peer may be reported before anyone notices that a server is dead."""
+    if job.stop_cause != "failure" or job.exit_code is None or not job.avoid:
+        return False
+    blamed = job.avoid[-1]
+    return blamed != lost and state.servers[blamed].replica is not None
+
+
+def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
+    if not job.spec.requeue_at_limit or checkpoints.is_under_way(job):
+        return stop(state, job, "time_limit", reason)
+    job = stop(state, checkpoints.begin_at_time_limit(state, job), "time_limit", reason)
+    due_s = job.placed_uptime_s + (job.time_left_s or 0.0)
+    return replace(job, stopped_uptime_s=min(job.stopped_uptime_s, due_s))
+
+
+def _failure(task: Task, server_name: str, end: Exit) -> str:
+    if end.cause == "exited" and end.detail:
+        return f"{end.detail} on {server_name}"
+    if end.cause == "time_limit":
+        return end.detail or "it reached its time limit"
+    who = f"task {task.node_rank} on {server_name}"
+    what = {
+        "exited": f"{who} exited with code {end.code}",
+        "spawn_failed": f"{who} could not be started",
+        "unstarted": f"{who} was not started",
+        "lost": f"{who} was lost",
+    }[end.cause]
+    return f"{what} ({end.detail})" if end.detail else what
+
+
+def _ends_for_time_limit(job: Job) -> bool:
+    """A task that reaches its limit gets its grace period, in which the others may crash."""
+    failed_earlier = job.stop_cause == "failure" and job.lasted_s < (job.time_left_s or 0)
+    return may_stop(job, "time_limit") and not failed_earlier
