@@ -137,6 +137,7 @@ def test_loops_of_60_and_40_ms_are_laid_on_a_circle_of_120(page: Page, lab: Lab)
 def test_a_jobs_page_has_its_reasons_loops_and_each_servers_log(page: Page, lab: Lab) -> None:
     visit(page, lab, "alice", "jobs/1")
     expect(page.locator(".card", has_text="Why")).to_contain_text("It takes turns")
+    expect(page.locator(".card", has_text="Details")).to_contain_text("1 group of 3, in a ring")
     expect(page.get_by_role("img", name="Loop times")).to_be_visible()
     expect(page.get_by_role("img", name="Drift")).to_be_visible()
     with lab.client() as client:

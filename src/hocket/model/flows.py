@@ -46,10 +46,7 @@ def seen_link_shares(
         for a, b, share in unmeasured
         if servers[a] not in measured
     )
-    all_flows = chain(listed, assumed)
-    return _link_shares(
-        cluster, all_flows, pins, cluster.hash_known, _unlisted(cluster, servers, senders)
-    )
+    return _link_shares(cluster, chain(listed, assumed), _unlisted(cluster, servers, senders), pins)
 
 
 def describe_outflows(
@@ -97,9 +94,8 @@ def _unlisted(
 def _link_shares(
     cluster: Cluster,
     between_servers: Iterable[_Flow],
+    between_racks: Iterable[_RackFlow],
     pins: Iterable[Pin],
-    hash_known: bool,
-    between_racks: Iterable[_RackFlow] = (),
 ) -> dict[int, float]:
     can_pin = cluster.routing in ("probed", "pinned")
     pinned = {(pin.source, pin.destination): pin.spines for pin in pins if can_pin}
@@ -120,7 +116,7 @@ def _link_shares(
             load(*racks, share, (seen_spine,))
         elif named := pinned.get((source, destination)):
             load(*racks, share, [named[flow % len(named)] for flow in each_flow])
-        elif hash_known and cluster.routing != "sprayed":
+        elif cluster.hash_known and cluster.routing != "sprayed":
             load(*racks, share, [cluster.hashed_spine(source, destination, n) for n in each_flow])
         else:
             spread[racks] += share

@@ -44,7 +44,14 @@ _MANIFEST = b"hocket/snapshot"
 _DRAFT = b"hocket/draft"  # the position of the snapshot that was begun last
 _END = 10**19
 
+
+class _EntryStart(Struct, array_like=True):
+    epoch: int
+    position: int
+
+
 _ENTRY = Decoder[Entry](STATE, "the store's log", Entry)
+_ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart)
 
 
 class Manifest(Struct, frozen=True):
@@ -74,6 +81,11 @@ def encode_entry(epoch: int, position: int, leader: int, at_s: float, batch: lis
 
 def decode_entry(data: bytes) -> Entry:
     return _ENTRY.decode(data)
+
+
+def position_of(data: bytes) -> int:
+    """Far cheaper than decoding the entry, which a replica that is behind may be sent twice."""
+    return _ENTRY_START.decode(data).position
 
 
 def _entry_key(position: int) -> bytes:

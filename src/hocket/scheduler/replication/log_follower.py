@@ -10,7 +10,7 @@ from contextlib import suppress
 from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import Changes, State
-from hocket.scheduler.replication.log import Log, Manifest, decode_entry
+from hocket.scheduler.replication.log import Log, Manifest, decode_entry, position_of
 from hocket.scheduler.timeouts import RETRY_S, now_s
 from hocket.store.gateway import OutcomeUnknown
 
@@ -50,7 +50,7 @@ class LogFollower:
         """
         if self._apply_if_next(data, decoded):
             self.current_s = self.absorbed_s = now_s()
-        elif decode_entry(data).position > self.position:
+        elif position_of(data) > self.position:
             self._early.append(data)
             self._wanted.set()
 
@@ -79,9 +79,9 @@ class LogFollower:
                     reader.set_result(None)
 
     def _apply_if_next(self, data: bytes, decoded: Entry | None = None) -> bool:
-        entry = decoded or decode_entry(data)
-        if entry.position != self.position + 1:
+        if (decoded.position if decoded else position_of(data)) != self.position + 1:
             return False
+        entry = decoded or decode_entry(data)
         self.advanced_s = now_s()
         self.log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
         self._changed(apply(self.state, entry))
