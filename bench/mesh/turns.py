@@ -7,7 +7,7 @@ from their submission, then free for two spells, and then timed again, on the sa
 
 import random
 import time
-from statistics import fmean
+from statistics import fmean, median
 
 from bench.mesh.jobs import WARM_UP_STEPS, submit, unseen_lab
 from bench.torch import SPELLS, next_steps_ms, run_spell, use_only
@@ -16,6 +16,7 @@ COMPUTES_MS = (400, 520)  # one for each pair of racks
 JOBS_A_PAIR = 3
 BYTES_A_MS = 3200  # of compute: alone, a job then sends for about 30% of its loop
 LAYERS = 16
+STALL = 4  # times the usual step. No hold or collision lasts so long, so it is left out
 
 
 def run(seed: int, steps: int) -> dict[str, float]:
@@ -37,7 +38,11 @@ def run(seed: int, steps: int) -> dict[str, float]:
         spells = [(timed, run_spell(client, jobs, timed, steps)) for timed in SPELLS]
 
     def mean_ms(job: int, timed: bool) -> float:
-        return fmean(ms for is_timed, spell in spells if is_timed == timed for ms in spell[job])
+        steps_ms = [ms for is_timed, spell in spells if is_timed == timed for ms in spell[job]]
+        longest_ms = STALL * median(steps_ms)
+        if stalls := [round(ms) for ms in steps_ms if ms > longest_ms]:
+            print(f"job {jobs[job]} stalled while {'timed' if timed else 'free'}: {stalls} ms")
+        return fmean(ms for ms in steps_ms if ms <= longest_ms)
 
     gains = [mean_ms(job, False) / mean_ms(job, True) for job in range(len(jobs))]
     return {"gain": fmean(gains), "least_gain": min(gains), "most_gain": max(gains)}
