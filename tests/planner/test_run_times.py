@@ -11,7 +11,6 @@ from hocket.model.plan import Placement
 from hocket.model.planning import JobQueued
 from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import SAMPLES, Departures
-from hocket.planner.queueing.promise import limit_end_s
 from tests.planner.driver import Driver, loop, new_estimator, one_spine
 
 HOUR_S = 3600.0
@@ -80,4 +79,4 @@ def test_a_job_joins_the_rack_that_will_end_when_it_does(limit_s: float, server:
 def test_a_resumed_job_is_not_given_its_whole_time_limit_again() -> None:
     departures, request = Departures(1, 8), replace(job(10 * HOUR_S), ran_s=9 * HOUR_S)
     departures.started(request, Placement((0,), (0,)), np.full(SAMPLES, 90 * HOUR_S), at_s=0.0)
-    assert departures.futures_s(np.array([0]), 0.0).max() == HOUR_S == limit_end_s(request, 0.0)
+    assert departures.futures_s(np.array([0]), 0.0).max() == HOUR_S == request.killed_s(0.0)

@@ -25,8 +25,9 @@ from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerRepl
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import log
 from hocket.store.client import Absent
+from tests.scheduler.queueing.test_hostile_streams import forget_standings, let_any_job_start
 from tests.scheduler.simulation.nodes import Node
-from tests.scheduler.simulation.world import CLUSTER, World, simulate
+from tests.scheduler.simulation.world import CLUSTER, World, simulate, simulate_limits
 
 
 @pytest.mark.parametrize("seed", [*range(30), 136])
@@ -37,6 +38,21 @@ def test_promises_hold(seed: int) -> None:
 @pytest.mark.parametrize("seed", [*range(4), 6])
 def test_promises_hold_while_jobs_are_stopped(seed: int) -> None:
     assert simulate(seed, stops=True).counts["stops"] > 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_first_job_starts_by_its_latest_start(seed: int) -> None:
+    assert simulate_limits(seed).counts["latest starts"] > 0
+
+
+@pytest.mark.parametrize("plant", [let_any_job_start, forget_standings])
+def test_a_planted_bug_in_the_queue_is_caught(
+    plant: Callable[[pytest.MonkeyPatch], None], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    plant(monkeypatch)
+    with pytest.raises(AssertionError, match="P14"):
+        for seed in range(30):
+            simulate_limits(seed)
 
 
 def test_a_seed_replays_its_run() -> None:

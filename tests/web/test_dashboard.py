@@ -147,6 +147,12 @@ def test_a_jobs_page_has_its_reasons_loops_and_each_servers_log(page: Page, lab:
     expect(page.locator("main img")).to_have_count(0)
 
 
+def test_the_first_job_is_told_that_limits_give_it_no_latest_start(page: Page, lab: Lab) -> None:
+    visit(page, lab, "alice", "jobs/3")
+    expect(page.locator(".card", has_text="Details")).to_contain_text("have no time limit")
+    expect(page.locator(".card", has_text="Why")).to_contain_text("It is first in the queue")
+
+
 def test_a_user_is_not_shown_anothers_job(page: Page, lab: Lab) -> None:
     visit(page, lab, "bob", "jobs/1")
     expect(page.get_by_role("alert")).to_have_text("job 1 is another user's")

@@ -1,5 +1,6 @@
 """The planner's conversation with whoever runs it: facts, decisions and explanations."""
 
+import math
 from typing import Literal
 
 from msgspec import Struct
@@ -45,6 +46,7 @@ class TaskLingers(Struct, frozen=True, tag=True):
 
     server: int
     tenant: str
+    killed_s: float = math.inf  # by then, because of its job's time limit
 
 
 class TaskLeft(Struct, frozen=True, tag=True):
@@ -95,6 +97,7 @@ class ServerChanged(Struct, frozen=True, tag=True):
 
     server: int
     usable: bool
+    silent_s: float | None = None  # when its agent was lost, if that is all that is wrong
 
 
 class LinkChanged(Struct, frozen=True, tag=True):
@@ -144,6 +147,7 @@ class Start(Struct, frozen=True, tag=True):
     placement: Placement
     plan: Plan
     profile: Profile | None
+    standing: Standing | None = None  # which it keeps if it is handed back
 
 
 class Replan(Struct, frozen=True, tag=True):

@@ -122,8 +122,10 @@ class Planner(ABC):
 
     def _may_start(self, request: Request) -> bool:
         """Once there is room. One that could not must hold up nobody."""
-        fits = request.accelerators <= self.slots.largest * self.slots.width
-        return fits and self.within_quota(request)
+        return self._could_fit(request) and self.within_quota(request)
+
+    def _could_fit(self, request: Request) -> bool:
+        return request.accelerators <= self.slots.largest * self.slots.width
 
     def _amend(self, name: str, **fields: bool) -> None:
         if job := self.running.get(name):

@@ -39,6 +39,7 @@ def warm_up() -> None:
     _make_room()
     _join_a_group()
     _lend()
+    _dodge()
 
 
 def _join_a_group() -> None:
@@ -68,6 +69,12 @@ def _lend() -> None:
     planner.decide(0.0)
     planner.tell(JobQueued(Request("borrower", 8, time_limit_s=60.0)))
     planner.decide(86_400.0)
+
+
+def _dodge() -> None:
+    planner = make_planner("hocket", Cluster.regular(2, 2, spines=2))
+    planner.tell(JobQueued(Request("on a known hash", 32)))
+    planner.decide(0.0)
 
 
 if __name__ == "__main__":

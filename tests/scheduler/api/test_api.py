@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.client import Refused
 from hocket.model import api, routes
@@ -278,3 +279,18 @@ def test_a_replica_with_more_than_its_share_of_agents_sends_the_excess_on(
     assert [replica.agents for replica in client.cluster().replicas] == [4, 0]
     monkeypatch.setattr(sessions, "LEAST_EXCESS", 0)
     eventually(lambda: client.cluster().replicas[0].agents == 2)
+
+
+def test_why_tells_of_overloaded_links_that_the_planner_does_not_know_of(served: Served) -> None:
+    def placed_on(*servers: int) -> str:
+        job = client.submit(replace(PAIR, declared=Profile(500.0, 0.4, 400.0))).job
+        for agent in [served.agent(server) for server in servers]:
+            agent.expect(Desired, lambda desired: desired.launches)
+        return job
+
+    client = served.client("alice")
+    job = placed_on(0, 2)
+    assert len(eventually(lambda: client.why(job).overloaded_alone)) == 4
+    other = placed_on(1, 3)
+    shared = eventually(lambda: client.why(job).shared_links)
+    assert [link.jobs for link in shared] == [(other,)] * 4

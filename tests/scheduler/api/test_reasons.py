@@ -24,6 +24,7 @@ def told(
     plan: Plan = TIMED,
     now: Circumstances = NOW,
     tasks: tuple[TaskView, ...] = RANKS,
+    overloaded: tuple[str, ...] = (),
     **changes: object,
 ) -> str:
     job = JobDetail(
@@ -54,7 +55,7 @@ def told(
         measured=None,
         history=[],
     )
-    why = Why(replace(job, **changes), explanation, [0, 1], [], None)
+    why = Why(replace(job, **changes), explanation, [0, 1], [], None, (), overloaded)
     if isinstance(explanation, Running) and explanation.neighbours:
         why = replace(why, shared_links=SHARED)
     return " ".join(explain(why, now))
@@ -107,6 +108,11 @@ def test_a_job_is_said_to_be_alone_only_by_a_planner_that_would_know() -> None:
     assert alone in told("running", Running({}), Plan())
     assert alone not in told("running", None)
     assert alone not in told("running", Running({}), Plan(), NOW._replace(policy="best-fit"))
+
+
+def test_a_job_that_overloads_a_link_by_itself_is_told_that() -> None:
+    words = told("running", Running({}), Plan(), overloaded=("rack0>spine1",))
+    assert "It overloads rack0>spine1 by itself." in words and "competes with no" not in words
 
 
 def test_a_gang_that_has_broken_up_is_not_told_to_ask_again() -> None:

@@ -1,4 +1,4 @@
-"""The promises, checked as things happen. P1 to P13 are in docs/promises.md."""
+"""The promises, checked as things happen. P1 to P14 are in docs/promises.md."""
 
 from collections import Counter, defaultdict
 
@@ -15,6 +15,7 @@ from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.log import decode_entry
 from hocket.store.client import Put
 from tests.scheduler.invariants import contents, loaded, validate
+from tests.scheduler.simulation.latest_starts import LatestStarts
 
 ORDER = {"queued": 0, "starting": 1, "running": 2, "stopping": 3}
 
@@ -23,6 +24,7 @@ class Checks:
     def __init__(self) -> None:
         self.truth = State()  # the log as the store holds it, applied at once
         self.counts: Counter[str] = Counter()
+        self.latest_starts = LatestStarts(self.counts)
         self.acknowledged: dict[str, str] = {}  # job by key
         self.refused: set[str] = set()
         self.cancelled: set[str] = set()
@@ -53,6 +55,7 @@ class Checks:
         attempts = {job.id: job.attempt for job in self.truth.placed()}
         if apply(self.truth, entry).results:
             validate(self.truth)
+        self.latest_starts.check(self.truth)
         for job_id, attempt in attempts.items():
             job = self.truth.jobs[job_id]
             unwell = job.state in ("stopping", "failed", "queued") or job.attempt > attempt

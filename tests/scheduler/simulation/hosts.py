@@ -18,7 +18,7 @@ from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.loops import Loop
 from tests.scheduler.simulation.nodes import Network, Node
 
-KILLED = 137
+KILLED, AT_ITS_LIMIT = 137, -1
 SAVES = {0: "in_time", 255: "failed", 1: "failed", 143: "failed", KILLED: "too_late"}
 
 
@@ -201,6 +201,8 @@ class Host:
         self._apply(launch)
         code = int(self.network.timeline.chance(0.1))
         self.loop.call_later(float(launch.spec.command[1]), self._end, name, code)
+        if limit_s := launch.spec.time_limit_s:
+            self.loop.call_later(limit_s + launch.spec.grace_s, self._end, name, AT_ITS_LIMIT)
         self._handle(events.TaskStarted(name))
 
     def _apply(self, launch: Launch) -> None:
@@ -217,8 +219,8 @@ class Host:
 
     def _end(self, name: TaskId, code: int) -> None:
         if process := self.processes.pop(name, None):
-            self._checks.exited(self.number, process.launch, failed=code == 1)
-            exit_ = Exit("exited", code)
+            self._checks.exited(self.number, process.launch, failed=code in (1, AT_ITS_LIMIT))
+            exit_ = Exit("time_limit") if code == AT_ITS_LIMIT else Exit("exited", code)
             if process.saving:
                 exit_ = replace(exit_, save=SAVES[code])
             elif code == 0:

@@ -7,7 +7,7 @@ from functools import partial
 from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.plan import Plan, Turns
-from hocket.model.planning import Replan, RoomKept, Stop
+from hocket.model.planning import Policy, Replan, RoomKept, Stop
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica
@@ -25,6 +25,7 @@ class Network:
         self.timeline = timeline
         self.unreliability = 0.0
         self.stop_chance = 0.0  # that a planner tries to stop a job in a round, allowed or not
+        self.policy: Policy = "best-fit"
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
         self.nodes: list[Node] = []
 
@@ -46,7 +47,7 @@ class Node:
         self.clock_error_s = 0.0
         self.replica: Replica | None = None
         self._network = network
-        self._planner = PlannerHost("best-fit")
+        self._planner = PlannerHost(network.policy)
         client = StoreClient(store, lambda: self.alive and network.carries(self.name, "store"))
         self._task = self.loop.watch(self.loop.create_task(self._run(number, cluster, client)))
 
@@ -79,11 +80,11 @@ class Node:
             to.deliver(network.delay_s(), lambda it: it.receive(me, FROM_PEER.decode(data)))
 
     async def _play(self, round_: Round) -> PlannerReply:
-        """Best-fit, but with new plans at random, and now and then a crash."""
+        """With new plans at random, and now and then a crash."""
         timeline, unreliability = self._network.timeline, self._network.unreliability
         await asyncio.sleep(timeline.random.uniform(0, 0.02))
-        if timeline.chance(unreliability / 4):
-            self._planner = PlannerHost("best-fit")
+        if self._network.policy == "best-fit" and timeline.chance(unreliability / 4):
+            self._planner = PlannerHost(self._network.policy)
             raise PlannerFailed("it died")
         outcome = self._planner.play(round_)
         decisions = outcome.decisions

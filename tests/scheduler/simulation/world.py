@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import Acknowledgement, StopSettings
 from hocket.model.cluster import Cluster
+from hocket.model.planning import Policy
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
@@ -36,17 +37,27 @@ def simulate(seed: int, stops: bool = False) -> Checks:
     return world.checks
 
 
+def simulate_limits(seed: int) -> Checks:
+    with closing(LimitedWorld(seed)) as world:
+        world.run()
+    return world.checks
+
+
 class World:
+    cluster = CLUSTER
+    policy: Policy = "best-fit"
+
     def __init__(self, seed: int, stops: bool = False) -> None:
         """With `stops`, jobs are of several users, half are stoppable, and planners stop any."""
         self._stops = stops
-        self._cluster = replace(CLUSTER, min_run_s=0.0) if stops else CLUSTER
+        self._cluster = replace(self.cluster, min_run_s=0.0) if stops else self.cluster
         self.timeline = timeline = Timeline(seed)
         self.random = timeline.random
         self.loop = Loop(timeline)
         self.checks = Checks()
         self.store = Store(timeline, self.checks.written)
         self.network = network = Network(timeline)
+        network.policy = self.policy
         network.nodes = [Node(n, self._cluster, network, self.store) for n in range(REPLICAS)]
         self.hosts = [Host(n, network, self.checks) for n in range(CLUSTER.servers)]
         self._tasks: list[asyncio.Task[None]] = []
@@ -109,14 +120,17 @@ class World:
         until_s = max(server.set_aside_until_s for server in truth.servers)
         return max(0.0, until_s - truth.ledger.uptime_s)
 
-    def _submit(self, number: int) -> None:
+    def _spec(self) -> JobSpec:
         random = self.random
-        spec = JobSpec(
+        return JobSpec(
             command=("sleep", str(random.expovariate(1 / 4))),
             accelerators=random.choice([1, 2, 4, 8, 16, 16, 24, 32]),
             restarts=random.choice([0, 0, 2]),
             stoppable=self._stops and self.timeline.chance(0.5),
         )
+
+    def _submit(self, number: int) -> None:
+        random, spec = self.random, self._spec()
         user = f"user{number % 3}" if self._stops else "alice"
         key = f"{int(START_S * 1000) + number}.key" if number % 2 else f"plain{number}"
         tries = random.choice([1, 1, 2, 3])
@@ -245,3 +259,20 @@ class World:
         if self.timeline.chance(0.5):
             self._call(fence)
         return host.boot
+
+
+class LimitedWorld(World):
+    """Hocket's own planner, and jobs with time limits that some of them run into."""
+
+    cluster = replace(CLUSTER, max_delay_s=2.0)
+    policy = "hocket"
+
+    def run(self) -> None:
+        self.loop.call_at(FAULTS_S + 30.0, self.checks.latest_starts.faults_are_over)
+        super().run()
+
+    def _spec(self) -> JobSpec:
+        limit_s, run_s = self.random.choice([4, 12, 30]), self.random.expovariate(1 / 25)
+        command, grace_s = ("sleep", str(run_s)), self.random.choice([0, 8])
+        size = self.random.choice([2, 4, 8, 8, 8, 16, 32, 48])
+        return JobSpec(command, size, time_limit_s=limit_s, grace_s=grace_s)

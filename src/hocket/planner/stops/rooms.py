@@ -64,6 +64,10 @@ class Rooms:
             self._given_up.append(name)
         return self._drop(name)
 
+    def give_up_all(self) -> None:
+        for name in list(self._rooms):
+            self.give_up(name)
+
     def release(self, queue: Queue, now_s: float) -> Iterator[tuple[str, tuple[int, ...]]]:
         """The rooms that are ready, each with its job. Those that cannot be are given up."""
         slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()

@@ -20,7 +20,7 @@ def briefing(state: State) -> Iterator[planning.Fact]:
         *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
         *(fact for job in state.placed() if job.partly_released for fact in lingering(state, job)),
         *(
-            planning.ServerChanged(number, usable=False)
+            state.server_fact(number)
             for number, server in enumerate(state.servers)
             if not server.usable
         ),

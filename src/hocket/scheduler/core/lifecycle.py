@@ -133,7 +133,8 @@ def _gone(state: State, job: Job) -> JobGone:
 
 def lingering(state: State, job: Job) -> list[TaskLingers]:
     held = (number for number in job.placement.servers if state.servers[number].task_of(job.id))
-    return [TaskLingers(number, job.spec.tenant) for number in held]
+    killed_s = job.request.killed_s(job.placed_s)
+    return [TaskLingers(number, job.spec.tenant, killed_s) for number in held]
 
 
 def put_task(state: State, number: int, old: Task, new: Task | None) -> None:

@@ -142,7 +142,13 @@ class State:
         self.counters.count(server, rack, width, +1)
         self.changes.servers.add(number)
         if server.usable != old.usable:
-            self.changes.facts.append(ServerChanged(number, server.usable))
+            self.changes.facts.append(self.server_fact(number))
+
+    def server_fact(self, number: int) -> ServerChanged:
+        server, ledger = self.servers[number], self.ledger
+        if server.state != "silent" or not replace(server, replica=0).usable:
+            return ServerChanged(number, server.usable)
+        return ServerChanged(number, False, ledger.at_s - (ledger.uptime_s - server.silent_since_s))
 
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)

@@ -71,6 +71,8 @@ def _over_quota(state: State, job: Job) -> str | None:
 
 def _start(state: State, job: Job, start: Start) -> None:
     ledger, placement = state.ledger, start.placement
+    if start.standing not in (None, job.standing):
+        job = state.put_job(replace(job, standing=start.standing))
     if reason := objection(state, job.spec.accelerators, placement) or _over_quota(state, job):
         _hand_back(state, job, reason)
         return

@@ -1,0 +1,42 @@
+# Trying to break the latest start
+
+[P14](../docs/promises.md) says that the first job in the queue starts by its latest start. The rule
+that keeps it is short: start no job that could still be in the way then. This page is about all that
+surrounds that rule, which is where it broke.
+
+## How it was attacked
+
+`tests/scheduler/queueing` runs the real state machine and planner on simulated time. Jobs lie, ask for
+limits of a minute or a month or none, sit out their grace, refuse to save, and end one task early. An
+operator meanwhile changes leaders, quotas and servers, and starts are handed back. A referee works out
+from the log, by brute force, when limits guarantee room. It checks that each promise is no later than
+that allows, is never put off, and is kept. The fault simulation has a like checker.
+
+The first version failed 23 of 45 random streams. Some of those were the referee's own mistakes.
+
+## What broke it
+
+| hole | what happened | now |
+| --- | --- | --- |
+| A job ends one of its tasks | The rest counted as having no limit, so any long job could take the first's servers. | They keep their job's limit. |
+| Servers are kept while a job saves | The first could wait 30 minutes past its time beside idle servers. | All rooms are given up at the latest start. |
+| A start is handed back | A job that had only just become first had nothing in the log, and lost its place. | The start carries its standing. |
+| An agent reconnects | For that second the promise seemed lost, and a job of 30 days was let in. | A silent server is counted on for 15 s. |
+| A quota holds the first back | It came back with its old promise, and broke the next job's. | It loses its promise. |
+| Older jobs return to the queue | Thirty of them hid the first from the planner. | A promised job is ahead of its priority. |
+| The maximum delay is raised | The first waited for a better place past its time. | It is overdue at its latest start. |
+
+For reconnecting agents, the planner first timed the 15 s itself, from when it saw that the promise
+lacked servers. That was hidden state: each new leader waited again for servers that had long been
+drained, and named another first job meanwhile, in 6 of 200 streams. Now the log says when each
+server fell silent.
+
+## What was seen afterwards
+
+- No failure in 500 streams, with about 5,000 promises, nor in 200 runs of the fault simulation.
+- A new leader had the same first job and latest start in all of 200 streams. Its next starts differed
+  in 5 of the 127 that had any, because it estimates run times afresh from the few runs in the log.
+  With those estimates held still they differed in 1 of 128, for a reason that was not found.
+
+Still open: a job that stepped aside because servers failed takes its place back with them, and the job
+that was first meanwhile then misses its time. One of the two must, and the older promise was preferred.

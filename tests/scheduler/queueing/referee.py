@@ -1,0 +1,83 @@
+"""Holds a site to P14, with the fine print in docs/promises.md as its only excuses."""
+
+import math
+from collections import Counter
+
+from hocket.model.planning import Decision, Standing, Start
+from hocket.scheduler.core.records import Job
+from tests.scheduler.queueing.site import TICK_S, Site
+from tests.scheduler.sure_room import Claims, claims_in, killed_s, sure_room_s
+
+SLACK_S = TICK_S + 1  # the planner is asked only that often
+
+
+class Referee:
+    def __init__(self, site: Site) -> None:
+        self._site = site
+        self._first: Job | None = None
+        self._due_s = math.inf
+        self._starts: list[tuple[Job, Claims]] = []  # in this round, each with what it found
+        self._claims: Claims = []  # as the planner has them, if some start was handed back
+        self.counts = Counter[str]()
+        site.before_commit, site.after_round = self.decided, self._judge
+
+    def excuse(self) -> None:
+        """An operator changed a quota, or a server failed or came back."""
+        self._first, self._due_s = None, math.inf
+
+    def decided(self, decision: Decision) -> None:
+        state = self._site.state
+        job = state.jobs.get(getattr(decision, "job", ""))
+        if job and isinstance(decision, Start):
+            found = self._claims if self._starts else claims_in(state)
+            self._starts.append((job, found))
+            claim, at = killed_s(job, state.ledger.at_s), decision.placement
+            own = [(claim, len(at.slots))]
+            self._claims = [tasks + own * (n in at.servers) for n, tasks in enumerate(found)]
+            if self._first and job.spec.priority > self._first.spec.priority:
+                self.excuse()
+        elif job and isinstance(decision, Standing) and decision.latest_start_s is not None:
+            self._judge_promise(job, decision.latest_start_s)
+
+    def _judge_promise(self, job: Job, latest_start_s: float) -> None:
+        """Jobs that started in this round count against it only if they were ahead of it."""
+        if job.standing and job.standing.latest_start_s is not None:
+            return
+        state = self._site.state
+        claims = self._claims if self._starts else claims_in(state)
+        for other, found in reversed(self._starts):
+            if other.standing or _place(other) < _place(job) or job.standing:
+                break
+            claims = found
+        bound_s = sure_room_s(state, job, claims) + state.ledger.cluster.max_delay_s
+        assert latest_start_s <= bound_s + 1e-3, "P14: a latest start is later than limits give"
+        self.counts["promises"] += 1
+
+    def _judge(self) -> None:
+        site, starts, self._starts = self._site, self._starts, []
+        queued = site.state.by_state["queued"]
+        if site.planner.busy or any(job.id in queued for job, _ in starts):
+            return  # another round follows at once
+        name, latest_s = site.first() or (None, None)
+        if self._first and self._first.id in queued and site.planner.queue.get(self._first.id):
+            spec = self._first.spec
+            rivals = (j for j in queued.values() if j.id == name or j.spec.tenant == spec.tenant)
+            outranked = any(job.spec.priority > spec.priority for job in rivals)
+            assert name == self._first.id or outranked, "P14: the first job lost its place"
+        if name is None or self._first is None or name != self._first.id:
+            self.excuse()
+        if name is None:
+            return
+        job = self._first = queued[name]
+        assert job.standing and job.standing.first_s, "P14: the log does not know who is first"
+        if latest_s is None:
+            sure_s = sure_room_s(site.state, job, claims_in(site.state))
+            assert sure_s == self._due_s == math.inf, "P14: a latest start is missing"
+            return
+        assert latest_s <= max(self._due_s, site.now_s), "P14: a latest start was put off"
+        self._due_s = min(self._due_s, latest_s)
+        assert site.now_s <= self._due_s + SLACK_S, "P14: a job waits past its latest start"
+
+
+def _place(job: Job) -> tuple[int, float, int]:
+    return -job.spec.priority, job.requeued_s or job.submitted_s, int(job.id)

@@ -1,0 +1,163 @@
+"""The real state machine and planner on simulated time, with jobs that behave badly."""
+
+import math
+from collections.abc import Callable
+from itertools import count
+from typing import NamedTuple
+
+from hocket.model.api import Acknowledgement
+from hocket.model.cluster import Cluster
+from hocket.model.messages import Exit, Launch, Status, TaskStatus
+from hocket.model.planning import Decision, Fact, Waiting
+from hocket.model.spec import JobSpec
+from hocket.planner.policies import make_planner
+from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.job_facts import reintroduce
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.state import State
+from hocket.scheduler.core.watchdog import Watchdog
+from tests.scheduler.invariants import loaded
+
+START_S = 1_800_000_000.0
+TICK_S = 60.0
+HOUR_S, DAY_S = 3600.0, 86_400.0
+
+_End = tuple[float, Exit]
+
+
+class Conduct(NamedTuple):
+    """What a job does, whatever it has declared."""
+
+    run_s: float
+    stubborn: bool = False  # it ignores its warning signal, and never saves
+    uneven: bool = False  # its first task ends at once
+
+
+class Site:
+    def __init__(self, cluster: Cluster) -> None:
+        self.state, self.now_s, self._epoch = State(), START_S, 1
+        self.before_commit: Callable[[Decision], object] = lambda decision: None
+        self.after_round: Callable[[], object] = lambda: None
+        self.started_s: dict[str, float] = {}  # by job, its first start
+        self.silent: set[int] = set()
+        self._conducts: dict[str, Conduct] = {}
+        self._ends: dict[tuple[int, str, int], _End] = {}  # by server, job and attempt
+        self._facts: list[Fact] = []
+        self._new_requests: list[str] = []
+        self._to_report = set(range(cluster.servers))
+        self._keys, self._generation = count(), -1
+        self.do(commands.Found(cluster))
+        self.settle()
+
+    def do(self, *some: commands.Command) -> commands.Result:
+        proposals = tuple(commands.Proposal(1, command) for command in some)
+        entry = commands.Entry(
+            self._epoch, self.state.ledger.position + 1, 0, self.now_s, proposals
+        )
+        changes = apply(self.state, entry)
+        self._facts += changes.facts
+        self._new_requests += changes.new_requests
+        self._to_report |= changes.servers
+        return changes.results.get(1)
+
+    def submit(self, spec: JobSpec, conduct: Conduct, user: str = "alice") -> str:
+        answer = self.do(commands.Submit(user, f"key{next(self._keys)}", spec))
+        assert isinstance(answer, Acknowledgement), answer
+        self._conducts[answer.job] = conduct
+        return answer.job
+
+    def elect(self) -> None:
+        """A new leader, which knows only what is stored."""
+        self.state, self._epoch = loaded(snapshot.encode(self.state)), self._epoch + 1
+        self.do()
+
+    def blink(self, server: int) -> None:
+        """Its agent loses its connection, and is back before the planner's next round."""
+        self.do(commands.Detached(0, (server,)))
+        self._to_report.add(server)
+
+    def silence(self, server: int) -> None:
+        self.silent.add(server)
+        self.blink(server)
+
+    def hear(self, server: int) -> None:
+        self.silent.discard(server)
+        self._to_report.add(server)
+
+    def first(self) -> tuple[str, float | None] | None:
+        """The job that `why` calls first, and its latest start."""
+        whys = ((job, self.planner.explain(job)) for job in self.state.by_state["queued"])
+        firsts = [
+            (j, why.latest_start_s) for j, why in whys if isinstance(why, Waiting) and why.first
+        ]
+        assert len(firsts) <= 1
+        return firsts[0] if firsts else None
+
+    def run(self, seconds: float, until: Callable[[], object] = lambda: False) -> None:
+        end_s = self.now_s + seconds
+        self.settle()
+        while self.now_s < end_s and not until():
+            ends_s = (at_s for at_s, _ in self._ends.values() if at_s > self.now_s)
+            self.now_s = min(end_s, self.now_s + TICK_S, *ends_s)
+            self._to_report |= {key[0] for key, end in self._ends.items() if end[0] <= self.now_s}
+            watchdog = Watchdog()
+            watchdog.overdue(self.state, (), 0.0)
+            self.do(*watchdog.overdue(self.state, (), 1.0))
+            self.settle()
+
+    def settle(self) -> None:
+        """Rounds of planning, as a leader holds them, until nothing more happens."""
+        for _ in range(1000):
+            while self._to_report:
+                self._report(self._to_report.pop())
+            self._tell_planner()
+            for decision in self.planner.decide(self.now_s):
+                self.before_commit(decision)
+                self.do(commands.Decided(self._generation, decision))
+            self.after_round()
+            if not (self._facts or self._new_requests or self._to_report or self.planner.busy):
+                return
+        raise AssertionError("the planner never comes to rest")
+
+    def _tell_planner(self) -> None:
+        state, facts = self.state, self._facts
+        for job in filter(None, map(state.by_state["queued"].get, self._new_requests)):
+            facts += reintroduce(job, state.ledger)
+        if self._generation != state.ledger.generation:
+            self._generation, facts = state.ledger.generation, list(briefing(state))
+            self.planner = make_planner("hocket", state.ledger.cluster)
+        self._facts, self._new_requests = [], []
+        for fact in facts:
+            self.planner.tell(fact)
+
+    def _report(self, server: int) -> None:
+        if server in self.silent:
+            return
+        tasks = []
+        for launch in desired(self.state, server).launches:
+            key = server, launch.job, launch.attempt
+            self.started_s.setdefault(launch.job, self.now_s)
+            end = self._ends.setdefault(key, self._by_itself(launch))
+            if launch.stop:
+                self._ends[key] = end = min(end, self._when_told(launch), key=lambda each: each[0])
+            is_gone = end[0] <= self.now_s
+            tasks.append(TaskStatus(*key[1:], self._ends.pop(key)[1] if is_gone else None))
+        self.do(commands.Reported(server, 0, Status("boot", "", "host", 9000, tuple(tasks))))
+
+    def _by_itself(self, launch: Launch) -> _End:
+        spec, conduct = launch.spec, self._conducts[launch.job]
+        run_s = 1.0 if conduct.uneven and launch.node_rank == 0 else conduct.run_s
+        if run_s <= (limit_s := spec.time_limit_s or math.inf):
+            return self.now_s + run_s, Exit("exited", 0)
+        overtime_s = conduct.stubborn * (spec.save_limit_s if spec.stoppable else spec.grace_s)
+        return self.now_s + limit_s + overtime_s, Exit("time_limit")
+
+    def _when_told(self, launch: Launch) -> _End:
+        spec, stubborn = launch.spec, self._conducts[launch.job].stubborn
+        if not launch.save:
+            return self.now_s + stubborn * spec.grace_s, Exit("exited", 143)
+        if stubborn:
+            return self.now_s + spec.save_limit_s, Exit("exited", 137, save="too_late")
+        return self.now_s + min(30.0, spec.save_limit_s), Exit("exited", 0, save="in_time")

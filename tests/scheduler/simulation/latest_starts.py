@@ -1,0 +1,75 @@
+"""P14, as the log shows it.
+
+Under any fault, a waiting job keeps what it was promised. Once the faults are over and while all
+servers are usable, a new promise is no later than limits give, and the first job starts by its
+latest start, or as soon as limits allow if faults have already put that out of reach.
+"""
+
+import math
+from collections import Counter
+
+from hocket.model.planning import Standing
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import State
+from tests.scheduler.sure_room import Claims, claims_in, killed_s, sure_room_s
+
+LAUNCH_S = 2.0  # from a placement to its processes, and from their end to the next placement
+
+
+class LatestStarts:
+    def __init__(self, counts: Counter[str]) -> None:
+        self._counts = counts
+        self._calm, self._troubled_s = False, 0.0
+        self._avoided: dict[str, tuple[int, ...]] = {}
+        self._promised: dict[str, Standing] = {}
+        self._due_s: dict[str, float] = {}  # of the first job, if the site has been calm
+
+    def faults_are_over(self) -> None:
+        self._calm = True
+
+    def check(self, state: State) -> None:
+        before, queued = self._promised, state.by_state["queued"]
+        self._promised = {
+            job.id: job.standing
+            for job in queued.values()
+            if job.standing and job.standing.latest_start_s is not None
+        }
+        for name in before.keys() & queued.keys():
+            old, new = before[name], self._promised.get(name, Standing(name))
+            kept = (old.first_s, old.latest_start_s) == (new.first_s, new.latest_start_s)
+            assert kept, "P14: a promise was changed"
+        if self._is_calm(state) and self._promised:
+            first = min(self._promised.values(), key=lambda each: (each.first_s, int(each.job)))
+            self._check_first(state, queued[first.job], first, is_new=first.job not in before)
+        else:
+            self._due_s = {}
+
+    def _is_calm(self, state: State) -> bool:
+        """A server that a waiting job must newly avoid counts as one that has failed."""
+        before, now_s = self._avoided, state.ledger.at_s
+        self._avoided = {job.id: job.avoid for job in state.by_state["queued"].values()}
+        avoids_more = any(before.get(name, avoid) != avoid for name, avoid in self._avoided.items())
+        if not self._calm or avoids_more or not all(server.usable for server in state.servers):
+            self._troubled_s = now_s
+        return now_s > self._troubled_s + LAUNCH_S
+
+    def _recent_claims(self, state: State) -> Claims:
+        """With those of the jobs whose ends the planner may not have heard of yet."""
+        claims, now_s = claims_in(state), state.ledger.at_s
+        for job in state.jobs.values():
+            if job.placements and job.finished_s and job.finished_s > now_s - 0.5:
+                for server in job.placement.servers:
+                    claims[server].append((killed_s(job, job.placed_s), len(job.placement.slots)))
+        return claims
+
+    def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:
+        sure_s = sure_room_s(state, job, claims_in(state))
+        if job.id not in self._due_s:
+            latest_s = standing.latest_start_s or math.inf
+            as_planned_s = sure_room_s(state, job, self._recent_claims(state))
+            bound_s = as_planned_s + state.ledger.cluster.max_delay_s + LAUNCH_S
+            assert latest_s <= bound_s or not is_new, "P14: a promise is later than limits give"
+            self._due_s = {job.id: max(latest_s, sure_s)}
+            self._counts["latest starts"] += 1
+        late_s = sure_s - self._due_s[job.id]
+        assert late_s <= LAUNCH_S, "P14: a job waits past its latest start, or may have to"

@@ -1,0 +1,46 @@
+"""When time limits guarantee a job room, from the log and with none of the planner's code."""
+
+import math
+from collections.abc import Iterable
+
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import State
+
+Claims = list[list[tuple[float, int]]]  # by server: when each task is killed, and its slots
+
+
+def killed_s(job: Job, start_s: float) -> float:
+    spec = job.spec
+    if spec.time_limit_s is None:
+        return math.inf
+    left_s = max(0.1, spec.time_limit_s - job.limit_used_s)
+    return start_s + left_s + max(spec.grace_s, spec.save_limit_s * spec.stoppable)
+
+
+def claims_in(state: State) -> Claims:
+    def claim(job: Job) -> tuple[float, int]:
+        return killed_s(job, job.placed_s), len(job.placement.slots)
+
+    claims: Claims = [[] for _ in state.servers]
+    for job in state.placed():
+        for number in job.placement.servers:
+            if not job.partly_released or state.servers[number].task_of(job.id):
+                claims[number].append(claim(job))
+    return claims
+
+
+def sure_room_s(state: State, job: Job, claims: Claims) -> float:
+    """By trying each moment at which a task is killed."""
+    cluster, now_s = state.ledger.cluster, state.ledger.at_s
+    width, needed = cluster.accelerators_per_server, cluster.servers_for(job.spec.accelerators)
+    usable = [number for number, server in enumerate(state.servers) if server.usable]
+    if len(usable) - len(job.avoid) >= needed:
+        usable = [number for number in usable if number not in job.avoid]
+
+    def has_room(tasks: Iterable[tuple[float, int]], at_s: float) -> bool:
+        held = sum(slots for until_s, slots in tasks if until_s > at_s)
+        return width - held >= min(width, job.spec.accelerators)
+
+    moments_s = {now_s, *(until_s for tasks in claims for until_s, _ in tasks if until_s > now_s)}
+    enough_s = (t for t in moments_s if sum(has_room(claims[n], t) for n in usable) >= needed)
+    return min(enough_s, default=math.inf)
