@@ -53,7 +53,11 @@ def logs(client: Client, job: str) -> str:
     return "".join(page.data.decode() for rank in (0, 1) for page in client.read_log(job, rank))
 
 
-def assert_one_model_takes_turns(client: Client, job: str, ranks: int, weights: int) -> None:
+def assert_one_model_takes_turns(
+    client: Client, job: str, ranks: int, weights: int, other_bytes: int = 0
+) -> None:
+    """`other_bytes` is what the framework's own small collectives send in a loop."""
+
     def said() -> list[tuple[str, str, str]] | None:
         assert client.status(job).state not in FINISHED, logs(client, job)
         found = re.findall(r"rank (\d) of (\d) has weights (\S+)\n", logs(client, job))
@@ -64,8 +68,8 @@ def assert_one_model_takes_turns(client: Client, job: str, ranks: int, weights: 
     assert lines == [(str(rank), str(ranks), lines[0][2]) for rank in range(ranks)]
     assert "without taking turns" not in logs(client, job)
     # Only a gate knows these. They include the few bytes of the framework's own collectives.
-    ring_bytes = pytest.approx(2 * (ranks - 1) / ranks * 4 * weights, abs=256)
-    eventually(lambda: (report := client.status(job).measured) and report.sent_bytes == ring_bytes)
+    loop_bytes = pytest.approx(2 * (ranks - 1) / ranks * 4 * weights + other_bytes)
+    eventually(lambda: (report := client.status(job).measured) and report.sent_bytes == loop_bytes)
 
 
 def assert_one_world(client: Client, job: str) -> None:
@@ -101,7 +105,7 @@ def test_torchrun_for_one_server_is_refused_on_two(hocket: Terminal) -> None:
 def test_lightning_starts_its_own_processes(hocket: Terminal, client: Client) -> None:
     command = f"{sys.executable} {EXAMPLES}/train_lightning.py 10000"
     job = hocket.run(f"submit -n 4 --process-per server -e OMP_NUM_THREADS=1 -- {command}")
-    assert_one_model_takes_turns(client, job, ranks=4, weights=SINES_WEIGHTS)
+    assert_one_model_takes_turns(client, job, ranks=4, weights=SINES_WEIGHTS, other_bytes=16)
 
 
 @needs("accelerate")
@@ -116,4 +120,4 @@ def test_accelerate_launch_spans_the_servers(hocket: Terminal, client: Client) -
 def test_the_hugging_face_trainer_takes_turns(hocket: Terminal, client: Client) -> None:
     command = f"{sys.executable} {EXAMPLES}/train_huggingface.py 10000000"
     job = hocket.run(f"submit -n 4 --process-per server -e OMP_NUM_THREADS=1 -- {command}")
-    assert_one_model_takes_turns(client, job, ranks=2, weights=GPT_WEIGHTS)
+    assert_one_model_takes_turns(client, job, ranks=2, weights=GPT_WEIGHTS, other_bytes=72)

@@ -11,6 +11,7 @@ from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import (
     backoff,
+    checkpoints,
     commands,
     lifecycle,
     machine,
@@ -227,7 +228,8 @@ def stop_any_job(patch: pytest.MonkeyPatch) -> None:
 
 
 def believe_exit_codes(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(Exit, "is_success", property(lambda end: end.code == 0))
+    honest = checkpoints._outcome
+    patch.setattr(checkpoints, "_outcome", lambda end: "finished" if end.code == 0 else honest(end))
 
 
 @pytest.mark.parametrize("plant", [stop_any_job, believe_exit_codes])
