@@ -10,13 +10,21 @@
 Hocket's signal reaches a job's servers at slightly different times. A process that acted on its
 own signal would leave while the others wait for it in the next step, so they first agree.
 `hocket.gate.pytorch_saving` has the form for PyTorch.
+
+So a process may have saved before its own server has heard of the stop. Were it to leave then, its
+script would go on as if training were complete. So each server's first process waits at its exit
+for its own signal. That costs nothing, since the job's slots are held until that server is heard.
 """
 
+import atexit
 import os
 import signal
+import sys
+import time
 from collections.abc import Callable
 
 SIGNAL_VARIABLE = "HOCKET_SIGNAL"
+LONGEST_WAIT_S = 600.0  # the signal may have been a person's, who sent it to one process alone
 
 
 class SaveSignal:
@@ -29,17 +37,28 @@ class SaveSignal:
         if any_of is None and int(os.environ.get("WORLD_SIZE", 1)) > 1:
             raise ValueError("a job of several processes needs `any_of`, so that they can agree")
         self._any_of = any_of or bool
-        self._caught = False
+        self._caught = self._has_agreed = False
         self._signal = signal.Signals[os.environ.get(SIGNAL_VARIABLE, "SIGTERM")]
         signal.signal(self._signal, self._catch)
+        if SIGNAL_VARIABLE in os.environ and os.environ.get("LOCAL_RANK", "0") == "0":
+            atexit.register(self._await_own_signal)
 
     def __call__(self) -> bool:
         """Every process must call this at the same steps."""
-        return bool(self._any_of(self._caught))
+        self._has_agreed = bool(self._any_of(self._caught))
+        return self._has_agreed
 
     def close(self) -> None:
         """For when training is over. Hocket signals only a process that has a handler."""
         signal.signal(self._signal, signal.SIG_DFL)
+
+    def _await_own_signal(self) -> None:
+        if self._caught or not self._has_agreed or signal.getsignal(self._signal) != self._catch:
+            return
+        print(f"hocket: waiting for this server's own {self._signal.name}", file=sys.stderr)
+        deadline_s = time.monotonic() + LONGEST_WAIT_S
+        while not self._caught and time.monotonic() < deadline_s:
+            time.sleep(0.05)
 
     def _catch(self, *_: object) -> None:
         self._caught = True

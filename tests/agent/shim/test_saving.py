@@ -1,6 +1,8 @@
 """Real processes that are told to save a checkpoint."""
 
 import shlex
+import signal
+import subprocess
 import sys
 from pathlib import Path
 from typing import Any
@@ -8,6 +10,8 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.shim.process_tree import read_process
+from hocket.agent.shim.saving import Save
 from hocket.model.messages import Exit, Launch, Peer
 from hocket.site.create import local_replicas
 from tests.agent.launches import launch
@@ -119,6 +123,60 @@ def test_a_script_neither_harms_the_save_nor_goes_on_after_it(
 ) -> None:
     end = stop_script(scheduler, script.format(saver("time.sleep(0.3); print('saved')")))
     assert (end.save, scheduler.log("1")) == ("in_time", "ready\nsaved\n")
+
+
+@pytest.mark.parametrize("name", ["SIGINT", "SIGHUP", "SIGUSR1"])
+def test_a_script_does_not_go_on_whatever_the_signal(scheduler: Scheduler, name: str) -> None:
+    end = stop_script(scheduler, f"{saver('')} && echo went on", warning_signal=name)
+    assert (end.save, scheduler.log("1")) == ("in_time", "ready\n")
+
+
+def test_a_trainer_that_leaves_while_its_script_is_being_paused_has_saved() -> None:
+    """As when its server is the last to hear of a stop, on which the processes have agreed."""
+    trainer = "import signal; signal.signal(15, print); print(flush=True); input()"
+    script = f"{shlex.join([sys.executable, '-c', trainer])} && echo went on"
+    pipe = subprocess.PIPE
+    with subprocess.Popen(["bash", "-c", script], stdin=pipe, stdout=pipe, bufsize=0) as job:
+        try:
+            assert job.stdin and job.stdout and job.stdout.readline()
+            save = Save(signal.SIGTERM, [job.pid], has_checkpoint_path=False)
+            save.advance([job.pid])
+            assert eventually(lambda: (it := read_process(job.pid)) and it.is_paused)
+            job.stdin.write(b"\n")
+            shell = read_process(job.pid)
+            assert shell
+            eventually(lambda: [each.wait_status for each in shell.children()] == [0])
+            save.advance([job.pid])
+            save.advance([job.pid])
+            assert save.is_over and not save.fault()
+        finally:
+            job.kill()
+
+
+def test_a_trainer_that_starts_late_gets_its_signal_though_its_script_has_a_trap(
+    scheduler: Scheduler,
+) -> None:
+    """The shell gets the signal first, but runs its trap only once the trainer has left."""
+    loading = "import time; print('ready'); time.sleep(2)\n"
+    trainer = shlex.join([sys.executable, "-c", loading + SAVER, "print('saved')"])
+    copier = "import signal, time; signal.signal(15, print); time.sleep(0.5); print('copied')"
+    trap = shlex.quote(f"{shlex.join([sys.executable, '-c', copier])}; exit 0")
+    end = stop_script(scheduler, f"trap {trap} TERM; {trainer}; echo went on", save_limit_s=20)
+    assert (end.save, scheduler.log("1")) == ("in_time", "ready\nready\nsaved\ncopied\n")
+
+
+def test_a_process_that_saved_on_its_peers_word_leaves_only_on_its_own_signal(
+    scheduler: Scheduler,
+) -> None:
+    """Or its script would go on, on a server whose agent is late to hear of the stop."""
+    agreeing = SAVER.replace("SaveSignal()", "SaveSignal(lambda _: True)")
+    trainer = shlex.join([sys.executable, "-c", agreeing, "pass"])
+    job = launch(command=("bash", "-c", f"{trainer} && echo went on"), stoppable=True)
+    scheduler.desire(job)
+    eventually(lambda: len(scheduler.log("1").splitlines()) == 2)
+    tell_to_save(scheduler, job)
+    assert scheduler.exit_of("1").save == "in_time"
+    assert "went on" not in scheduler.log("1")
 
 
 def test_a_scripts_traps_and_services_wait_for_the_save(scheduler: Scheduler) -> None:

@@ -1,7 +1,8 @@
 """One task's save: signalling its training processes, and judging whether they saved.
 
 Each process is signalled once it has a handler, so a job that is still starting gets its signal
-later. `process_tree` says which processes those are.
+later. `process_tree` says which processes those are. A shell runs a trap only after its present
+command, so that command may get the signal after its shell. What the trap runs never gets it.
 
 The shells above them are paused first. A paused shell cannot go on to its script's next command,
 which would take a half-trained model for a finished one. Nor can it collect its children, so their
@@ -34,6 +35,8 @@ class Save:
         self._good_exits = self._exits_on_signal if has_checkpoint_path else {0}
         self._signalled: dict[int, Branch] = {}
         self._paused: dict[int, Process] = {}
+        self._due: dict[int, Branch] = {}  # to be signalled once their shells have paused
+        self._before_traps: list[Branch] = []  # what shells were running when they were signalled
         self._watched = dict(self._started)  # the save is over when these have ended
         self._codes: dict[int, int | None] = {}
         self._was_restarted = False
@@ -61,18 +64,23 @@ class Save:
             process = self._watched[pid].now()
             if process is None or process.wait_status is not None:
                 self._codes[pid] = process.exit_code() if process else None
-        for branch in self._due(children):
-            shells = [process for process in branch[:-1] if process.role == "shell"]
-            for shell in shells:
-                self._paused[shell.pid] = shell
-                shell.send(signal.SIGSTOP)
-            if all(shell.is_paused for shell in shells):  # or else at the next call
+        for branch in self._find(children):
+            if branch[-1].pid not in self._due:
+                self._due[branch[-1].pid] = branch
+                self._was_restarted |= self._replaces_a_trainer(branch)
+        for branch in list(self._due.values()):
+            if self._pause_shells(branch):  # or else at the next call
+                del self._due[branch[-1].pid]
                 self._signal(branch)
+        self._resume_idle_shells()
 
     def signal_shells(self) -> None:
-        """With the signal pending, a shell runs its traps, if any, and not its next command."""
+        """With the signal pending, a shell runs its traps, if any, and not its next command.
+
+        But bash disregards a SIGINT that came while it waited for a command which exited cleanly.
+        """
         for shell in self._paused.values():
-            shell.send(self._number)
+            shell.send(signal.SIGTERM if self._number == signal.SIGINT else self._number)
             shell.send(signal.SIGCONT)
 
     def fault(self) -> str:
@@ -88,14 +96,16 @@ class Save:
                 return _describe(code)
         return ""
 
-    def _due(self, children: Iterable[int]) -> list[Branch]:
+    def _find(self, children: Iterable[int]) -> list[Branch]:
         """Background processes come last, since they may be services that the trainers need."""
         roots = [pid for pid in children if pid in self._started or not self.has_begun]
+        starts: list[Branch] = [(root,) for root in map(read_process, roots) if root]
+        starts += ((*above, now) for *above, last in self._before_traps if (now := last.now()))
         found = [
             branch
-            for root in filter(None, map(read_process, roots))
+            for start in starts
             for branch in find_handlers(
-                (root,), self._number, lambda each: each.pid in self._signalled, not self.has_begun
+                start, self._number, lambda each: each.pid in self._signalled, not self.has_begun
             )
         ]
         saving = [self._witness(branch) for branch in self._signalled.values()]
@@ -103,11 +113,32 @@ class Save:
         foreground = [b for b in found if b[0].pid in self._started and not b[-1].is_background]
         return foreground if foreground or is_busy else found
 
-    def _signal(self, branch: Branch) -> None:
-        process, witness = branch[-1], self._witness(branch)
+    def _replaces_a_trainer(self, branch: Branch) -> bool:
+        witness = self._witness(branch)
         earlier = [b[-1] for b in self._signalled.values() if self._witness(b).pid == witness.pid]
-        if witness.role == "launcher" and earlier and not any(each.now() for each in earlier):
-            self._was_restarted = True
+        return witness.role == "launcher" and bool(earlier) and not any(e.now() for e in earlier)
+
+    def _pause_shells(self, branch: Branch) -> bool:
+        """True if they have all paused."""
+        shells = [now for each in branch[:-1] if (now := each.now()) and now.role == "shell"]
+        for shell in shells:
+            self._paused[shell.pid] = shell
+            shell.send(signal.SIGSTOP)
+        return all(shell.is_paused for shell in shells)
+
+    def _resume_idle_shells(self) -> None:
+        """Those that had gone on to another command by the time that they paused."""
+        branches = *self._signalled.values(), *self._due.values()
+        for pid in self._paused.keys() - {each.pid for branch in branches for each in branch}:
+            self._paused.pop(pid).send(signal.SIGCONT)
+
+    def _signal(self, branch: Branch) -> None:
+        """One that has just left counts too, if its exit code can still be seen."""
+        process, witness = branch[-1], self._witness(branch)
+        if not witness.now():
+            return
+        if process.role == "shell":
+            self._before_traps += ((*branch, child) for child in process.children())
         self._signalled[process.pid] = branch
         self._watched[witness.pid] = witness
         for shell in (each for each in branch if each.pid in self._paused):
