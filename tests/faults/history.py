@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hocket.agent.core.events import AuditedLaunch
+from hocket.agent.core.state import HANDED_BACK
 from tests.faults.records import (
     Call,
     Challenge,
@@ -83,6 +84,13 @@ class History:
     @cached_property
     def told_to_save(self) -> set[tuple[str, int]]:
         return {(launch.job, launch.attempt) for _, launch in self._launches() if launch.save}
+
+    @cached_property
+    def handed_back(self) -> set[tuple[str, int]]:
+        """The attempts that an agent has refused to start, because its last few jobs failed."""
+        verdicts = (verdict for some in self.verdicts_on.values() for verdict in some)
+        refusals = (verdict for verdict in verdicts if verdict.why == HANDED_BACK.detail)
+        return {(launch.job, launch.attempt) for each in refusals for launch in each.launches}
 
     def _launches(self) -> Iterator[tuple[int, AuditedLaunch]]:
         for server, verdicts in self.verdicts_on.items():

@@ -197,6 +197,7 @@ class Verdict(Struct, frozen=True):
     epoch: int
     position: int | None
     launches: tuple[AuditedLaunch, ...] = ()
+    why: str = ""
 
 
 FaultKind = Literal[

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.core.events import AuditedLaunch
+from hocket.agent.core.state import HANDED_BACK
 from hocket.model.api import JobState, JobStop, StopOutcome
 from hocket.model.job import Profile
 from hocket.model.plan import Turns
@@ -109,6 +110,8 @@ CRASHES: list[Line] = [
 NOT_IN_INVENTORY = shown(100.5, "failed", reason="its agent came back without it")
 NEVER_RAN = [line for line in GOOD if isinstance(line, Started | Looped | Exited)] + [RUNNING, END]
 ON_ONE_SERVER = [*NEVER_RAN, accept(1.9, server=2)]
+REFUSAL = replace(accept(1.8), verdict="reject", why=HANDED_BACK.detail)
+ALL_SAVED: list[Line] = [SIGNALLED, Signalled("b", 4.6), Saved("a", 4.9), Saved("b", 4.9)]
 CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
 SLOW = Challenge("change", "POST", 0, 1.0, 8.0, "unknown")
 READ = Challenge("read", "GET", 0, 2.0, 2.1)
@@ -128,6 +131,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P13", "killed while it saved", [SUBMIT, EXIT], [STOPPABLE, SIGNALLED]),
     ("saves", "did not save", [SUBMIT], [STOPPABLE, SIGNALLED, shown_stop("saved")]),
     ("saves", "did not save", [SUBMIT], [STOPPABLE, shown_stop("saved")]),
+    ("saves", "having failed", [SUBMIT], [STOPPABLE, *ALL_SAVED, shown_stop("failed")]),
     ("saves", "by the planner", [SUBMIT], [UNSAVING, shown_stop("failed"), *STOPPED_AGAIN]),
     ("P13", "not stoppable", [], [SAVE]),
     ("P13", "said to have failed", [SUBMIT, END], [STOPPABLE, SAVE, FAILED]),
@@ -155,8 +159,9 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", at_s=6.0, attempt=2)]),
     ("P2", "its user allowed 1", [], [replace(FIRST, process="c", attempt=2), FULL_DISK]),
     ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2)]),
-    ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2), *CRASHES]),
-    ("P2", "its user allowed 1", ON_ONE_SERVER, [replace(FIRST, attempt=2), *CRASHES[2:]]),
+    ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2), REFUSAL, *CRASHES]),
+    ("P2", "its user allowed 1", ON_ONE_SERVER, [replace(FIRST, attempt=2), *CRASHES]),
+    ("P2", "allowed 1", ON_ONE_SERVER, [replace(FIRST, attempt=2), REFUSAL, *CRASHES[2:]]),
     ("P2", "its user allowed 1", [], [RELEASED]),
     ("P2", "its user allowed 1", [], [replace(RELEASE, sent_s=9.0, answered_s=9.1), RELEASED]),
     ("P2", "its user allowed 1", NEVER_RAN, [RELEASED, FULL_DISK]),
@@ -267,7 +272,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("power", GOOD[:1], [FENCING, CUT_OFF, OFF]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
-    ("P2", ON_ONE_SERVER, [replace(FIRST, attempt=2), *CRASHES]),
+    ("P2", ON_ONE_SERVER, [replace(FIRST, attempt=2), REFUSAL, *CRASHES]),
     ("P2", [], [RELEASE, RELEASED]),
     ("saves", [SUBMIT], [STOPPABLE, SIGNALLED, Saved("a", 4.9), shown_stop("saved")]),
     ("saves", [SUBMIT], [UNSAVING, SIGNALLED, shown_stop("failed")]),

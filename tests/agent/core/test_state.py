@@ -183,10 +183,12 @@ def test_after_three_failures_the_rest_are_handed_back_and_jobs_start_singly() -
     state = AgentState("boot", "here", 29_500, ramps_up=True)
     feed(state, desired(1, *BURST))
     for slot in range(3):
-        crash = TaskGone(TaskId(str(slot), 1), Exit("exited", 1))
-        said = feed(state, crash, desired(2 + slot, *BURST[slot + 1 :]))
+        feed(state, TaskGone(TaskId(str(slot), 1), Exit("exited", 1)))
+        said = state.handle(desired(2 + slot, *BURST[slot + 1 :]))
         assert not started(said)
     assert isinstance(said[-1], Status)
     assert [task.exit and task.exit.cause for task in said[-1].tasks] == ["unstarted"] * 5
+    refusals = [each for each in said if isinstance(each, Audit) and each.verdict == "reject"]
+    assert [each.launches[0].job for each in refusals] == ["3", "4", "5", "6", "7"]
     again = [replace(each, attempt=2) for each in BURST[3:]]
     assert started(feed(state, desired(5), desired(6, *again))) == ["3"]

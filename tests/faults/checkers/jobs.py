@@ -112,14 +112,15 @@ def _was_stopped(history: History, key: str, job: str, attempt: int) -> bool:
 
 
 def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
-    """None of it began, and one of its servers had a full disk or was failing its jobs."""
+    """None of it began, and a server had a full disk, or its agent handed it back with cause."""
     if any(process.started.attempt == attempt for process in history.processes_of[key]):
         return False
     servers = history.ordered_to[job, attempt]
     from_s, to_s = _span_s(history, key, attempt)
     if history.struck(servers, from_s, to_s, {"full disk"}):
         return True
-    return len(servers) == 1 and _was_failing(history, min(servers), from_s, to_s)
+    is_handed_back = len(servers) == 1 and (job, attempt) in history.handed_back
+    return is_handed_back and _was_failing(history, min(servers), from_s, to_s)
 
 
 def _was_failing(history: History, server: int, from_s: float, to_s: float) -> bool:

@@ -32,7 +32,7 @@ def stops_lose_nothing(history: History) -> Iterator[str]:
 
 
 def saves_are_real(history: History) -> Iterator[str]:
-    """A stop is shown as saved only if it was, and a recipe that cannot save is then spared."""
+    """A stop is shown as saved or failed only if it was, and a recipe that fails is then spared."""
     failed_s: dict[Order, float] = {}  # by recipe: when a failed save was first shown
     shown: dict[tuple[str, int, str], JobStop] = {}
     for call in history.calls:
@@ -48,6 +48,10 @@ def saves_are_real(history: History) -> Iterator[str]:
         signalled = [each for each in gang if each.signalled_s is not None]
         if stop.outcome == "saved" and not (signalled and all(p.has_saved for p in signalled)):
             yield f"job {made.job}, attempt {attempt}, is shown as saved, and did not save"
+        whole = made.order and len(gang) == made.order.servers * made.order.processes
+        clean = all(each.has_saved and each.exited and not each.exited.code for each in gang)
+        if stop.outcome == "failed" and whole and clean:
+            yield f"job {made.job}, attempt {attempt}, saved, and is shown as having failed to"
         spared_s = failed_s.get(made.order, math.inf) if made.order else math.inf
         is_late = signalled and all((each.signalled_s or 0.0) > spared_s for each in signalled)
         if is_late and "drained" not in stop.reason:

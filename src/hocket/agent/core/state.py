@@ -53,7 +53,7 @@ from hocket.model.messages import (
 )
 from hocket.model.spec import as_line
 
-_HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
+HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
 
 
 @dataclass(slots=True)
@@ -220,7 +220,8 @@ class AgentState:
             if launch.stop:
                 self._tasks[name] = _Task(launch.slots, launch.version, Exit("unstarted"))
             elif self._ramp_up.hands_back and len(launch.peers) == 1:
-                self._tasks[name] = _Task(launch.slots, launch.version, _HANDED_BACK)
+                self._tasks[name] = _Task(launch.slots, launch.version, HANDED_BACK)
+                yield self._audit(desired, [launch], HANDED_BACK.detail)
             elif self._has_room_for(launch) and not self._health.problem:
                 if len(launch.peers) == 1 and not self._ramp_up.admit(name):
                     continue
