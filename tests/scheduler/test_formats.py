@@ -9,17 +9,22 @@ from pathlib import Path
 import pytest
 from msgspec import msgpack
 
-from hocket.model.formats import AGENT_PROTOCOL, STATE, Format, FormatMismatch
+from hocket.model.errors import HocketError
+from hocket.model.formats import AGENT_PROTOCOL, STATE, SUPERVISORS, Format, FormatMismatch
 from hocket.model.frames import frame
-from hocket.model.messages import Ping
+from hocket.model.messages import Desired, Ping
 from hocket.model.routes import JOBS
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core import snapshot
-from hocket.scheduler.core.commands import Entry
+from hocket.scheduler.core.commands import Entry, Refused
+from hocket.scheduler.core.presence import check_still_silent
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import Explain
 from hocket.site.identity import Identity
+from hocket.store.managed import peers, supervisor
+from hocket.store.managed.rules import Order
 from hocket.store.operator import operate
 from tests.scheduler.invariants import loaded, validate
 from tests.scheduler.served import Served, request
@@ -123,3 +128,34 @@ def test_callers_of_another_release_are_refused(
         path = JOBS.path.replace("/v1/", "/v99/")
         status, body = request(served.http(Identity("user", "alice")), "GET", path)
         assert status == 404 and b"the request has format version 99" in body
+
+
+def test_a_server_whose_agent_is_of_another_release_cannot_be_fenced(tmp_path: Path) -> None:
+    """Such an agent reads the replica's first message, and hangs up without a word."""
+    with Served(tmp_path, 1) as served:
+        agent, truth = served.agent(0), served.store.truth
+        served.client().submit(JobSpec(("train",)))
+        agent.expect(Desired, lambda desired: desired.launches)
+        agent.hang_up()
+        eventually(lambda: truth.servers[0].state == "silent")
+        before = truth.servers[0]
+        with served.connect(Identity.server(0), served.site.replicas[0].agent_port) as connection:
+            assert connection.recv(1)
+        eventually(lambda: "another release" in truth.servers[0].power_failure)
+        with pytest.raises(Refused, match="is not off"):
+            check_still_silent(truth, 0, before.incarnation, before.silent_since_s)
+
+
+def test_a_supervisor_of_another_release_counts_as_missing_and_takes_no_order(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members:
+            monkeypatch.setattr(supervisor, "SUPERVISORS", later(SUPERVISORS))
+            monkeypatch.setattr(peers, "SUPERVISORS", later(SUPERVISORS))
+            assert await members.peers.view() == [None]
+            assert "its report has format version 99" in caplog.text
+            with pytest.raises(HocketError, match="the order has format version 99"):
+                await members.peers.give(0, Order("vouch"))
+
+    asyncio.run(story())

@@ -148,6 +148,14 @@ def test_the_healthy_peer_of_a_dead_server_is_not_blamed(site: Driver, noticed: 
     healthy, dead = map(site.state.server_name, (0, 1))
     assert cause.index(dead) < cause.index(healthy)
     assert site.state.jobs[job].avoid == (1,)
+    assert not any(server.failures for server in site.state.servers)
+
+
+def test_the_server_that_failed_first_is_blamed_if_its_peers_are_alive(site: Driver) -> None:
+    job = site.run(RESTARTING, 0, 1)
+    for server in 1, 0:
+        site.report(server, job, Exit("exited", 1))
+    assert [len(server.failures) for server in site.state.servers] == [0, 1, 0, 0]
 
 
 def test_a_job_that_goes_back_to_the_queue_has_a_new_version_without_turns(site: Driver) -> None:

@@ -104,6 +104,12 @@ class Detached(_Command, frozen=True):
     servers: tuple[int, ...]
 
 
+class Unintelligible(_Command, frozen=True):
+    """These servers' agents connected, and left without a word that could be read."""
+
+    servers: tuple[int, ...]
+
+
 class Fence(_Command, frozen=True):
     server: int
     incarnation: str  # the one the operator spoke of, so that a late fence cannot hit its successor
@@ -202,6 +208,7 @@ Command = (
     | PartialRelease
     | Reported
     | Detached
+    | Unintelligible
     | Fence
     | OrderPowerOff
     | ClosePowerOrder

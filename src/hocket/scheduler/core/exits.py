@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit
-from hocket.scheduler.core import backoff, bad_servers, checkpoints
+from hocket.scheduler.core import backoff, checkpoints
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import may_stop, stop, stop_to_save
@@ -13,6 +13,7 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
     """Stops the job, or changes the cause of its stop, if this task's exit calls for that."""
     number = job.placement.servers[task.node_rank]
     failure = _failure(task, state.server_name(number), end)
+    job = replace(job, suspect=None) if end.cause == "lost" else job
     if end.cause == "time_limit" and _ends_for_time_limit(job):
         return _stop_at_time_limit(state, replace(job, exit_code=end.code), failure)
     if job.stop_cause == "withdrawal" and end.cause != "unstarted":
@@ -31,11 +32,8 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
         return stop(
             state, backoff.avoiding(replace(job, exit_code=end.code), silent), "failure", reason
         )
-    job = backoff.avoiding(replace(job, exit_code=end.code), number)
-    job = stop(state, job, "failure", failure)
-    if end.cause != "lost":
-        bad_servers.blame(state, job, number)
-    return job
+    job = replace(job, exit_code=end.code, suspect=None if end.cause == "lost" else number)
+    return stop(state, backoff.avoiding(job, number), "failure", failure)
 
 
 def _silent_peer(state: State, job: Job) -> int | None:

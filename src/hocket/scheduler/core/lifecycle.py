@@ -159,6 +159,9 @@ def requeue(state: State, command: Requeue) -> Done:
 
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
+    if job.suspect is not None:  # only now is it known that no other server had died first
+        bad_servers.blame(state, job, job.suspect)
+        job = replace(job, suspect=None)
     job = replace(job, peers=(), standing=job.standing if job.stop_cause == "withdrawal" else None)
     if checkpoints.is_under_way(job):
         job = checkpoints.conclude(state, job)

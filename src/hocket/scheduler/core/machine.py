@@ -48,6 +48,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.PartialRelease: lifecycle.release_partly,
     commands.Reported: presence.report,
     commands.Detached: presence.detach,
+    commands.Unintelligible: presence.note_sign_of_life,
     commands.Fence: presence.fence,
     commands.OrderPowerOff: power_orders.open_order,
     commands.ClosePowerOrder: power_orders.close_order,

@@ -64,6 +64,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     stalled_tasks: int = 0  # that have stopped looping
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     exit_code: int | None = None  # of the first task to fail, or 0 on success
+    suspect: int | None = None  # the server of that task, unless another has been lost since
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     stopped_uptime_s: float = 0.0  # and when
     loss: float = 0.0  # the share of its time that it lost to the network
@@ -232,7 +233,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     fenced: str | None = None  # the reason
     removed: bool = False
     power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
-    power_failure: str = ""  # why it could not be switched off, in its latest silence
+    power_failure: str = ""  # why it was not switched off, in its latest silence
     failures: tuple[Failures, ...] = ()
     avoided_until_s: float = 0.0  # by everybody's jobs
     avoided_for: str = ""  # the user whose failure last caused that, and who cannot renew it

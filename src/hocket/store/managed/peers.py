@@ -1,6 +1,7 @@
 """What supervisors, and an operator's commands, ask of a supervisor."""
 
 import asyncio
+import logging
 from pathlib import Path
 
 import aiohttp
@@ -8,10 +9,13 @@ import msgspec
 from msgspec import Struct
 
 from hocket.model.errors import HocketError
+from hocket.model.formats import SUPERVISORS, Decoder, FormatMismatch
 from hocket.site.config import Site
 from hocket.store.managed.gossip import Gossip, merge
 from hocket.store.managed.rules import Order, Status
 from hocket.store.timeouts import SEED_QUIET_S, SUPERVISOR_S
+
+log = logging.getLogger(__name__)
 
 
 class SupervisorReport(Struct, frozen=True):
@@ -21,10 +25,15 @@ class SupervisorReport(Struct, frozen=True):
     gossip: Gossip
 
 
+REPORT = Decoder[SupervisorReport](SUPERVISORS, "its report", SupervisorReport)
+ORDER = Decoder[Order](SUPERVISORS, "the order", Order)
+
+
 class Supervisors:
     def __init__(self, session: aiohttp.ClientSession, site: Site) -> None:
         self._session = session
         self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
+        self._of_another_release: set[int] = set()  # members, each of which is logged once
 
     async def view(self) -> list[Status | None]:
         """Each member's status as it gives it, or else as another has heard it."""
@@ -41,10 +50,16 @@ class Supervisors:
         return await asyncio.gather(*map(self.report, range(len(self._urls))))
 
     async def report(self, member: int) -> SupervisorReport | None:
+        url = f"{self._urls[member]}/report"
         timeout = aiohttp.ClientTimeout(total=SUPERVISOR_S)
         try:
-            async with self._session.get(f"{self._urls[member]}/report", timeout=timeout) as answer:
-                return msgspec.json.decode(await answer.read(), type=SupervisorReport)
+            async with self._session.get(url, timeout=timeout, raise_for_status=True) as answer:
+                return REPORT.decode(await answer.read())
+        except FormatMismatch as mismatch:
+            if member not in self._of_another_release:
+                self._of_another_release.add(member)
+                log.error("Replica %d counts as missing, because %s.", member, mismatch)
+            return None
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return None
 
@@ -60,7 +75,7 @@ class Supervisors:
             raise HocketError(f"replica {member} did not send the seed: {error}") from None
 
     async def give(self, member: int, order: Order) -> None:
-        url, body = f"{self._urls[member]}/order", msgspec.json.encode(order)
+        url, body = f"{self._urls[member]}/order", SUPERVISORS.encode(order)
         timeout = aiohttp.ClientTimeout(total=10 * SUPERVISOR_S)
         try:
             async with self._session.post(url, data=body, timeout=timeout, raise_for_status=True):

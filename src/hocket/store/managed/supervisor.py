@@ -8,11 +8,11 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-import msgspec
 from aiohttp import web
 from msgspec import structs
 
 from hocket.model.errors import HocketError
+from hocket.model.formats import SUPERVISORS, FormatMismatch
 from hocket.site.config import Site
 from hocket.site.tls import supervisor_context
 from hocket.store import metrics
@@ -22,7 +22,7 @@ from hocket.store.managed.disk import SEED, Life, MemberDisk, last_words
 from hocket.store.managed.gossip import Gossip
 from hocket.store.managed.joining import Patience
 from hocket.store.managed.membership import Membership, new_peer_url
-from hocket.store.managed.peers import SupervisorReport, Supervisors
+from hocket.store.managed.peers import ORDER, SupervisorReport, Supervisors
 from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import BootstrapProposal, Busy, Order, Running, Stop, Stopped, View
 from hocket.store.managed.seed import make_seed, unpack
@@ -265,7 +265,7 @@ class Supervisor:
 
     async def _serve_report(self, _: web.Request) -> web.Response:
         report = SupervisorReport(self.status, self.note, time.time(), self._gossip)
-        return web.Response(body=msgspec.json.encode(report))
+        return web.Response(body=SUPERVISORS.encode(report))
 
     async def _serve_seed(self, request: web.Request) -> web.StreamResponse:
         current = self._disk.current()
@@ -275,6 +275,9 @@ class Supervisor:
         return web.Response(body=(current / SEED).open("rb"))
 
     async def _serve_order(self, request: web.Request) -> web.Response:
-        self._order = msgspec.json.decode(await request.read(), type=Order)
+        try:
+            self._order = ORDER.decode(await request.read())
+        except FormatMismatch as mismatch:
+            raise web.HTTPBadRequest(reason=str(mismatch)) from None
         log.warning("An operator gave the store an order: %s", self._order)
         return web.Response()
