@@ -1,1 +1,1 @@
-"""The agent: runs one server's tasks as the scheduler desires. See docs/agent.md."""
+"""The agent: runs one server's tasks as the scheduler says. See docs/agent.md."""

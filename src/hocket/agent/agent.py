@@ -1,7 +1,7 @@
-"""The agent's shell: keeps one connection to some replica, and carries out the state's orders.
+"""The agent's shell: keeps a connection to some replica, and carries out the state's instructions.
 
-It knows nothing of processes, files or signals, which belong to its `Runner`. So thousands of
-agents can share one event loop, each with a runner that only pretends.
+It knows nothing of processes, files or signals, which belong to its `Runner`. So tests can run
+thousands of agents on one event loop, each with a fake runner.
 """
 
 import asyncio
@@ -59,20 +59,23 @@ log = logging.getLogger(__name__)
 
 class Runner(Protocol):
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
-        """Takes the inventory. Events go to `tell`, never from inside `obey`, and those of tasks
-        only after this has returned."""
+        """Finds the tasks that an earlier agent left running.
+
+        Events go to `tell`, but never from inside `obey`. Those of tasks come only after this
+        returns.
+        """
 
     def obey(self, instruction: TaskInstruction) -> None: ...
 
     def measure(self, name: TaskId) -> Measurement | None:
-        """Its loops since it was last asked, if it runs and has made any."""
+        """The task's loops since the last call, if it runs and has made any."""
 
     async def read_log(self, request: ReadLog) -> LogChunk: ...
 
 
 class NetworkMonitor(Protocol):
     def flows(self) -> Sequence[Flows]:
-        """As last measured, for each job that spans servers."""
+        """The latest flows of each job that spans servers."""
 
     async def check_rack(self, request: CheckRack) -> RackChecked: ...
 
@@ -115,12 +118,13 @@ class Agent:
         self._clock_error = ClockError()
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
-        self._wasted_s: dict[tuple[str, int], float] = {}  # when each was last mute or stale
+        # When each replica was last unresponsive or stale.
+        self._wasted_s: dict[tuple[str, int], float] = {}
         self._retry_s = FIRST_RETRY_S
         self._patience_s = REPLICA_SILENT_S
 
     async def run(self) -> NoReturn:
-        """Until cancelled, which leaves the jobs running."""
+        """Runs until it is cancelled, which leaves the jobs running."""
         self.state.adopt(await self._runner.adopt(self._handle))
         async with self._group:
             if self._health_check:
@@ -138,7 +142,7 @@ class Agent:
             self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S)
 
     def _choose(self, replicas: Iterator[tuple[str, int]]) -> tuple[str, int]:
-        """The next that has not just wasted a handshake, or the next if they all have."""
+        """The next replica to try: one that has not just failed, if there is any."""
         since_s = time.monotonic() - AVOID_REPLICA_S
         in_turn = itertools.islice(replicas, len(self._replicas))
         fresh = (one for one in in_turn if self._wasted_s.get(one, since_s) <= since_s)

@@ -21,5 +21,5 @@ class ClockError:
 
     @property
     def estimate_ms(self) -> float | None:
-        """The least that it can be. Positive when this server is ahead."""
+        """The least that the clock's error can be. Positive when this server is ahead."""
         return min(self._samples)[1] * 1000 if self._samples else None

@@ -23,10 +23,12 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
 
     async def open(self, host: str, port: int, tls: ssl.SSLContext, patience_s: float) -> None:
-        """Returns once the replica has spoken, which one that is starting may not do at once.
+        """Connects, and returns once the replica has sent something.
 
-        The handshake gets half the time. A whole site may be queueing at the one replica that was
-        listening, when the others have come back meanwhile.
+        One that is starting may not yet.
+
+        The handshake gets only half the time. A whole site may be queueing at the one replica that
+        was listening, when the others have come back meanwhile.
         """
         loop = asyncio.get_running_loop()
         async with asyncio.timeout(patience_s):

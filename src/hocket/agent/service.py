@@ -136,7 +136,10 @@ def _launch_table(settings: AgentSettings, tags: range, tls: ssl.SSLContext) -> 
 
 
 def _lock_server(path: Path, server: int) -> None:
-    """Until we end. A second agent with another data folder would not know the first one's jobs."""
+    """Takes this server's lock for as long as the agent runs.
+
+    Until we end. A second agent with another data folder would not know the first one's jobs.
+    """
     try:
         fcntl.lockf(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

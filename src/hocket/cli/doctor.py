@@ -101,7 +101,7 @@ def _credentials(site: Site) -> Iterator[Finding]:
 
 
 def _limits(site: Site) -> Iterator[Finding]:
-    """One replica may have to take every agent, all at once."""
+    """Checks the limit on open files, since one replica may have to take every agent at once."""
     if not any(site.credentials_folder.glob("replica-*.pem")):
         return
     servers = load_cluster(site.cluster_file).servers
@@ -118,7 +118,7 @@ def _limits(site: Site) -> Iterator[Finding]:
 
 
 def _fencing(site: Site) -> Iterator[Finding]:
-    """It asks only for the status, of a few servers."""
+    """Tries the power command. It asks only for the status, of a few servers."""
     from hocket.site.power import PowerFailed, load_power
 
     if (power := load_power(site)) is None:

@@ -168,7 +168,7 @@ def exit_as(job: JobSummary) -> None:
 
 
 def _printable(text: str) -> str:
-    """Another user's text, made unable to steer a terminal."""
+    """Another user's text, without the control characters that could steer a terminal."""
     return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
 
 

@@ -1,4 +1,4 @@
-"""`hocket links`: which links are fought over, and who takes turns on one."""
+"""`hocket links`: which links are shared by several jobs, and who takes turns on one."""
 
 from collections.abc import Sequence
 from typing import Annotated

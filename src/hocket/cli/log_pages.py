@@ -14,7 +14,7 @@ from hocket.model.messages import MAX_LOG_CHUNK_BYTES
 
 
 def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
-    """Notes all that is lacking from the offset on. As JSON, each part of the log is one line."""
+    """Prints a log, with a note for each part that is missing. As JSON, each page is one line."""
     decoder = codecs.getincrementaldecoder("utf-8")("replace")
     attempt = None
     for page in pages:

@@ -1,4 +1,4 @@
-"""The entry point, which gathers every command under `hocket` and words every failure."""
+"""The entry point, which gathers every command under `hocket` and prints failures as sentences."""
 
 import sys
 from collections.abc import Sequence
@@ -71,7 +71,10 @@ def hocket(
 
 
 def build_app(arguments: Sequence[str]) -> typer.Typer:
-    """Only the command that is asked for is imported, so that it starts quickly."""
+    """The `hocket` command.
+
+    Only the subcommand asked for is imported, so that it starts quickly.
+    """
     commands = [
         (name, module, panel)
         for panel, modules in COMMANDS.items()

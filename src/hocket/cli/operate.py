@@ -50,7 +50,7 @@ def fence(
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
-    """Give your word that servers are switched off, which ends their jobs and frees their slots.
+    """Declare that servers are switched off, which ends their jobs and frees their slots.
 
     Hocket cannot check this. If a fenced server still runs, a job that is restarted runs twice.
     """

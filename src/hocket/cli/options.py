@@ -24,7 +24,10 @@ _SLURM = r"(?:(\d+)-)?(\d+):(\d\d):(\d\d)"
 
 
 def duration_s(text: str) -> float:
-    """A bare number is refused, since Slurm would read it as minutes and most tools as seconds."""
+    """Parses a duration.
+
+    A bare number is refused: Slurm reads it as minutes, most tools as seconds.
+    """
     if re.fullmatch(f"(?:{_AMOUNT})+", text):
         return sum(float(amount) * _UNIT_S[unit] for amount, unit in re.findall(_AMOUNT, text))
     if clock := re.fullmatch(_SLURM, text):
@@ -34,7 +37,7 @@ def duration_s(text: str) -> float:
 
 
 def host_names(*lists: str) -> list[str]:
-    """Each may be a list in Slurm's form, such as gpu[01-04]."""
+    """The hosts that are named, where each argument may be a Slurm host list such as gpu[01-04]."""
     try:
         return [name for each in lists for name in hostlist.expand(each)]
     except ValueError as error:
@@ -42,5 +45,5 @@ def host_names(*lists: str) -> list[str]:
 
 
 def link_name(text: str) -> str:
-    """A shell would take the > of rack3>spine0 for a redirection, so a colon may stand for it."""
+    """A link's name. A colon may stand for the > of rack3>spine0, which a shell would misread."""
     return text.replace(":", ">")

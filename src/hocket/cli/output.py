@@ -25,7 +25,7 @@ _COLOUR_OF = {state: colour for colour, states in _COLOURS.items() for state in 
 
 
 def print_json(value: object) -> None:
-    """One line for a script, so that a command with several answers prints JSON Lines."""
+    """Prints one line of JSON, so that a command with several answers prints JSON Lines."""
     typer.echo(msgspec.json.format(msgspec.json.encode(value), indent=2 * sys.stdout.isatty()))
 
 

@@ -1,8 +1,9 @@
-"""Makes one call, by as many tries across the replicas as fit in the time allowed.
+"""Retries: makes one call by as many tries across the replicas as fit in the time allowed.
 
 A try that was sent and not answered may take effect at any later moment. So once a change has had
-such a try, only success settles it. A later refusal speaks for the later try alone, and the call
-ends as unknown, never as refused. All tries bear one key, so none takes effect after a success.
+such a try, only success settles it. A later refusal applies to the later try alone, and the call
+ends as unknown, never as refused. All tries carry one idempotency key, so none takes effect after a
+success.
 """
 
 import itertools

@@ -14,7 +14,7 @@ from hocket.model.routes import KEY_HEADER
 
 
 class Endpoint:
-    """Keeps connections open between requests. Any number of threads may use it."""
+    """The HTTP connections to one replica, kept open between requests. It is thread-safe."""
 
     def __init__(self, url: str, tls: ssl.SSLContext) -> None:
         self.address = urlsplit(url).netloc
@@ -24,7 +24,10 @@ class Endpoint:
     def ask(
         self, method: str, target: str, body: bytes | None, within_s: float, key: str = ""
     ) -> bytes | Problem:
-        """Until the request is sent it is known to have done nothing. After that, it is not."""
+        """Makes one request.
+
+        A failure before it is sent is known to have done nothing; after, not.
+        """
         try:
             connection = self._reuse() or self._connect(min(within_s, CONNECT_WITHIN_S))
         except ssl.SSLCertVerificationError as error:

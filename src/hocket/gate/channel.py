@@ -78,7 +78,7 @@ CHANNEL_BYTES = SENT_OFFSET + SENT_RECORDS * SENT_BYTES
 
 
 def open_channel() -> mmap.mmap | None:
-    """None outside Hocket. Raises `OSError` or `ValueError` if the file cannot be used."""
+    """Maps the file. None outside Hocket. Raises `OSError` or `ValueError` if it cannot be used."""
     if not (path := os.environ.get(CHANNEL_VARIABLE)):
         return None
     with Path(path).open("r+b") as file:
@@ -116,7 +116,10 @@ def ring_of(channel: mmap.mmap | bytearray, local_rank: int = 0) -> "memoryview[
 
 
 def write_loop(ring: "memoryview[float]", loop: LoopFields) -> None:
-    """Word by word, and then their sum. With cold caches that is far cheaper than packing."""
+    """Writes a loop word by word, and then the sum.
+
+    With cold caches that is cheaper than packing.
+    """
     word, total = loop[0] % RING_LOOPS * _LOOP_WORDS, _FIRST_SUM
     for value in loop:
         ring[word] = value

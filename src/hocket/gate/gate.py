@@ -154,13 +154,15 @@ class Gate:
         return undisturbed
 
     def _own_loop_ms(self) -> float:
-        """Less what has been held already, so that a stream of new plans cannot renew a hold."""
+        """The job's loop less what has been held already, so that new plans cannot prolong a
+        hold.
+        """
         burst_ms = self._finished[_BURST_FIELD] if self._finished else 0.0
         held_s = self._released_s - self._arrived_s
         return burst_ms + (self._arrived_s - self._ended_s - held_s / MOST_HOLD_LOOPS) * 1000
 
     def _sleep_until(self, release_s: float) -> bool:
-        """Returns false if it woke early, because there is a new plan."""
+        """Sleeps until then. Returns false if it woke early, because there is a new plan."""
         while (left_s := release_s - self._clock.monotonic()) > LOOK_EVERY_S:
             self._clock.sleep(LOOK_EVERY_S)
             if self._new_timing():

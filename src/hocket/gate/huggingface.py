@@ -10,7 +10,9 @@ from hocket.gate.pytorch import take_turns
 
 class TakeTurns(TrainerCallback):  # type: ignore[misc]
     def on_train_begin(self, *unused: object, model: object = None, **more: object) -> None:
-        """A callback is given the model without its DDP wrapper, so it asks the calling Trainer."""
+        """Finds the DDP wrapper through the calling Trainer, since a callback gets the bare
+        model.
+        """
         frames = traceback.walk_stack(inspect.currentframe())
         callers = (frame.f_locals.get("self") for frame, _ in frames)
         take_turns(

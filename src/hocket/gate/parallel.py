@@ -32,7 +32,7 @@ class Parallel(ABC):
         self._modules = [weakref.ref(module) for module in modules]
 
     def modules(self) -> list[nn.Module]:
-        """Those that are still alive."""
+        """The modules that are still alive."""
         return [module for each in self._modules if (module := each()) is not None]
 
     @abstractmethod

@@ -114,7 +114,7 @@ class _Turns:
             self._gate.end_burst()
 
     def _await_device(self) -> None:
-        """The accelerator runs behind the program, and it is the one that must be on time."""
+        """Waits for the accelerator, which runs behind the program and is what must be on time."""
         device = self.parallel.device()
         if device.type == "cuda" and torch.cuda.is_current_stream_capturing():
             raise CannotTime("its backward pass is replayed from a CUDA graph, which calls no hook")

@@ -91,7 +91,7 @@ class _Group:
         return sends
 
     def by_server(self, sends: Sends) -> Sends:
-        """What stays within this server is left out."""
+        """The sends added up by server, without what stays within this one."""
         sums: dict[int, float] = defaultdict(float)
         for member, amount in sends:
             sums[self._node_ranks[member]] += amount
@@ -113,7 +113,7 @@ class _Reporter:
             self._library.impl(name, kernel, "BackendSelect", with_keyset=True)
 
     def give_up(self, error: Exception) -> None:
-        """The kernels stay, since another thread may be inside one."""
+        """Stops reporting. The kernels stay, since another thread may be inside one."""
         self._gave_up, SentCounter.current = True, None
         reason = str(error) if isinstance(error, _CannotReport) else repr(error)
         _log.warning("hocket: this job's traffic is not reported: %s", reason)

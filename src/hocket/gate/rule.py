@@ -152,5 +152,7 @@ def allowed_loop_ms(job: Pacing) -> float:
 
 
 def trusted_loop_ms(unhindered_ms: float) -> float:
-    """The same, with no evidence that running free costs anything."""
+    """The longest mean loop that it may be given with no evidence that running free costs
+    anything.
+    """
     return unhindered_ms / (1 - MOST_COST)

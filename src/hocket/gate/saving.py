@@ -44,12 +44,12 @@ class SaveSignal:
             atexit.register(self._await_own_signal)
 
     def __call__(self) -> bool:
-        """Every process must call this at the same steps."""
+        """Whether to save now. Every process must call this at the same steps."""
         self._has_agreed = bool(self._any_of(self._caught))
         return self._has_agreed
 
     def close(self) -> None:
-        """For when training is over. Hocket signals only a process that has a handler."""
+        """Removes the handler when training is over. Hocket signals only a process that has one."""
         signal.signal(self._signal, signal.SIG_DFL)
 
     def _await_own_signal(self) -> None:

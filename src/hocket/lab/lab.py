@@ -135,7 +135,7 @@ class Lab:
         return self.replicas[[replica.leader for replica in view.replicas].index(True)]
 
     def processes(self) -> list[psutil.Process]:
-        """All of the lab's, those of its jobs included."""
+        """All the lab's processes, those of its jobs included."""
         return self._reaper.process.children(recursive=True)
 
     def power_off(self, server: int) -> None:
@@ -144,7 +144,10 @@ class Lab:
         power.switch_off(self.folder, server)
 
     def agent_for(self, server: int) -> Node:
-        """Not yet started. On loopback it may be for a server that was added later."""
+        """A server's agent, not yet started.
+
+        On loopback the server may be one that was added later.
+        """
         if self.fabric is None:
             network = {"address": self._loopback_address(server)}
         else:
@@ -179,7 +182,7 @@ class Lab:
         return self._node(f"replica{number}", "scheduler", replica=number, policy=policy)
 
     def _loopback_address(self, server: int) -> str:
-        """Its own, and unlike any other lab's, so that jobs can use the same ports everywhere."""
+        """A server's own address, unlike any other lab's, so that jobs can use the same ports."""
         return str(IPv4Address("127.0.0.1") + (self.site.replicas[0].api_port << 8) + server)
 
     def _node(self, name: str, command: str, **options: object) -> Node:

@@ -12,7 +12,7 @@ from hocket.lab.teardown import store_members
 
 
 class Node:
-    """`command` and `environment` may be changed, and then hold from the next start."""
+    """One such process. Changes to `command` and `environment` hold from its next start."""
 
     def __init__(self, folder: Path, command: Sequence[str], reaper: Reaper) -> None:
         folder.mkdir(parents=True)
@@ -36,7 +36,7 @@ class Node:
             self._pid_file.write_text(f"{self.process.pid}\n")
 
     def kill(self, *, children: bool = False) -> None:
-        """A crash. The children of a replica are its store member and its planner."""
+        """Kills it, as a crash would. A replica's children are its store member and its planner."""
         kill(self._processes(children))
 
     def pause(self, *, children: bool = False) -> None:

@@ -21,7 +21,7 @@ SERVER_VARIABLE = "HOCKET_SERVER"
 
 
 def enable_fencing(site: Site, cluster: Cluster, **settings: object) -> None:
-    """The settings are those of `fencing.toml`. Replicas read it when they start."""
+    """Writes `fencing.toml` with these settings. Replicas read it when they start."""
     settings = {"command": [sys.executable, "-P", "-m", __name__], "timeout_s": 10} | settings
     lines = [f"{name} = {json.dumps(value)}" for name, value in settings.items()]
     lines += "[options]", f"lab = {json.dumps(str(site.folder))}", "[servers]"

@@ -14,7 +14,7 @@ _GATE_FILES = "/dev/shm/hocket-*"
 
 
 def is_alive(process: psutil.Process) -> bool:
-    """A process whose first thread has ended looks like a zombie while its others run."""
+    """Whether it runs. A process whose first thread has ended only looks like a zombie."""
     with suppress(psutil.NoSuchProcess):
         zombie = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
         return process.is_running() and not zombie
@@ -43,7 +43,7 @@ def send_signal(processes: Iterable[psutil.Process], number: int) -> None:
 
 
 def kill(processes: Sequence[psutil.Process]) -> None:
-    """Returns once they are dead."""
+    """Kills them, and returns once they are dead."""
     send_signal(processes, signal.SIGKILL)
     deadline_s = time.monotonic() + KILL_TIMEOUT_S
     while living := [process.pid for process in processes if is_alive(process)]:

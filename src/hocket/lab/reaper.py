@@ -67,7 +67,7 @@ class Reaper:
         return psutil.Process(int(reply))
 
     def stop(self) -> None:
-        """Returns when every process is gone."""
+        """Ends all its processes, and returns when they are gone."""
         if self._process.returncode is None:
             self._process.communicate(_STOP)
 

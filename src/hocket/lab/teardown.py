@@ -38,7 +38,7 @@ def take_down(folder: Path) -> bool:
 
 
 def store_members(folder: Path) -> list[psutil.Process]:
-    """A member outlives its replica, and has none of the lab's environment."""
+    """The lab's etcd processes, which outlive their replicas and lack the lab's environment."""
     pids = {member.pid for member in Etcd.find(folder)}
     return [process for process in psutil.process_iter() if process.pid in pids]
 

@@ -116,7 +116,7 @@ class Trial:
                 raise HocketError(f"a job has not looped for {PATIENCE_S:g} s")
 
     def record(self, job: Emulation) -> Record | None:
-        """Its first task's."""
+        """The record of the job's first task."""
         return next(read_records(self._records, f"{self.ids[job]}.*.0"), None)
 
     def status(self, job: Emulation) -> JobDetail:

@@ -50,7 +50,7 @@ def namespaces(cluster: Cluster) -> list[str]:
 
 
 def cables(cluster: Cluster, holders: Mapping[str, int]) -> Iterator[str]:
-    """For `ip`, given the process that holds each namespace."""
+    """The `ip` commands that make the cables, given the process that holds each namespace."""
 
     def cable(rack: int, other: str, end_in_other: str) -> str:
         return (

@@ -26,7 +26,10 @@ _Matrix = dict[tuple[int, int], float]
 def describe(
     servers: int, edges: Iterable[Edge], racks: Sequence[int] | None = None, spread: float = 0.0
 ) -> str:
-    """`racks` is by node rank. `spread` is further traffic, which all pairs share evenly."""
+    """The traffic in words.
+
+    `racks` is by node rank. `spread` is further traffic, which all pairs share evenly.
+    """
     matrix: _Matrix = defaultdict(float)
     for source, destination, share in edges:
         if share > 0 and source != destination:
@@ -45,7 +48,7 @@ def describe(
 
 
 def _groups(servers: int, matrix: _Matrix, total: float) -> list[list[int]]:
-    """The smallest that stand out. A server that is in no group is left out."""
+    """The smallest groups that stand out. A server that is in no group is left out."""
     group_of = [[rank] for rank in range(servers)]
     alone = active = len({rank for pair in matrix for rank in pair})
     count, largest, last = active, 1, 0.0
@@ -102,7 +105,7 @@ def _shape(groups: list[list[int]], matrix: _Matrix) -> tuple[str, float]:
 
 
 def _group_shape(size: int, edges: list[Edge], total: float) -> tuple[str, float]:
-    """And the share of the group's traffic that it accounts for."""
+    """The shape of one group's traffic, and the share of that traffic which it accounts for."""
     if size == 2:
         return "between partners", 1.0
     even = total / (size * (size - 1))
@@ -120,7 +123,7 @@ def _group_shape(size: int, edges: list[Edge], total: float) -> tuple[str, float
 
 
 def _sparse_shapes(size: int, edges: list[Edge]) -> Iterator[tuple[str, set[tuple[int, int]]]]:
-    """Each with the pairs that it would use."""
+    """The shapes that a sparse group might have, each with the pairs that it would use."""
     peers: list[dict[int, float]] = [defaultdict(float) for _ in range(size)]
     for a, b, sent in edges:
         peers[a][b] += sent

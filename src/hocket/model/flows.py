@@ -52,7 +52,7 @@ def seen_link_shares(
 def describe_outflows(
     cluster: Cluster, servers: Sequence[int], outflows: Sequence[Outflows]
 ) -> str:
-    """In a user's words. Empty until half of the servers have been seen to send."""
+    """A job's measured flows in words. Empty until half of its servers have been seen to send."""
     senders = _weighted(outflows)
     if not senders or 2 * len(senders) < len(servers):
         return ""
@@ -67,7 +67,7 @@ def describe_outflows(
 
 
 def _weighted(outflows: Sequence[Outflows]) -> list[tuple[Outflows, float]]:
-    """Those that send, each with what it sends as a multiple of their mean."""
+    """The servers that send, each with what it sends as a multiple of their mean."""
     senders = [one for one in outflows if one.destinations and one.sent]
     total = sum(one.sent for one in senders)
     return [(one, one.sent / total * len(senders)) for one in senders]

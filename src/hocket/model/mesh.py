@@ -38,7 +38,7 @@ def servers_in(mesh: Mesh) -> int:
 
 
 def edges(mesh: Mesh) -> Iterator[Edge]:
-    """Between node ranks. A pair may come more than once, and its shares then add up."""
+    """The mesh's edges between node ranks. The shares of a pair that comes twice add up."""
     servers = stride = servers_in(mesh)
     for dimension in mesh:
         stride //= dimension.size
@@ -49,7 +49,7 @@ def edges(mesh: Mesh) -> Iterator[Edge]:
 
 
 def group_edges(collective: Collective, size: int) -> Iterator[Edge]:
-    """Between the members of one group."""
+    """The edges between the members of one group."""
     members = range(size if size > 1 else 0)
     match collective:
         case "ring":

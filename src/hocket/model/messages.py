@@ -1,25 +1,25 @@
-"""The agent protocol: a replica says what a server should have, and its agent says what it has.
+"""The agent protocol: a replica says what a server should run, and its agent says what it runs.
 
-The connection's certificate names the server. The replica sends `Desired` when the connection
-opens and whenever it changes. The agent sends `Status` once it has a `Desired`, and whenever the
-status changes. Both are whole, so neither side acknowledges or resends anything on a connection.
+The connection's certificate names the server. The replica sends `Desired` when the connection opens
+and whenever it changes. The agent sends `Status` once it has a `Desired`, and whenever the status
+changes. Each is the whole state and not a difference, so nothing is acknowledged or resent on a
+connection. A `Launch` is the order to run one *task*: a job's part on this server.
 
 An agent's disk may be old or empty, so nothing rests on it. Instead:
 
-1. On each boot the agent draws a random *incarnation*, finds the tasks that survive, and reports
-   them, with `replaces` set to the incarnation in the last `Desired` that it saw.
+1. Each time it starts, the agent draws a random *incarnation*, finds the tasks that survive, and
+   reports them, with `replaces` set to the incarnation in the last `Desired` that it saw.
 2. The log registers the new incarnation only if `replaces` is still the current one, so a dead
-   boot's late report cannot undo its successor. Launches that the report lists are adopted. The
+   agent's late report cannot undo its successor. Launches that the report lists are adopted. The
    others are lost: they fail, and are never started again. But if the report names the same
-   *launch table* as the last registration, it lists all that have begun, and the others stand.
-3. The agent acts only on a `Desired` that bears its own incarnation and is not below its floors of
-   epoch and position. Such a message is newer than the registration, so it restores the floors.
+   *launch table* as the last registration, it lists all that have begun, and the others may start.
+3. The agent acts only on a `Desired` that has its own incarnation, and whose epoch and position are
+   not below the newest that it has accepted, its *floors*. Such a message is newer than the
+   registration, so a restarted agent gets its floors back from it.
 4. It starts a launch that it has no `TaskStatus` for, once the launch's slots are empty. It keeps
    that status until a `Desired` that it accepts omits the launch, and its processes are gone.
-5. If it has been registered, and a `Desired` that is not below its floors bears another
-   incarnation (the server was fenced, or a backup restored), it goes back to step 1.
-
-A task here is one server's part of a job, however many processes that is.
+5. If it has been registered, and a `Desired` that is not below its floors has another incarnation
+   (the server was fenced, or a backup restored), it goes back to step 1.
 """
 
 from typing import Annotated, Literal
@@ -32,7 +32,7 @@ from hocket.model.plan import Plan
 from hocket.model.spec import JobSpec, Line, Name
 
 PING_EVERY_S = 2.0  # and telemetry with it
-PINGS_A_FULL_REPORT = 5  # `agent.reporting` says which jobs are measured in between
+PINGS_A_FULL_REPORT = 5  # `agent.telemetry.reporting` says which jobs are measured in between
 FLOWS_REPEATED_S = 600.0  # in case they were lost; changes are sent with the next ping
 REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries another replica
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
@@ -98,7 +98,10 @@ class Pong(Struct, frozen=True, tag=True):
 
 
 class NewEpoch(Struct, frozen=True, tag=True):
-    """Far cheaper than a `Desired` for every server. Only a registered agent takes the epoch."""
+    """Announces a new leader, far more cheaply than a `Desired`.
+
+    Only a registered agent heeds it.
+    """
 
     epoch: int
 

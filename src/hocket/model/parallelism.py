@@ -41,7 +41,7 @@ class _Part(NamedTuple):
 
 @lru_cache(1024)
 def parse(text: str) -> tuple[_Part, ...]:
-    """Innermost first. Raises `ValueError`, in words for the user."""
+    """The parts of a layout, innermost first. Raises `ValueError`, in words for the user."""
     given: dict[str, str] = {}
     for term in "".join(text.lower().split()).split(","):
         word, equals, value = term.partition("=")
@@ -69,7 +69,7 @@ def parse(text: str) -> tuple[_Part, ...]:
 
 @lru_cache(1024)
 def between_servers(text: str, accelerators: int, accelerators_per_server: int) -> Mesh:
-    """Raises `ValueError` if the sizes do not fit the job."""
+    """The mesh between servers. Raises `ValueError` if the sizes do not fit the job."""
     room = min(accelerators, accelerators_per_server)
     crossing = []
     for part in _sized(parse(text), accelerators):

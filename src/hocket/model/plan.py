@@ -6,7 +6,7 @@ MOST_LAPS = 4  # jobs keep step if neither period is more than this many of thei
 
 
 class Placement(Struct, frozen=True, gc=False):
-    servers: tuple[int, ...]  # in rank order
+    servers: tuple[int, ...]  # in order of node rank
     slots: tuple[int, ...]  # the accelerators held, the same on each of those servers
 
 
@@ -34,7 +34,10 @@ class Pin(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Plan(Struct, frozen=True, omit_defaults=True, gc=False):
-    """Replaces the job's last plan whole. The empty plan runs free on hashed spines."""
+    """A job's turns and pinned spines.
+
+    It replaces the last plan whole, and an empty one runs free.
+    """
 
     turns: Turns | None = None
     pins: tuple[Pin, ...] = ()

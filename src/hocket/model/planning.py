@@ -1,4 +1,4 @@
-"""The planner's conversation with whoever runs it: facts, decisions and explanations."""
+"""The planner's interface: the facts that it is told, its decisions, and its explanations."""
 
 import math
 from typing import Literal
@@ -50,7 +50,7 @@ class TaskLingers(Struct, frozen=True, tag=True):
 
 
 class TaskLeft(Struct, frozen=True, tag=True):
-    """The one that lingered there."""
+    """The task that lingered on this server is gone."""
 
     server: int
 

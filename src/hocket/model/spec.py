@@ -91,7 +91,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
 
     def mesh_between_servers(self, accelerators_per_server: int) -> Mesh:
-        """Empty if none is declared. Raises `ValueError` if the job cannot be laid out so."""
+        """The declared mesh, or an empty one. Raises `ValueError` if the job does not fit it."""
         servers, spare = divmod(self.accelerators, min(self.accelerators, accelerators_per_server))
         if spare:
             width = accelerators_per_server
@@ -125,7 +125,7 @@ def in_words(error: Exception) -> str:
 
 
 def as_line(text: str) -> str:
-    """Cut down to what a `Line` may hold."""
+    """The text, cut down to what a `Line` may hold."""
     return "".join(letter if letter.isprintable() else " " for letter in text[:256])
 
 

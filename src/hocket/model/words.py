@@ -8,7 +8,7 @@ def count(number: int, noun: str) -> str:
 
 
 def listing(items: Sequence[object], most: int = 6) -> str:
-    """Such as "a, b and c", or "a, b and 7 more"."""
+    """A list in words, such as "a, b and c", or "a, b and 7 more"."""
     names = [str(item) for item in items]
     if len(names) > most:
         names[most - 1 :] = [f"{len(names) - most + 1} more"]
@@ -28,7 +28,7 @@ def ms(milliseconds: float) -> str:
 
 
 def duration(seconds: float) -> str:
-    """In its two largest units, and in the form that `--time-limit` takes."""
+    """A duration in its two largest units, in the form that `--time-limit` takes."""
     minutes, seconds = divmod(max(0, round(seconds)), 60)
     hours, minutes = divmod(minutes, 60)
     days, hours = divmod(hours, 24)

@@ -1,1 +1,1 @@
-"""A replica: the replicated state machine, its store, and the shell that serves it."""
+"""A replica of the scheduler: the replicated state machine, and the shell that serves it."""

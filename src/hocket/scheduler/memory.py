@@ -1,4 +1,4 @@
-"""Setting the collector and the allocator for a process that holds much, and lives for months."""
+"""Garbage collector and allocator settings, for a process that holds much and runs for months."""
 
 import asyncio
 import ctypes
@@ -19,7 +19,7 @@ _IS_GLIBC = hasattr(_libc, "malloc_trim")
 
 
 def tune_memory() -> None:
-    """Once everything has been imported."""
+    """Applies the settings. Call it once everything has been imported."""
     gc.freeze()
     gc.set_threshold(ALLOCATIONS_A_COLLECTION)
     if _IS_GLIBC:

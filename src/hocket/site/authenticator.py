@@ -47,7 +47,10 @@ class Authenticator:
         return Credential(Identity.parse(identity), int(issued_ms), int(expires_s))
 
     def _learn(self, revoked_ms: dict[str, int]) -> None:
-        """Nothing is forgotten, since a file that is being copied may be read half empty."""
+        """Adds to the known revocations.
+
+        None is dropped, since a file may be read while half copied.
+        """
         for name, at_ms in revoked_ms.items():
             self._revoked_ms[name] = max(at_ms, self._revoked_ms.get(name, at_ms))
 
@@ -60,7 +63,7 @@ def read_revoked(site: Site) -> dict[str, int]:
 
 
 def revoke(site: Site, identities: list[Identity]) -> None:
-    """Void all that has been issued to them so far. New credentials will work."""
+    """Voids all credentials issued to these identities so far. New ones will work."""
     revoked = read_revoked(site) | dict.fromkeys(map(str, identities), time.time_ns() // 10**6)
     draft = site.revoked_file.with_suffix(".new")
     draft.write_text(

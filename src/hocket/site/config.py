@@ -60,7 +60,7 @@ class Site(Struct, frozen=True):
     store_endpoints: tuple[
         str, ...
     ] = ()  # the site's own etcd; without, each replica runs a member
-    trust_disks: bool = False  # `hocket store vouch`, said in advance
+    trust_disks: bool = False  # as if `hocket store vouch` were run whenever it is needed
 
     @property
     def store_urls(self) -> tuple[str, ...]:
@@ -104,7 +104,10 @@ class Site(Struct, frozen=True):
 
     @property
     def new_store_file(self) -> Path:
-        """Leave to make an empty store, once. Without it, that takes `hocket store create`."""
+        """A file whose presence allows an empty store to be created, once.
+
+        Without it, an operator must run `hocket store create`.
+        """
         return self.folder / "new-store"
 
     def credentials_file(self, identity: Identity) -> Path:
@@ -149,7 +152,7 @@ def site_folder(given: Path | None = None) -> Path:
 
 
 def find_site(given: Path | None = None) -> Site:
-    """If none is named and the caller has none, it is the machine's, where they may read that."""
+    """The site folder: the one given, else the caller's own, else the machine's if readable."""
     folder = site_folder(given)
     is_named = given or os.environ.get("HOCKET_SITE")
     if not (is_named or folder.exists()) and os.access(MACHINE_SITE / "site.toml", os.R_OK):

@@ -82,7 +82,7 @@ def _format_site(site: Site) -> str:
 def local_replicas(count: int, host: str = "127.0.0.1") -> list[ReplicaAddress]:
     """Replicas that share this machine, on ports that are free now."""
     width = count * PORTS_PER_REPLICA
-    # Below the ports of outgoing connections, lest one take a replica's port while it restarts.
+    # Below the ports of outgoing connections, so that none takes a restarting replica's port.
     outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     firsts = [port for port in LOCAL_PORTS[::width] if port + width <= outgoing]
     for first in random.SystemRandom().choices(firsts or LOCAL_PORTS[::width], k=100):

@@ -13,7 +13,7 @@ from hocket.model.errors import HocketError
 
 T = TypeVar("T")
 
-Field = Sequence[str | int]  # the way to a value, such as ("servers", 2, "rack")
+Field = Sequence[str | int]  # the path to a value, such as ("servers", 2, "rack")
 
 
 class BadFile(HocketError):

@@ -39,7 +39,10 @@ class Power(Struct, frozen=True, forbid_unknown_fields=True):
         return finished.code == _OFF
 
     async def switch_off(self, server: str) -> None:
-        """Both steps, since a command that is merely broken may well exit with 2 every time."""
+        """Switches a server off, and then checks its status.
+
+        The status alone proves nothing, since a broken command may well exit with 2 every time.
+        """
         if (finished := await self._run("off", server)).code != 0:
             raise PowerFailed(f"the power command failed: {finished.output}")
         if not await self.is_off(server):

@@ -1,4 +1,4 @@
-"""What Linux lets a process ask about its parent and its descendants."""
+"""The settings of Linux's prctl(2) that concern a process's parent and descendants."""
 
 import ctypes
 import signal
@@ -10,7 +10,7 @@ _prctl = ctypes.CDLL(None).prctl
 
 
 def adopt_orphans() -> None:
-    """Any descendant whose parent dies becomes a child of this process."""
+    """Makes this process a subreaper: any descendant whose parent dies becomes its child."""
     if _prctl(_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
         raise OSError("this kernel has no subreapers")
 

@@ -18,7 +18,7 @@ class ProgramResult(NamedTuple):
 async def run_program(
     command: Sequence[str], limit_s: float, stdin: str = "", variables: Mapping[str, str] = {}
 ) -> ProgramResult:
-    """`timeout` enforces the limit, so it holds even if this process is paused or dies."""
+    """Runs a program under timeout(1), so that the limit holds even if this process is paused."""
     loop = asyncio.get_running_loop()
     began_s = loop.time()
     try:
@@ -48,5 +48,5 @@ async def run_program(
 
 
 def _file_in_memory() -> BinaryIO:
-    """Not a pipe, which a child that is stuck in a driver would hold open for ever."""
+    """A file for a program's output. A pipe would stay open while a child is stuck in a driver."""
     return os.fdopen(os.memfd_create("hocket"), "r+b")

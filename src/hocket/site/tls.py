@@ -1,9 +1,9 @@
 """TLS contexts for every connection that Hocket makes.
 
-One authority vouches for replicas alone, so whoever answers with its certificate is a replica, at
-whatever address it was reached. Another vouches for their callers: people and agents. With one for
-both, OpenSSL would find each party's issuer among those it trusts, check its own certificate and
-send the issuer's along, which makes a handshake half as dear again. The store has a third.
+There are three certificate authorities. One signs for replicas alone, so whoever answers with its
+certificate is a replica, at whatever address it was reached. Another signs for their callers:
+people and agents. With one for both, OpenSSL would check its own certificate and send the issuer's
+along, which makes a handshake cost half as much again. The store has the third.
 """
 
 import ssl

@@ -1,11 +1,11 @@
-"""Guarded transactions on the store, through whichever member answers.
+"""The etcd client: guarded transactions, through whichever member answers.
 
-Only the outcome of a transaction that went through the store's own log is to be trusted. etcd 3.4
-has known bugs in its watches and in its reads after a pause, so nothing here watches, `transact`
-sends even a pure read through that log, and `peek` promises only data that was once committed.
+Only the outcome of a transaction that went through etcd's own log is to be trusted. etcd 3.4 has
+known bugs in its watches and in its reads after a pause, so nothing here watches, `transact` sends
+even a pure read through that log, and `peek` promises only data that was once committed.
 
 A restored store may have forgotten what a running replica remembers. So every request is also
-guarded on the time of the last restore, and a client that has seen one past never sees another.
+guarded on the time of the last restore, and fails if that has changed since the client's first.
 """
 
 import logging
@@ -141,7 +141,7 @@ class Store:
                 self._set_deadline(1.25 * self._deadline_s)
 
     def _set_deadline(self, deadline_s: float) -> None:
-        """Short, to leave a paused member quickly, but long enough for slow disks."""
+        """Sets the deadline: short, to leave a paused member quickly, but enough for slow disks."""
         self._deadline_s = min(max(deadline_s, SHORTEST_DEADLINE_S), LONGEST_DEADLINE_S)
 
 

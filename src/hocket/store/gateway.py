@@ -47,7 +47,7 @@ class Gateway:
     async def call(
         self, endpoint: str, path: str, request: object, answer: type[T], deadline_s: float
     ) -> T:
-        """A member that knows of no leader refuses at once, where by default it would wait."""
+        """Makes one call. It asks a member with no leader to refuse at once, instead of waiting."""
         try:
             async with self.session.post(
                 f"{endpoint}/v3/{path}",

@@ -1,4 +1,4 @@
-"""What an operator does to the store. It takes a replica's credentials, so a replica's machine."""
+"""An operator's actions on the store. They need a replica's credentials, so run on its machine."""
 
 import asyncio
 import contextlib
@@ -93,7 +93,7 @@ class Operator:
         await self._carry_out(Order("create"))
 
     async def check_vouching(self) -> None:
-        """Raises unless the operator's word is all that the store waits for."""
+        """Raises unless `hocket store vouch` is all that the store is waiting for."""
         view = await self._view()
         if leading(view):
             raise HocketError("the store has a leader, so there is nothing to vouch for")
@@ -129,7 +129,7 @@ class Operator:
         await self._carry_out(Order("restore", without, str(backup)), int(time.time()))
 
     async def back_up(self, target: Path) -> None:
-        """The backup holds all that was acknowledged before this call."""
+        """Writes a backup, which holds all that was acknowledged before this call."""
         target = await asyncio.to_thread(target.resolve)
         credentials = self._site.store_credentials_file(self._me)
         tls = (
@@ -186,7 +186,7 @@ class Operator:
         return member
 
     async def _check_clocks(self) -> None:
-        """The time of a restore decides which submission keys are too old to be run again."""
+        """Raises if the clocks disagree, since a restore's time decides which keys expire."""
         for member in await self.members():
             if abs(error_s := member.clock_error_ms / 1000) > MOST_CLOCK_ERROR_S:
                 raise HocketError(

@@ -39,7 +39,10 @@ class Programs(Struct, frozen=True):
 
 
 def is_safe(version: tuple[int, ...]) -> bool:
-    """3.5.0 to 3.5.2 lose writes in a crash, and so does a lone member before 3.4.21 and 3.5.5."""
+    """Whether this etcd keeps its writes.
+
+    3.5.0 to 3.5.2 lose writes in a crash, and so does a lone member before 3.4.21 and 3.5.5.
+    """
     return (3, 4, 21) <= version < (3, 5, 0) or version >= (3, 5, 5)
 
 

@@ -1,4 +1,4 @@
-"""Runs the operator's health check. `health` says when."""
+"""Runs the operator's health check, when `core.health` says so."""
 
 import asyncio
 import logging

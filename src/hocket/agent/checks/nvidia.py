@@ -49,7 +49,7 @@ def problems(report: str, expected: int | None) -> Iterator[str]:
 
 
 def _faults(gpu: ElementTree.Element) -> Iterator[str]:
-    """The gravest first."""
+    """What is wrong with a GPU, the most serious first."""
     if said := next((s for s in _UNREACHABLE if s in gpu.findtext("temperature/gpu_temp", "")), ""):
         yield f"does not answer ({said})"
     yield from (fault for path, fault in _BAD_IF_YES.items() if gpu.findtext(path) == "Yes")

@@ -37,7 +37,7 @@ class TaskStarted(Struct, frozen=True):
 
 
 class TaskLasted(Struct, frozen=True):
-    """The time of its trial has passed since it started. It may have ended meanwhile."""
+    """The task's trial period (see `ramp_up`) is over. It may have ended meanwhile."""
 
     task: TaskId
 
@@ -100,7 +100,7 @@ class StopTask(Struct, frozen=True):
 
 
 class ForgetTask(Struct, frozen=True):
-    """Nobody needs its exit any more."""
+    """Deletes what is kept of a task, whose exit the scheduler has recorded."""
 
     task: TaskId
 

@@ -16,7 +16,8 @@ class RampUp:
         self.hands_back = False  # the launches that wait now
         self._enabled = enabled
         self._admits_all = False  # that wait now
-        self._on_trial: dict[TaskId, bool] = {}  # since the last that did well: is it alive?
+        # Those started since one last did well, and whether each is alive.
+        self._on_trial: dict[TaskId, bool] = {}
         self._failures = 0  # in a row
 
     def hear(self, event: Event) -> None:
@@ -31,7 +32,7 @@ class RampUp:
                 self._admits_all, self._failures = True, 0
 
     def admit(self, name: TaskId) -> bool:
-        """Whether it may start now. If so, it is taken to have started."""
+        """Whether the task may start now. If so, it is counted as started."""
         if len(self._on_trial) >= max(1, ON_TRIAL - self._failures) and not self._admits_all:
             return False
         if self._enabled:
@@ -39,7 +40,7 @@ class RampUp:
         return True
 
     def forget(self, name: TaskId, was_stopped: bool) -> None:
-        """A failure counts only now that the scheduler knows of it, and so has acted on it."""
+        """Counts a task's failure, now that the scheduler has recorded it and acted on it."""
         if name in self._on_trial:
             del self._on_trial[name]
             if not was_stopped:

@@ -2,15 +2,16 @@
 
 model/messages.py has the protocol. The promises rest on three rules here.
 
-Never twice. A task is remembered from the order to start it until an accepted `Desired` omits it.
-Every later `Desired` omits it too, and every earlier one is below the floor. A new boot remembers
-nothing, but obeys nothing until the log has judged its inventory, and offers none while there are
-processes that it cannot account for.
+*No task starts twice.* A task is remembered from the order to start it until an accepted `Desired`
+omits it. Every later `Desired` omits it too, and every earlier one is rejected as old. A restarted
+agent remembers nothing, so it obeys nothing until the log has recorded which tasks it found. It
+does not offer that list while there are processes that it cannot account for.
 
-One job a slot. A task holds its slots until it is proven gone, whatever the scheduler believes.
+*No slot holds two jobs.* A task holds its slots until it is proven gone, whatever the scheduler
+believes.
 
-No going back. The floor is the newest (epoch, position) accepted. A replica that says anything
-older is behind or deposed, and would not repeat itself once it had caught up, so it is left.
+*No old order is obeyed.* The *floor* is the newest (epoch, position) accepted. A replica that sends
+anything older is behind or deposed, so the agent moves to another.
 """
 
 from collections import deque
@@ -97,14 +98,14 @@ class AgentState:
         self._released: deque[TaskStatus] = deque(maxlen=MAX_RELEASED)
 
     def adopt(self, survivors: Iterable[Survivor]) -> None:
-        """Before the first event."""
+        """Takes over the tasks of an earlier agent. Call it before the first event."""
         for found in survivors:
             self._tasks[found.task] = _Task(
                 found.slots, found.version, found.exit, planned=False, stalled_s=found.stalled_s
             )
 
     def note_begun(self, names: Iterable[TaskId]) -> None:
-        """Those of released jobs are remembered, in case their backup is restored again."""
+        """Remembers the begun tasks of released jobs, in case their backup is restored again."""
         released = (name for name in names if name.attempt > RELEASED_ATTEMPTS)
         self._released += (TaskStatus(name.job, name.attempt) for name in released)
 

@@ -17,7 +17,7 @@ from hocket.gate.channel import CHANNEL_BYTES, TIMING_BYTES, Timing, pack_timing
 
 class Channel:
     def __init__(self, descriptor: int) -> None:
-        """It takes a duplicate of the descriptor."""
+        """Starts the thread, which uses a duplicate of the descriptor."""
         self._wanted: Timing | None = None
         self._copy: tuple[bytes, float] | None = None  # with the time at which it was read
         self._closed = False
@@ -25,12 +25,12 @@ class Channel:
         threading.Thread(target=self._serve, args=[os.dup(descriptor)], daemon=True).start()
 
     def contents(self) -> bytes | None:
-        """None if the file could not be read lately."""
+        """The latest copy of the file. None if it could not be read lately."""
         copy = self._copy
         return copy[0] if copy and time.monotonic() < copy[1] + GATE_STALE_S else None
 
     async def version(self) -> int:
-        """Of the plan that the file holds. 0 if it is damaged, or cannot be read in time."""
+        """The version of the plan in the file. 0 if it is damaged, or cannot be read in time."""
         deadline_s = time.monotonic() + FIRST_READ_S
         while not self._copy and time.monotonic() < deadline_s:  # noqa: ASYNC110 (once, briefly)
             await asyncio.sleep(0.005)
@@ -38,7 +38,10 @@ class Channel:
         return timing.version if timing else 0
 
     def give(self, timing: Timing) -> None:
-        """The newest version wins, in whatever order they are given."""
+        """Has a plan written to the file.
+
+        The newest version wins, in whatever order they are given.
+        """
         self._wanted = max(timing, self._wanted or timing)
         self._wake.set()
 

@@ -1,10 +1,10 @@
 """The agent's data folder. No promise rests on it, since it may come back old or empty.
 
 format-N            an empty file, whose name has the version of all this
-held/TAG           a task's record, from before it starts until it is forgotten
+held/TAG            a task's record, from before it starts until it is forgotten
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
-audit.jsonl         every accept and reject
+audit.jsonl         every order that was accepted or rejected
 """
 
 import logging
@@ -63,7 +63,7 @@ class AgentDisk:
         _sync(record_file.parent)
 
     def try_writing(self) -> None:
-        """Raises the OSError that a launch would meet."""
+        """Tests the disk, and raises the OSError that a launch would meet."""
         self.create()
         with tempfile.TemporaryFile(dir=self.folder / "held", buffering=0) as file:
             file.write(b"test")
@@ -116,13 +116,13 @@ class AuditFile:
 
 
 def mark_format(folder: Path) -> None:
-    """The file is empty, so that neither a crash nor a full disk can leave half of it."""
+    """Records the format's version in an empty file's name, so that it cannot be half written."""
     with suppress(FileExistsError):
         (folder / f"format-{AGENT_DISK.version}").touch(0o600, exist_ok=False)
 
 
 def check_format(folder: Path) -> None:
-    """Before anything in it is read, since a record that makes no sense is deleted."""
+    """Refuses a folder of another format. Call it first, since unreadable records are deleted."""
     for file in folder.glob("format-*"):
         found = file.name.removeprefix("format-")
         AGENT_DISK.check(f"the folder {folder}", int(found) if found.isdecimal() else None)

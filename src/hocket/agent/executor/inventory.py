@@ -1,8 +1,8 @@
 """What earlier agents left on this machine: the tasks to adopt, and what cannot be accounted for.
 
-There are three witnesses. A live shim knows best. The launch table knows every task that has
-begun since the machine booted. The disk knows how tasks ended before that. None of them depends
-on the site or its credentials.
+There are three sources. A live shim knows best. The launch table knows every task that has begun
+since the machine booted. The disk knows how tasks ended before that. None of them depends on the
+site or its credentials.
 """
 
 import asyncio
@@ -37,7 +37,7 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
     while not host.table.is_settled():  # noqa: ASYNC110 (nothing announces it)
         await asyncio.sleep(INVENTORY_POLL_S)
     tasks: dict[TaskId, FoundTask] = {}
-    for found in await asyncio.to_thread(_testimonies, host):
+    for found in await asyncio.to_thread(_sightings, host):
         known = tasks.setdefault(TaskId(found.entry.job, found.entry.attempt), found)
         if known.entry.tag == found.entry.tag:
             known.exit = known.exit or found.exit
@@ -55,8 +55,8 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
     return tasks
 
 
-def _testimonies(host: Host) -> list[FoundTask]:
-    """The most trusted first."""
+def _sightings(host: Host) -> list[FoundTask]:
+    """The tasks that each of the three sources knows, the most trusted source first."""
     records = list(host.disk.records())
     recorded = {tag for tag, _, _ in records}
     found = []
@@ -80,14 +80,17 @@ async def _end_orphans(found: FoundTask) -> None:
 
 
 def unaccounted_for(host: Host, adopted: Collection[int]) -> str:
-    """What may hold a slot though no adopted tag covers it. It kills what is surely its own."""
+    """Describes processes that may hold a slot and belong to no adopted task.
+
+    It kills those that are certainly this agent's.
+    """
     if not (host.table.is_complete or _kill_nameless(host, adopted)):
         return "processes of an unknown job have been killed, and have not ended yet"
     return _abandoned(host.table, adopted)
 
 
 def _kill_nameless(host: Host, adopted: Collection[int]) -> bool:
-    """For tasks that have lost all three witnesses. True if there was none."""
+    """Kills this agent's tasks that none of the three sources knows. True if there was none."""
     if host.cgroups is None:
         return kill_tagged(host.tags, spared=adopted)
     cgroups = [cgroup for tag, cgroup in host.existing_cgroups() if tag not in adopted]

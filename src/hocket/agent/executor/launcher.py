@@ -21,7 +21,7 @@ _RUN = 'cd -- "$1" && shift && exec "$@"'
 
 
 def find_launcher(words: Sequence[str]) -> list[str]:
-    """With its program looked up in the agent's PATH."""
+    """The launcher's command, with its program looked up in the agent's PATH."""
     if not words:
         return []
     if (program := shutil.which(words[0])) is None:

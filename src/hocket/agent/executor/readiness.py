@@ -29,7 +29,7 @@ class Readiness:
         self.update()
 
     def update(self) -> None:
-        """It does not wait for the disk."""
+        """Checks again at once, without waiting for the disk."""
         if time.monotonic() - self._failed_s > FAILURE_COUNTS_S:
             self._failure = ""
         problem = self._shared_memory_problem() or self._disk_problem or self._failure

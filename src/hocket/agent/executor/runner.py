@@ -131,7 +131,7 @@ class ProcessRunner:
                 self._tasks.pop(name).forgotten.set()
 
     async def make_cgroup(self, launch: Launch) -> Cgroup | None:
-        """That in which the task will run once it is started."""
+        """Makes the cgroup in which the task will run once it is started."""
         if not (folder := self._task_of(launch).entry.cgroup):
             return None
         await asyncio.to_thread(Cgroup(folder).create)
@@ -245,7 +245,10 @@ class ProcessRunner:
         return spawn_shim(tag, orders, timing_of(launch), errors_file, table.descriptor)
 
     async def _put_off(self, task: _Task, error: OSError) -> None:
-        """Failing instead would free the slots, and a full disk would eat the whole queue."""
+        """Postpones a task that the server cannot start just now.
+
+        Failing it would free the slots, and a full disk would then fail the whole queue.
+        """
         log.error("Cannot start %s yet: %s.", task.name, error)
         self._readiness.start_failed(error)
         if task.entry.cgroup:
@@ -288,7 +291,7 @@ class ProcessRunner:
 
 
 async def _outcome_of(shim: ShimHandle) -> Exit | None:
-    """None if it dies without one."""
+    """Waits for the task's exit. None if the shim dies without recording one."""
     alive = True
     while (exit := shim.read_record()[1]) is None and alive:
         await _readable(shim.bell)

@@ -1,4 +1,4 @@
-"""The agent's hold on shims: starting one, finding those that survive, reading their records."""
+"""The agent's side of shims: starting one, finding survivors, and reading their records."""
 
 import asyncio
 import json
@@ -33,7 +33,7 @@ _REOPENED = {RECORD: os.O_RDONLY, BELL: os.O_RDONLY, CHANNEL: os.O_RDWR}
 
 @dataclass(frozen=True)
 class ShimHandle:
-    """Open files, which stay valid whatever becomes of the shim or its process id."""
+    """A shim's open files, which stay valid whatever becomes of the shim or its process id."""
 
     tag: int
     pid: int
@@ -69,13 +69,16 @@ def format_record(orders: Orders) -> bytes:
 
 
 def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
-    """Raises ValueError if the orders are damaged. An unfinished line is not read."""
+    """A record's orders and exit.
+
+    Raises ValueError if it is damaged, but skips an unfinished line.
+    """
     orders, *outcomes, _ = record.split(b"\n")
     return json.loads(orders), make_exit(**json.loads(outcomes[0])) if outcomes else None
 
 
 def make_exit(cause: str, detail: str, code: int | None = None, **saved: object) -> Exit:
-    """With the detail cut down to what the protocol carries."""
+    """An `Exit`, with its detail cut down to what the protocol carries."""
     fields = {"cause": cause, "code": code, "detail": as_line(detail), **saved}
     return msgspec.convert(fields, Exit)
 
@@ -83,7 +86,7 @@ def make_exit(cause: str, detail: str, code: int | None = None, **saved: object)
 def spawn_shim(
     tag: int, orders: Orders, timing: Timing, errors_file: Path, table: int
 ) -> ShimHandle:
-    """An OSError means that no process was made."""
+    """Starts a shim. An OSError means that no process was made."""
     with ExitStack() as on_failure, ExitStack() as always:
         record = _closed_by(on_failure, os.memfd_create("hocket-record"))
         os.write(record, format_record(orders))
@@ -132,7 +135,7 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
 
 
 def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
-    """One that dies while it is looked at is left out, like one that died before."""
+    """The running shims whose tags are wanted. One that dies during the search is left out."""
     for pid in process_ids():
         with (
             suppress(FileNotFoundError, ProcessLookupError, PermissionError),
@@ -151,7 +154,7 @@ def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
 
 
 def _shim_tag(pid: int) -> int:
-    """0 for any other process, a shim's fresh fork and another user's imitation included.
+    """The tag of a shim. 0 for any other process, even a shim's fresh fork or another user's fake.
 
     The owner is checked first, because a process can keep readers of its command line waiting.
     """
@@ -165,7 +168,7 @@ def _shim_tag(pid: int) -> int:
 
 
 async def end_processes(entry: LaunchEntry) -> None:
-    """Of a task that has no shim. Returns once they are all gone, however long that takes."""
+    """Kills the processes of a task that has no shim. Returns only once they are all gone."""
     kill = Cgroup(entry.cgroup).destroy if entry.cgroup else partial(kill_tagged, {entry.tag})
     pause_s = KILL_AGAIN_S
     while not await asyncio.to_thread(kill):

@@ -35,10 +35,10 @@ _BYTES_SENT_AT = 24
 
 class Counters(Protocol):
     async def survey(self) -> Mapping[Any, int]:
-        """The count of each counter of this kind."""
+        """The present count of each counter of this kind."""
 
     def read(self, counter: Any, /) -> int:
-        """Raises `OSError` or `ValueError` once it is gone."""
+        """One counter's count. Raises `OSError` or `ValueError` once it is gone."""
 
 
 class TcpConnection(NamedTuple):
@@ -47,7 +47,7 @@ class TcpConnection(NamedTuple):
 
 
 class TcpCounters:
-    """Bytes count once they are acknowledged, so they show what the network let through."""
+    """Bytes sent by TCP connection. They count once acknowledged, so they show what got through."""
 
     def __init__(
         self, sock_diag: socket.socket, for_surveys: socket.socket, destinations: Container[bytes]
@@ -55,7 +55,10 @@ class TcpCounters:
         self._channel, self._for_surveys, self._destinations = sock_diag, for_surveys, destinations
 
     async def survey(self) -> dict[TcpConnection, int]:
-        """This walks the kernel's whole table of sockets, which jobs can make very long."""
+        """All connections' counts.
+
+        This walks the kernel's whole table of sockets, which jobs can make very long.
+        """
         everything = _request(socket.AF_INET, bytes(48))
         answers = netlink.answers(self._for_surveys, _GET_TCP_SOCKETS, everything, netlink.DUMP)
         sent: dict[TcpConnection, int] = {}
@@ -69,13 +72,13 @@ class TcpCounters:
         return sent
 
     def read(self, connection: TcpConnection) -> int:
-        """Raises `OSError` once it is closed."""
+        """One connection's count. Raises `OSError` once it is closed."""
         (answer,) = netlink.ask(self._channel, _GET_TCP_SOCKETS, connection.request)
         return _bytes_acked(answer)
 
 
 def inode_of(sock_diag: socket.socket, ends: Ends) -> int:
-    """Of the TCP socket with these ends. Raises `OSError` if there is none."""
+    """The inode of the TCP socket with these ends. Raises `OSError` if there is none."""
     ports, addresses = (ends.source_port, ends.destination_port), (ends.source, ends.destination)
     identity = struct.pack("!HH16s16s4x8s", *ports, *addresses, _ANY_COOKIE)
     (answer,) = netlink.ask(sock_diag, _GET_TCP_SOCKETS, _request(socket.AF_INET, identity))
@@ -102,7 +105,7 @@ def _bytes_acked(answer: bytes) -> int:
 
 
 class PortCounters:
-    """RDMA bypasses sockets. Its ports' counters show when a server sends, but not to whom."""
+    """Bytes sent by RDMA port. RDMA bypasses sockets, so this shows when but not to whom."""
 
     def __init__(self, devices: Path = RDMA_DEVICES) -> None:
         self._files = sorted(devices.glob("*/ports/*/counters/port_xmit_data"))
@@ -119,13 +122,16 @@ class PortCounters:
 
 
 class InterfaceCounter:
-    """All that leaves by the interface that leads to a peer. It shows as little as an RDMA port."""
+    """Bytes sent by the interface that leads to a peer.
+
+    Like an RDMA port, it does not show to whom.
+    """
 
     def __init__(self, routes: socket.socket, peer: bytes) -> None:
         self._channel, self._peer = routes, peer
 
     async def survey(self) -> dict[int, int]:
-        """By the interface's number."""
+        """The counts, by the interface's number."""
         request = _ROUTE_TO_ONE_HOST + netlink.attribute(_DESTINATION, self._peer)
         try:
             (route,) = netlink.ask(self._channel, _GET_ROUTE, request)

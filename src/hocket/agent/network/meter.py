@@ -37,8 +37,8 @@ class Meter:
         counters: Sequence[Counters],
         spines: SpineFinder,
     ) -> None:
-        """Of `counters`, the kind that has counted the most is believed."""
-        self.outflows: Outflows | None = None  # replaced only by news
+        """Of several kinds of `counters`, the one that has counted the most is used."""
+        self.outflows: Outflows | None = None  # replaced only when it has changed enough to report
         self.wants_rhythm = True  # until the job proves to have a gate
         self.reports = reports
         self._server, self._counters, self._spines = server, counters, spines
@@ -64,7 +64,10 @@ class Meter:
         return report, began_s + time.time() - time.monotonic()
 
     def progress(self) -> Progress:
-        """A trickle, such as heartbeats, is no progress."""
+        """The job's progress as its traffic shows it.
+
+        A trickle, such as heartbeats, does not count.
+        """
         token = int(self._sent_bytes // LEAST_BYTES)
         return Progress(token, is_habit=self._rhythm.loop_s is not None)
 
@@ -109,7 +112,10 @@ class Meter:
         return by_flow
 
     def _choose_samples(self, kind: Counters, sent: Counts) -> None:
-        """The busiest few counters stand for all. They are kept while they stay busy."""
+        """Chooses the few busiest counters to sample for all.
+
+        They are kept while they stay busy.
+        """
         amounts = {(kind, key): amount for key, amount in sent.items()}
         busiest = heapq.nlargest(COUNTERS_SAMPLED, amounts, key=amounts.__getitem__)
 

@@ -40,7 +40,7 @@ class Namespace:
     async def run(
         self, command: Sequence[str], text: str | None = None, stdin: int | None = None
     ) -> None:
-        """Raises `OSError` with the command's last words if it fails."""
+        """Runs a command there. Raises `OSError` with the end of its output if it fails."""
         try:
             result = await asyncio.to_thread(
                 subprocess.run,

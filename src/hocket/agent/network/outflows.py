@@ -8,7 +8,7 @@ from typing import Generic, TypeVar
 from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
 
-LEAST_BYTES = 256 * 1024  # less may be no more than the ranks' meeting
+LEAST_BYTES = 256 * 1024  # less may be no more than the processes' rendezvous
 LEAST_WINDOW_S = 8.0  # until it is this long, it holds all that the job has sent
 NEGLIGIBLE = 0.01  # of the most that is sent to one peer, or of all that is sent to the same one
 UNLISTED = -1  # in place of a server, for bytes whose destination is not known
@@ -78,7 +78,9 @@ def outflows(source: int, rates: Mapping[Flow, float]) -> Outflows:
 
 
 def is_news(new: Outflows, old: Outflows, *, closely: bool = False) -> bool:
-    """Small changes of shares are not, nor are flows that come and go at the end of a full list.
+    """Whether the flows have changed enough to report.
+
+    Small changes of shares do not count, nor flows that come and go at the end of a full list.
 
     Rates and shares swing as a window takes in one burst after another. So they are compared
     `closely` only when the job's age has doubled, which happens 16 times in its first day.

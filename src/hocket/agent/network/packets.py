@@ -8,7 +8,7 @@ ANY_ADDRESS = bytes(4)  # as a source, the kernel fills it in
 
 
 class Ends(NamedTuple):
-    """With the protocol, all that a switch hashes to choose a spine."""
+    """A flow's addresses and ports. With the protocol, they are all that a switch hashes."""
 
     source: bytes
     source_port: int
@@ -17,7 +17,7 @@ class Ends(NamedTuple):
 
 
 def probe_packet(protocol: int, ends: Ends, identification: int, hops: int) -> bytes:
-    """It has no flags, no data and no checksum, so TCP would ignore it even if it arrived."""
+    """A probe. It has no flags, data or checksum, so TCP would ignore it even if it arrived."""
     ports = ends.source_port, ends.destination_port
     if protocol == socket.IPPROTO_TCP:
         segment = struct.pack("!HH8xB7x", *ports, 5 << 4)
@@ -37,7 +37,7 @@ def ends_of(packet: bytes) -> Ends:
 
 
 def with_tcp_checksum(packet: bytes) -> bytes:
-    """The kernel leaves that to the network card, which does not do it for a raw socket."""
+    """The packet with its TCP checksum, which the network card does not add for a raw socket."""
     segment = payload_of(packet)
     header, before, after = packet[: -len(segment)], segment[:16], segment[18:]
     covered = packet[12:20] + struct.pack("!HH", socket.IPPROTO_TCP, len(segment)) + before + after

@@ -24,7 +24,7 @@ class Paths:
         self._silences: dict[Ends, int] = {}  # of all that were probed, the longest ago first
 
     def due(self, sent: Mapping[Ends, float]) -> list[Ends]:
-        """Given how much is sent on each connection that crosses a spine."""
+        """The connections to probe now, given how much is sent on each that crosses a spine."""
         for closed in {*self._silences, *self.spines} - sent.keys():
             self._silences.pop(closed, None)
             self.spines.pop(closed, None)

@@ -67,7 +67,7 @@ class Prober:
         return None if answer is None else not answer.arrived
 
     async def knows_spines(self, count: int, destinations: Sequence[bytes]) -> bool:
-        """Whether it can tell them apart, if need be after probing towards these other racks."""
+        """Whether it can tell the spines apart, after probing towards these racks if need be."""
         async with self._counting:
             due = time.monotonic() > self._counted_s + COUNT_AGAIN_S
             if len(self._spines) != count and not self._told and destinations and due:
@@ -140,7 +140,10 @@ class Prober:
         return True
 
     def _hear(self) -> None:
-        """An ICMP error quotes the header of the packet that caused it."""
+        """Reads the answers to probes.
+
+        An ICMP error quotes the header of the packet that caused it.
+        """
         try:
             packet = self._icmp.recv(1024)
         except OSError:

@@ -37,7 +37,11 @@ class TrafficReports:
         return dict(self._sent)
 
     def _add(self, before: Sent, now: Sent) -> None:
-        """A destination that was not in a full list had no more than the least that was."""
+        """Adds the difference of two reports.
+
+        A destination that was missing from a full list had no more bytes than the least that was in
+        it.
+        """
         known, left = before.by_node_rank, now.all_bytes - before.all_bytes
         at_most = min(known.values()) if len(known) == SENT_DESTINATIONS else 0.0
         for node_rank, size_bytes in now.by_node_rank.items():

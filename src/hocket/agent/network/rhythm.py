@@ -41,7 +41,7 @@ class Rhythm:
         self._sample_s = 0.0  # the usual length of one
 
     def sample(self, now_s: float, sent_bytes: float) -> None:
-        """With the bytes since the last sample."""
+        """Adds a sample: the bytes sent since the last one."""
         sample, self._sampled_s = Run(self._sampled_s, now_s, sent_bytes), now_s
         rate = sent_bytes / max(1e-6, now_s - sample.began_s)
         self._sample_s += 0.05 * (now_s - sample.began_s - self._sample_s)
@@ -80,7 +80,7 @@ class Rhythm:
         return report, last.began_s
 
     def _may_be_pieces(self, loops: Sequence[tuple[float, Run]]) -> bool:
-        """Of the first few bursts, whose own gaps have not recurred often enough yet."""
+        """Whether these may be pieces of the first few bursts, whose own gaps have yet to recur."""
         runs, usual_s = self._runs, median(gap_s for gap_s, _ in loops)
         now = Run(self._open[0].began_s if self._open else self._sampled_s, 0.0, 0.0)
         pauses = sum(b.began_s - a.ended_s > 2 * usual_s for a, b in pairwise([*runs, now]))
@@ -89,7 +89,7 @@ class Rhythm:
 
 
 def _run(first: Run, last: Run, sent_bytes: float) -> Run:
-    """It filled only part of its first and last samples. Their bytes say how much."""
+    """A run of samples. It filled only part of the first and last, and their bytes say how much."""
     inner_s = last.began_s - first.ended_s
     if inner_s <= 0:
         quarter_s = (last.ended_s - first.began_s) / 4

@@ -105,7 +105,7 @@ class NetworkRunner:
         self._inner.obey(instruction)
 
     def measure(self, name: TaskId) -> Measurement | None:
-        """The gate's word if the job has one, and otherwise what its traffic shows."""
+        """The task's loops: from its gate if it has one, and otherwise from its traffic."""
         by_gate, watched = self._inner.measure(name), self._watched.get(name)
         if watched and (meter := watched.meter):
             meter.wants_rhythm &= by_gate is None
@@ -119,7 +119,7 @@ class NetworkRunner:
         return await self._inner.read_log(request)
 
     def progress(self, name: TaskId) -> Progress | None:
-        """None unless its traffic is being measured."""
+        """The task's progress as its traffic shows it. None unless that is being measured."""
         watched = self._watched.get(name)
         return (
             watched.meter.progress()
@@ -261,7 +261,7 @@ def _by_address(peers: Iterable[Peer]) -> dict[bytes, Peer]:
 
 
 def _resolve(host: str) -> bytes | None:
-    """Nothing for a host on loopback, where there is no fabric to see."""
+    """The host's address. None for one on loopback, where there is no fabric to see."""
     with suppress(OSError, UnicodeError):
         address = IPv4Address(socket.gethostbyname(host))
         return None if address.is_loopback else address.packed

@@ -65,14 +65,20 @@ table ip {table} {{
 
 
 class Rules:
-    """One table, since a job that spans servers has this one to itself."""
+    """The nftables rules.
+
+    One table is enough, since a job that spans servers has this one alone.
+    """
 
     def __init__(self, namespace: Namespace, server: int) -> None:
         self._namespace = namespace
         self._table = f"hocket_{server}"
 
     async def install(self, peers: Iterable[bytes], cgroup: Cgroup | None) -> None:
-        """Without a cgroup, the agent is handed every program's SYNs to these peers."""
+        """Installs the rules.
+
+        Without a cgroup, the agent is handed every program's SYNs to these peers.
+        """
         rules = _RULES.format(
             table=self._table,
             group=_LOG_GROUP,
@@ -83,7 +89,7 @@ class Rules:
         await self._nft(rules)
 
     async def remove(self) -> None:
-        """Raises `OSError` if there are none, too."""
+        """Removes the rules. Raises `OSError` if that fails, or if there are none."""
         await self._nft(f"delete table ip {self._table}")
 
     async def _nft(self, script: str) -> None:
@@ -117,7 +123,7 @@ class Steering:
         return cls(prober, held, conntrack)
 
     def follow(self, spines: Mapping[bytes, Sequence[int]], files: OpenFiles | None) -> None:
-        """By destination, the planned spines. `files` are the job's, if it has no cgroup."""
+        """Sets the planned spines, by destination. `files` are the job's, if it has no cgroup."""
         self._spines, self._files, self._latest = spines, files, None
         self._next_spines = {address: itertools.cycle(each) for address, each in spines.items()}
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 
 class Cgroup:
-    """One that does not exist is empty: systemd removes empty ones when it stops the agent."""
+    """A cgroup. One that does not exist counts as empty, since systemd removes empty ones."""
 
     def __init__(self, folder: str | Path) -> None:
         self.folder = Path(folder)
@@ -42,7 +42,7 @@ class Cgroup:
         return False
 
     def remove(self) -> None:
-        """Does nothing unless it is empty."""
+        """Removes it, if it is empty."""
         with suppress(OSError):
             self.folder.rmdir()
 
@@ -54,7 +54,7 @@ class Cgroup:
         return self.is_empty()
 
     def _freeze_and_kill(self) -> None:
-        """A frozen process cannot fork, or end and leave its id to a stranger."""
+        """Freezes and then kills, so that no process can fork, or exit and have its id reused."""
         with suppress(OSError):
             self._write("cgroup.freeze", "1")
         for pid in self.pids() - {0}:  # which stands for those of another PID namespace

@@ -38,7 +38,7 @@ class LaunchEntry(NamedTuple):
 class StallNote(NamedTuple):
     """What an agent has seen of a task's progress, kept for the next agent."""
 
-    token: int  # changes whenever the task gets on
+    token: int  # changes whenever the task makes progress
     quiet_s: float  # since it last did
     longest_pause_s: float
     stalled_s: float
@@ -51,10 +51,10 @@ class _Header(NamedTuple):
 
 
 class LaunchTable:
-    """Its file is also the lock against a second agent, and is never closed."""
+    """The open table. Its file is also the lock against a second agent, and is never closed."""
 
     def __init__(self, path: Path, owner: str) -> None:
-        """A new `owner` means another site or server, whose log knows nothing of this table."""
+        """Opens the table. A new `owner`, meaning another site or server, gives it a new id."""
         self.path = path
         self.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
         fcntl.lockf(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -85,7 +85,7 @@ class LaunchTable:
         return False
 
     def declare_complete(self) -> None:
-        """Once it is known that no task from before the table runs without an entry."""
+        """Marks the table as complete: no task from before it was made runs without an entry."""
         _write_cell(self.descriptor, 0, self._header)
         self.is_complete = True
 
@@ -93,7 +93,7 @@ class LaunchTable:
         return _read_entries(self.descriptor)
 
     def reserve(self, entry: LaunchEntry) -> None:
-        """Makes sure that the shim's write will find room."""
+        """Allocates the entry's space, so that the shim's write cannot fail for lack of it."""
         _write_cell(self.descriptor, _cell_of(entry), None)
 
     def forget(self, entry: LaunchEntry) -> None:

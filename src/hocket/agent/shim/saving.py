@@ -59,7 +59,7 @@ class Save:
             self._codes.setdefault(pid, code)
 
     def advance(self, children: Iterable[int]) -> None:
-        """Call it often, with the shim's children."""
+        """Signals the processes that are ready for it. Call it often, with the shim's children."""
         for pid in self._watched.keys() - self._codes.keys():
             process = self._watched[pid].now()
             if process is None or process.wait_status is not None:
@@ -75,7 +75,7 @@ class Save:
         self._resume_idle_shells()
 
     def signal_shells(self) -> None:
-        """With the signal pending, a shell runs its traps, if any, and not its next command.
+        """Signals the paused shells, so that each runs its traps and not its next command.
 
         But bash disregards a SIGINT that came while it waited for a command which exited cleanly.
         """
@@ -87,7 +87,7 @@ class Save:
         """Once it is over, why this does not look like a save. Empty if it does."""
         if self._was_restarted:
             return "its launcher started it again, as after a failure"
-        trainers = {self._witness(branch).pid for branch in self._signalled.values()}
+        trainers = {self._reporter(branch).pid for branch in self._signalled.values()}
         foreground = {pid for pid in trainers if not self._watched[pid].is_background}
         essential = (foreground | self._started.keys()) if foreground else self._watched.keys()
         for pid in sorted((essential | trainers) - self._waiting()):
@@ -97,7 +97,7 @@ class Save:
         return ""
 
     def _find(self, children: Iterable[int]) -> list[Branch]:
-        """Background processes come last, since they may be services that the trainers need."""
+        """The processes to signal. Background ones come last, since trainers may need them."""
         roots = [pid for pid in children if pid in self._started or not self.has_begun]
         starts: list[Branch] = [(root,) for root in map(read_process, roots) if root]
         starts += ((*above, now) for *above, last in self._before_traps if (now := last.now()))
@@ -108,15 +108,15 @@ class Save:
                 start, self._number, lambda each: each.pid in self._signalled, not self.has_begun
             )
         ]
-        saving = [self._witness(branch) for branch in self._signalled.values()]
+        saving = [self._reporter(branch) for branch in self._signalled.values()]
         is_busy = any(each.pid not in self._codes and not each.is_background for each in saving)
         foreground = [b for b in found if b[0].pid in self._started and not b[-1].is_background]
         return foreground if foreground or is_busy else found
 
     def _replaces_a_trainer(self, branch: Branch) -> bool:
-        witness = self._witness(branch)
-        earlier = [b[-1] for b in self._signalled.values() if self._witness(b).pid == witness.pid]
-        return witness.role == "launcher" and bool(earlier) and not any(e.now() for e in earlier)
+        reporter = self._reporter(branch)
+        earlier = [b[-1] for b in self._signalled.values() if self._reporter(b).pid == reporter.pid]
+        return reporter.role == "launcher" and bool(earlier) and not any(e.now() for e in earlier)
 
     def _pause_shells(self, branch: Branch) -> bool:
         """True if they have all paused."""
@@ -134,13 +134,13 @@ class Save:
 
     def _signal(self, branch: Branch) -> None:
         """One that has just left counts too, if its exit code can still be seen."""
-        process, witness = branch[-1], self._witness(branch)
-        if not witness.now():
+        process, reporter = branch[-1], self._reporter(branch)
+        if not reporter.now():
             return
         if process.role == "shell":
             self._before_traps += ((*branch, child) for child in process.children())
         self._signalled[process.pid] = branch
-        self._watched[witness.pid] = witness
+        self._watched[reporter.pid] = reporter
         for shell in (each for each in branch if each.pid in self._paused):
             for beside in shell.children():
                 if not (beside.is_background or beside.reads_output_of(shell)):
@@ -148,7 +148,7 @@ class Save:
         process.send(self._number)
         process.send(signal.SIGCONT)
 
-    def _witness(self, branch: Branch) -> Process:
+    def _reporter(self, branch: Branch) -> Process:
         """The process whose exit code stands for the branch: the lowest whose code we can see."""
         shells = [at for at, process in enumerate(branch[:-1]) if process.pid in self._paused]
         return branch[shells[-1] + 1 if shells else 0]
@@ -156,7 +156,9 @@ class Save:
     def _waiting(self) -> set[int]:
         """The processes that cannot end before a paused shell does."""
         branches = self._signalled.values()
-        return {p.pid for branch in branches for p in branch[: branch.index(self._witness(branch))]}
+        return {
+            p.pid for branch in branches for p in branch[: branch.index(self._reporter(branch))]
+        }
 
 
 def _describe(code: int | None) -> str:
@@ -175,7 +177,10 @@ def log_end(folder: Path) -> int:
 
 
 def last_lines(folder: Path, signalled_at: int) -> str:
-    """Up to the first error after the signal, since launchers and peers add their own after it."""
+    """The job's last output, up to the first error after the signal.
+
+    Launchers and peers add their own errors after that one.
+    """
     try:
         after = _lines(read_log(folder, signalled_at, _OUTPUT_READ_BYTES)[1])
         last = _lines(read_log(folder, -_OUTPUT_READ_BYTES, _OUTPUT_READ_BYTES)[1])

@@ -23,7 +23,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def new_tmpfs() -> int:
-    """A descriptor of its top folder. It is as large as the machine's /dev/shm."""
+    """Makes an unmounted tmpfs as large as /dev/shm, and returns a descriptor of its top folder."""
     machine = os.statvfs(SHARED_MEMORY)
     size_bytes = machine.f_blocks * machine.f_frsize
     context = _checked(_libc.syscall(_FSOPEN, b"tmpfs", _CLOEXEC))
@@ -36,7 +36,10 @@ def new_tmpfs() -> int:
 
 
 def mount_privately(tmpfs: int) -> None:
-    """What the machine mounts later, such as an automounted home folder, is still seen."""
+    """Mounts it over /dev/shm for this process alone.
+
+    What the machine mounts later, such as an automounted home folder, is still seen.
+    """
     _checked(_libc.unshare(_NEW_MOUNT_NAMESPACE))
     _checked(_libc.mount(None, b"/", None, ctypes.c_ulong(_RECURSIVE_SLAVE), None))
     target = _CURRENT_FOLDER, bytes(SHARED_MEMORY.resolve())

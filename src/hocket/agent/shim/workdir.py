@@ -12,7 +12,7 @@ _TRIES = 3
 
 
 def make_work_folder(folder: Path, owner: tuple[int, int] | None) -> None:
-    """The owner, a user and a group, can pass through the two folders above but not list them."""
+    """Makes the folder. Its owner can pass through the two folders above it, but not list them."""
     for passage in folder.parents[1], folder.parent:
         passage.mkdir(0o700, parents=True, exist_ok=True)
         passage.chmod(passage.stat().st_mode | 0o011)

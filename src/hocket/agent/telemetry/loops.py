@@ -32,7 +32,7 @@ _EMPTY_RING = bytes(RING_BYTES)
 
 
 class Progress(NamedTuple):
-    token: int  # changes whenever the task gets on
+    token: int  # changes whenever the task makes progress
     is_habit: bool  # it has looped often enough to be expected to go on
 
 
@@ -43,7 +43,7 @@ def timing_of(launch: Launch) -> Timing:
 
 
 def gate_progress(channel: bytes) -> Progress | None:
-    """None until a gate has told of a loop, or if the job has damaged the file."""
+    """The task's progress. None until a gate has recorded a loop, or if the file is damaged."""
     rings = channel[RING_OFFSET : RING_OFFSET + RINGS * RING_BYTES]
     if len(rings) < RINGS * RING_BYTES or rings == bytes(len(rings)):
         return None
@@ -60,7 +60,10 @@ class LoopReader:
         self._incomplete: dict[int, Loop] = {}
 
     def new_loops(self, channel: bytes) -> list[Loop]:
-        """Oldest first. A loop waits until every process that keeps up has told of it."""
+        """The new loops, oldest first.
+
+        A loop waits until every process that keeps up has recorded it.
+        """
         for ring in range(RINGS):
             start = RING_OFFSET + ring * RING_BYTES
             for loop in self._read_ring(ring, channel[start : start + RING_BYTES]):
@@ -73,7 +76,7 @@ class LoopReader:
         return loops
 
     def _read_ring(self, ring: int, now: bytes) -> list[Loop]:
-        """A gate's first loop is left out, since it includes the job's start-up."""
+        """One process's loops. Its first is left out, since that includes the job's start-up."""
         if now == (seen := self._seen.get(ring, _EMPTY_RING)):
             return []
         self._seen[ring] = now
@@ -83,7 +86,7 @@ class LoopReader:
 
 
 def _slower(known: Loop | None, other: Loop) -> Loop:
-    """The process that was ready last waited for nobody. Only one may have counted the bytes."""
+    """A loop as its slower process made it, which waited for nobody. The bytes come from either."""
     if known is None:
         return other
     slower = other if other.compute_ms > known.compute_ms else known
@@ -95,7 +98,7 @@ def _is_sane(loop: Loop) -> bool:
 
 
 def summarise(task: TaskId, loops: Sequence[Loop]) -> Measurement:
-    """Only the latest loops that follow each other, under one plan."""
+    """A measurement of the latest loops that follow each other under one plan."""
     last, loops = loops[-1], loops[-MAX_LOOPS:]
     loops = [
         loop

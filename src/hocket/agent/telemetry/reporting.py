@@ -46,7 +46,7 @@ class Reporting:
     def loops(
         self, launches: Sequence[Launch], measure: Callable[[TaskId], Measurement | None]
     ) -> tuple[Measurement, ...]:
-        """Those to send with this ping."""
+        """The measurements to send with this ping."""
         is_full = next(self._pings) % PINGS_A_FULL_REPORT == 0
         known, self._reported, due = self._reported, {}, []
         for launch in launches:
@@ -59,7 +59,7 @@ class Reporting:
         return tuple(due)
 
     def flows(self, flows: Sequence[Flows], now_s: float) -> Sequence[Flows]:
-        """Those to send with this ping."""
+        """The flows to send with this ping."""
         if flows == self._flows and now_s < self._flows_s + FLOWS_REPEATED_S:
             return ()
         self._flows, self._flows_s = flows, now_s
@@ -67,7 +67,7 @@ class Reporting:
 
 
 def _is_watched(launch: Launch, last: _Reported) -> bool:
-    """Most jobs are within one server, and no plan rests on their loops."""
+    """Whether to report its loops with every ping. No plan rests on a job within one server."""
     is_new = last.version != launch.version or last.times < EARLY_REPORTS
     is_timed = launch.plan.turns is not None
     return len(launch.peers) > 1 and (is_new or is_timed or last.loop_ms < SHORT_LOOP_MS)

@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 
 class Tasks(Protocol):
     def gate_file(self, name: TaskId) -> bytes | None:
-        """Its contents. None if the task does not run, or the file cannot be read."""
+        """The file's contents. None if the task does not run, or the file cannot be read."""
 
     def stall_note(self, name: TaskId) -> StallNote | None: ...
 
@@ -32,26 +32,27 @@ class Tasks(Protocol):
 
 
 class Watch:
-    """Of one task. It has no I/O and no clock."""
+    """Watches one task for a stall. It has no I/O and no clock."""
 
     def __init__(self, least_s: float, note: StallNote | None, since_s: float) -> None:
         """`note` is an earlier agent's, and this one has run since `since_s`."""
         self.longest_pause_s = note.longest_pause_s if note else 0.0  # 0 until it is known to loop
-        self.stalled_s = note.stalled_s if note else 0.0  # the time outstayed; 0 while it gets on
+        # How long it has stalled; 0 while it makes progress.
+        self.stalled_s = note.stalled_s if note else 0.0
         self._least_s = least_s
         self._token = note.token if note else None
         self._moved_s = note and since_s - note.quiet_s  # none at first, so start-up is no pause
         self._looked_s = since_s
 
     def note(self, has_gate: bool) -> StallNote | None:
-        """The next agent counts traffic from 0."""
+        """What the next agent needs to go on watching. That agent counts traffic from 0."""
         if self._token is None or self._moved_s is None:
             return None
         token, quiet_s = self._token if has_gate else 0, self._looked_s - self._moved_s
         return StallNote(token, quiet_s, self.longest_pause_s, self.stalled_s)
 
     def look(self, progress: Progress | None, now_s: float) -> None:
-        """With no `progress` nothing can be seen, which counts as an absence."""
+        """Takes in the task's progress. A look with none counts as time when nobody watched."""
         if self._moved_s is not None and (not progress or now_s - self._looked_s > ABSENCE_S):
             self._moved_s = now_s
         self._looked_s = now_s
@@ -79,7 +80,7 @@ class Stalls:
         self._watches: dict[TaskId, Watch] = {}
 
     def look(self, launches: Iterable[Launch], now_s: float) -> list[TaskStalled]:
-        """Returns what has changed."""
+        """Looks at every task, and returns those that have stalled or resumed."""
         watches, self._watches, news = self._watches, {}, []
         for launch in launches:
             name = TaskId(launch.job, launch.attempt)

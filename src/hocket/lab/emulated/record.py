@@ -19,7 +19,7 @@ class Started(Struct, frozen=True, tag=True):
     rank: int
     pid: int
     server: int
-    servers: tuple[int, ...]  # the job's, in rank order
+    servers: tuple[int, ...]  # the job's, in order of node rank
     slots: tuple[int, ...]
 
 
@@ -56,7 +56,7 @@ class Record(NamedTuple):
 
 
 class Recorder:
-    """Without a folder it records nothing."""
+    """Writes one process's records. Without a folder it records nothing."""
 
     def __init__(self, folder: Path | None, started: Started) -> None:
         self._file = None
@@ -72,7 +72,7 @@ class Recorder:
 
 
 def read_records(folder: Path, job: str = "*") -> Iterator[Record]:
-    """Safe to call while the jobs run."""
+    """Reads the records in a folder. It is safe to call while the jobs run."""
     for path in sorted(folder.glob(f"{job}.*.jsonl")):
         whole_lines, _, _ = path.read_bytes().rpartition(b"\n")
         match _DECODER.decode_lines(whole_lines):

@@ -1,9 +1,9 @@
 """Automatic fencing: the leader switches a silent server off, sees that it is off, and fences it.
 
-Only a server that holds jobs is switched off, since a fence frees nothing on any other. The fence
+Only a server that holds jobs is switched off, since fencing any other frees nothing. The fence
 names the incarnation and the silence as they were before the power command ran. So it does nothing
-to a server that has been heard since, and it is true whoever leads by the time that it arrives.
-`core.power_orders` has the limits, and what guards against a late power command.
+to a server that has been heard from since, and it stays valid if the leader changes meanwhile.
+`core.power_orders` has the limits, and the guard against a late power command.
 """
 
 import asyncio
@@ -62,8 +62,11 @@ class Fencing:
             self._allowed_since_s.clear()
 
     def _switch_off_overdue(self, state: State, power: Power) -> None:
-        """Nothing may stand in the way throughout the second half of the wait. Otherwise the last
-        server to come back from a partition would look like one that had long been dead alone."""
+        """Begins to switch off the servers that have been silent for too long.
+
+        The limits must allow it throughout the second half of the wait. Otherwise the last server
+        to come back from a partition would look like one that had long been dead alone.
+        """
         half_s = power.silent_s / 2
         self._allowed_since_s = {
             number: self._allowed_since_s.get(number, now_s())
@@ -100,7 +103,11 @@ class Fencing:
             self._busy.discard(number)
 
     def _close_idle_orders(self, state: State, leading: bool) -> None:
-        """Only after the command's time limit, since an earlier life may have left it running."""
+        """Closes the power orders that this replica is not working on.
+
+        It waits out the command's time limit first, since an earlier process may have left it
+        running.
+        """
         peers = self._peers
         self._idle_since_s = {
             (number, order): self._idle_since_s.get((number, order), now_s())
@@ -114,6 +121,6 @@ class Fencing:
                 self._tasks.create_task(self._offer(commands.ClosePowerOrder(number, order)))
 
     async def _offer(self, command: Command) -> None:
-        """It is offered again later, if it is still needed."""
+        """Proposes a command without waiting. A later sweep proposes it again if need be."""
         with suppress(Refused):
             await self._write(command)

@@ -1,4 +1,4 @@
-"""Holds the cluster file's racks against what probes see, for `hocket doctor`.
+"""Checks the cluster file's racks against what probes see, for `hocket doctor`.
 
 Listed rack by rack, the servers form a chain. Each is asked now and then whether a spine lies
 between it and the next. That finds a server in the wrong rack, a rack that is really two, and two

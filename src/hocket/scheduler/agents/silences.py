@@ -1,8 +1,8 @@
 """How long each silent server has been silent, by this replica's own monotonic clock.
 
-Whether a server is silent is in the log. For how long cannot be, since the log's times come from
+The log says whether a server is silent. It cannot say for how long, since its times come from
 clocks that may be stepped. Time in which this replica was paused or out of touch does not count,
-since a server cannot be blamed for the scheduler's own absence.
+since the server may have been trying to reach it.
 """
 
 from hocket.scheduler.core.state import Changes, State
@@ -23,7 +23,7 @@ class Silences:
                 self._noticed[number] = server.silent_since_s, now_s
 
     def watch(self, now_s: float) -> None:
-        """At every sweep in which the replica is in touch."""
+        """Updates the durations. Call it at every sweep in which the replica is in touch."""
         if now_s - self._watched_s >= 2 * SWEEP_S:
             self._watching_since_s = now_s
         self._watched_s = now_s

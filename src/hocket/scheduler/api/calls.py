@@ -82,7 +82,10 @@ class Call(Generic[Takes]):
 
 
 def _find(given: str, count: int, name_of: Callable[[int], str]) -> int | None:
-    """The last with this name or number, since a removed server's name may be used again."""
+    """The number of a server or link, given by name or number.
+
+    Of several with one name it is the last, since a removed server's name may be used again.
+    """
     if re.fullmatch("[0-9]{1,9}", given):
         return int(given) if int(given) < count else None
     return next((n for n in reversed(range(count)) if given == name_of(n)), None)

@@ -37,7 +37,10 @@ class Survey(NamedTuple):
 
 
 class LinkLoads:
-    """Surveyed only when asked for, in a thread: one large all-to-all job can take a second.
+    """The load on every link.
+
+    It is worked out in a thread and only when asked for, since one large all-to-all job can take a
+    second.
 
     All who ask within `LINK_LOADS_FRESH_S` share one survey, unless the links themselves have
     changed.
@@ -52,7 +55,10 @@ class LinkLoads:
         self._latest: asyncio.Task[Survey] | None = None
 
     async def survey(self, state: State) -> Survey:
-        """A survey that outlasts its request goes on, or each retry would start another thread."""
+        """The current loads.
+
+        A survey that outlasts its request goes on, or each retry would start another thread.
+        """
         async with self._lock:
             if self._latest:
                 await asyncio.wait([self._latest])

@@ -1,4 +1,4 @@
-"""From an HTTP request to a handler and back: who asks, whether there is room, and what it says."""
+"""The HTTP server: authentication, rate limits, decoding, and the call of a route's handler."""
 
 import asyncio
 import logging
@@ -27,7 +27,7 @@ from hocket.scheduler.replication.proposals import UNKNOWN
 from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
 from hocket.site.identity import Credential
 
-STRANGERS = "a caller without valid credentials"  # who all have one share
+STRANGERS = "a caller without valid credentials"  # they all share one limit
 HANDLERS = jobs.handlers | site.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
@@ -65,7 +65,7 @@ def make_runner(services: Services, mount: Callable[[web.Application], None]) ->
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
-    """What is not HTTP gets its 400, but a stranger may not fill the log with tracebacks."""
+    """Keeps malformed requests out of the log, or anyone could fill it with tracebacks."""
     return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 
 
@@ -82,7 +82,7 @@ class _Server:
 
     @web.middleware
     async def limit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """Every request passes here, with or without a route, and counts against its caller."""
+        """Applies the caller's rate limit. Every request passes here, even one with no route."""
         request[_BEGAN_S] = now_s()
         credential = request[_CREDENTIAL] = self._credential_shown(request)
         caller = credential.identity.name if credential and self._admits(credential) else STRANGERS
@@ -99,7 +99,7 @@ class _Server:
         return response
 
     async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
-        """Each step has a time limit of its own, but a request may take several steps."""
+        """Handles a request within one overall time limit, besides those of its several steps."""
         credential = self._authenticate(request)
         try:
             async with asyncio.timeout_at(request[_BEGAN_S] + REQUEST_S + LAST_WORD_S):
@@ -180,7 +180,7 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
 
 
 async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """It is sent within the caller's share, so that answers which nobody reads cannot pile up."""
+    """Sends the answer within the caller's limit, so that unread answers cannot pile up."""
     try:
         response = await handler(request)
     except Refused as refusal:

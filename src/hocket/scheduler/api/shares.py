@@ -1,15 +1,16 @@
-"""The limit on each caller's use of a replica, so that a flood delays only its own user.
+"""Rate limiting: each caller's share of a replica, so that a flood delays only its own user.
 
 A replica is one thread, which also keeps the log going. So the time for which each request holds
 that thread is charged to its caller, whatever the route. A caller who has used more than a quarter
-of the thread waits until that is paid off. It is elapsed time, since a replica on a busy machine
-may get less than a quarter of a processor in all. Only so many of a caller's requests are in
-service at once, which bounds their memory.
+of the thread waits until the average is down again. Elapsed time is charged and not processor time,
+since a replica on a busy machine may get less than a quarter of a processor in all. Only so many of
+a caller's requests are in service at once, which bounds their memory.
 
-Waiting costs nothing, and holds back a sender who never pauses. A refusal at once would cost nearly
-as much as an answer, and bring the next request.
+Requests over the limit are delayed, not refused. A delay costs nothing and slows the sender down,
+while a refusal costs nearly as much as an answer and brings the next request.
 
-A survey reads the whole cluster. A caller gets one at a time, and it is made in slices.
+A *survey* is a request that reads the whole cluster. A caller gets one at a time, and it is made in
+slices.
 """
 
 import asyncio
@@ -48,7 +49,10 @@ class _Share:
         self._paid_s = max(self._paid_s, now_s()) + used_s / THREAD_SHARE
 
     async def await_credit(self) -> None:
-        """Those who wait go on in the order in which they came."""
+        """Waits until the caller is within its limit.
+
+        Requests go on in the order of their arrival.
+        """
         while (overdrawn_s := self._paid_s - now_s() - BURST_S / THREAD_SHARE) > 0:
             if self._in_credit.is_set():
                 self._in_credit.clear()

@@ -1,9 +1,10 @@
-"""Which submissions become jobs, and when a finished job is forgotten.
+"""Admission: which submissions become jobs, and when a finished job is forgotten.
 
-A key makes at most one job, ever. While the job is remembered, its key finds it. Forgetting it
-raises its user's horizon to the key's date, below which unknown keys are refused. A key with no
-date is instead left behind for good, and so is one dated so far ahead that the horizon would shut
-out the user's next keys. No clock has to be right for any of this.
+Every submission has an idempotency *key*, which makes at most one job, ever. While the job is
+remembered, its key finds it. Most keys begin with their date. When a job is forgotten, only that
+date is kept, as its user's *horizon*, and any unknown key dated before the horizon is refused. A
+key with no date is kept for good instead. So is one dated far ahead, since such a horizon would
+refuse the user's next keys. No clock has to be right for any of this.
 """
 
 from msgspec.structs import replace
@@ -29,7 +30,10 @@ TENANTS_OF_A_USER = 100
 
 
 def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
-    """Nobody may hold more than is left for the others, so a flood never shuts anyone out."""
+    """Whether a user may take more of a shared capacity.
+
+    Nobody may hold more than is still free, so one user's flood always leaves room for others.
+    """
     return held + wanted <= capacity - all_held
 
 
@@ -77,7 +81,11 @@ def forget_old_jobs(state: State) -> None:
 
 
 def _next_to_forget(state: State) -> Job | None:
-    """A full history is cut from whoever has most of it, so that a flood erases only itself."""
+    """The finished job to forget now, if any.
+
+    When the history is full, it is the oldest of the user who has most, so that one user's flood
+    does not erase the others' jobs.
+    """
     if not state.finished:
         return None
     oldest = state.jobs[next(iter(state.finished))]
@@ -90,7 +98,10 @@ def _next_to_forget(state: State) -> Job | None:
 
 
 def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
-    """Without this, anyone could escape a quota by naming another tenant, or mistyping one."""
+    """The spec with the tenant that it will be charged to. Refuses one that the user may not use.
+
+    Otherwise anyone could escape a quota by naming another tenant, or by mistyping one.
+    """
     members = state.ledger.members
     settings = members, state.ledger.quotas, state.ledger.priority_limits
     is_known = spec.tenant == DEFAULT_TENANT or any(spec.tenant in each for each in settings)
@@ -132,7 +143,10 @@ def _check_fit(state: State, spec: JobSpec) -> None:
 
 
 def _check_time_to_leave(state: State, spec: JobSpec) -> None:
-    """Refused and not cut down, since a job that got less than it needs would lose its work."""
+    """Refuses a grace period or a save limit above the site's maximum.
+
+    It is not shortened silently, since a job that got less than it needs would lose its work.
+    """
     for option, wanted_s, most_s in (
         ("--grace", spec.grace_s, state.ledger.most_grace_s),
         ("--save-limit", spec.save_limit_s * spec.stoppable, state.ledger.most_save_limit_s),

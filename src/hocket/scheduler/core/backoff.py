@@ -26,14 +26,17 @@ def avoiding(job: Job, server: int) -> Job:
 
 
 def before_restart(state: State, job: Job) -> Job:
-    """The wait doubles with each attempt in a row that failed early."""
+    """Sets the backoff before a restart.
+
+    It doubles with each attempt in a row that failed early.
+    """
     doubled_s = 0.0 if job.lasted_s >= bad_servers.LASTING_S else 2 * job.backoff_s
     backoff_s = min(max(doubled_s, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
     return replace(job, backoff_s=backoff_s, backoff_until_s=state.ledger.uptime_s + backoff_s)
 
 
 def renew_avoidance(state: State, job: Job) -> Job:
-    """For a job that goes back to the queue."""
+    """Sets how long a job that goes back to the queue avoids the servers where it failed."""
     if job.stop_cause != "failure" or not job.avoid:
         return replace(job, avoid=(), avoid_until_s=0.0)
     return replace(job, avoid_until_s=state.ledger.uptime_s + job.backoff_s + AVOID_S)
@@ -42,8 +45,8 @@ def renew_avoidance(state: State, job: Job) -> Job:
 def steer_away(state: State, job: Job, placement: Placement) -> bool:
     """Makes a job avoid the servers of this placement on which jobs keep failing.
 
-    That is done as each job is about to start, since a user may have very many waiting. False if
-    there are none that the planner did not know of, so the same placement is never refused twice.
+    This is done as each job is about to start, since a user may have very many waiting. Returns
+    False if the planner knew of them all, so that the same placement is never refused twice.
     """
     now_s = state.ledger.uptime_s
     ends_s = {n: bad_servers.avoided_until_s(state, job.user, n) for n in placement.servers}

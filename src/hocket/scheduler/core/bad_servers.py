@@ -40,7 +40,7 @@ MOST_SET_ASIDE = 0.02  # of the servers, and always one
 
 
 def blame(state: State, job: Job, number: int) -> None:
-    """The job's task on this server was the first to fail."""
+    """Notes a failure against this server, whose task was the first of the job to fail."""
     if job.lasted_s >= LASTING_S:
         return
     now_s, server = state.ledger.uptime_s, state.servers[number]
@@ -96,7 +96,7 @@ def _consider_setting_aside(state: State, number: int) -> None:
 
 
 def _against_server(state: State, number: int, failures: Iterable[Failures]) -> list[Failures]:
-    """Those that count against the server, if they are enough to act for all users."""
+    """The failures that count against the server, if they are enough to act on for all users."""
     accounts = state.ledger.accounts
     credible = [each for each in failures if accounts[each.user].failing_on == (number,)]
     is_enough = len(credible) > 1 and sum(each.count for each in credible) >= FAILURES_TO_SET_ASIDE
@@ -104,14 +104,17 @@ def _against_server(state: State, number: int, failures: Iterable[Failures]) -> 
 
 
 def _lasting_since_s(state: State, server: Server) -> list[float]:
-    """When each job began that has long been running there."""
+    """The start time of each job that has been running on the server for a long while."""
     jobs = (state.jobs[task.job] for task in server.tasks if not task.stalled)
     began_s = (job.placed_uptime_s for job in jobs if job.state == "running")
     return [at_s for at_s in began_s if state.ledger.uptime_s - at_s >= LASTING_S]
 
 
 def _confirmed_by_running(state: State, number: int, failures: Failures) -> Failures:
-    """This looks at every running job, so it is asked only as a pause begins."""
+    """The failures, marked as confirmed if their recipe now runs well on another server.
+
+    This looks at every running job, so it is called only when a pause begins.
+    """
     begun_by_s = state.ledger.uptime_s - 2 * failures.lasted_s - OUTLIVED_BY_S
     confirmed = failures.confirmed or any(
         (job.user, job.recipe) == (failures.user, failures.recipe)
@@ -164,7 +167,7 @@ def avoided_until_s(state: State, user: str, number: int) -> float:
 
 
 def try_again(state: State) -> None:
-    """Gives jobs to the servers whose time is up. Their failures are not forgotten."""
+    """Puts back into service the servers whose time set aside is over. Their failures are kept."""
     for number in sorted(state.set_aside):
         if (server := state.servers[number]).set_aside_until_s <= state.ledger.uptime_s:
             state.put_server(number, replace(server, set_aside="", set_aside_until_s=0.0))

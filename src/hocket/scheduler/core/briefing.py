@@ -1,4 +1,4 @@
-"""The facts that bring a new planner up to the state, without giving any job a new plan."""
+"""The facts that bring a new planner up to date with the state, so that no job is planned again."""
 
 from collections.abc import Iterator
 from copy import copy

@@ -34,7 +34,10 @@ def begin(state: State, job: Job, reason: str) -> Job:
 
 
 def begin_at_time_limit(state: State, job: Job) -> Job:
-    """The shims began this stop themselves, and we hear of it only as a task leaves."""
+    """Records a stop that the shims began themselves, at the time limit.
+
+    The scheduler first hears of it when a task exits.
+    """
     crash = job.reason if job.stop_cause == "failure" else ""
     job = begin(state, job, "it reached its time limit")
     return _amend(job, outcome="failed", fault=crash) if crash else job
@@ -45,14 +48,17 @@ def is_under_way(job: Job) -> bool:
 
 
 def may_still_save(job: Job) -> bool:
-    """Not if a task never started, since the others would wait for it until their limit."""
+    """Whether the job's tasks should get time to save.
+
+    They do not if one of them never started, since the others would wait for it in vain.
+    """
     is_pointless = is_under_way(job) and job.stops[-1].outcome == "unstarted"
     asked = job.spec.stoppable and job.stop_cause in ("checkpoint", "time_limit")
     return asked and not is_pointless
 
 
 def task_left(state: State, job: Job, number: int, end: Exit) -> Job:
-    """A stop's outcome is that of its worst task, and of the first among those."""
+    """Adds a task's exit to the stop's record, whose outcome is that of the first worst task."""
     job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
     if _WORSE.index(outcome := _outcome(end)) <= _WORSE.index(job.stops[-1].outcome):
         return job
@@ -71,7 +77,10 @@ def _outcome(end: Exit) -> StopOutcome:
 
 
 def conclude(state: State, job: Job) -> Job:
-    """Once every task is gone. The time limit allows for loading, which the job did not ask for."""
+    """Completes the stop's record, once every task is gone.
+
+    The time needed to load the checkpoint is not counted against the job's time limit.
+    """
     if job.stops[-1].outcome == "saved" and job.spec.checkpoint and not job.checkpoint_changed:
         job = _amend(job, outcome="failed", fault="its checkpoint path did not change")
     outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - job.stopped_uptime_s

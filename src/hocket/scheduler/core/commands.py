@@ -1,4 +1,4 @@
-"""What the log holds.
+"""The commands that the log holds.
 
 A command is a request, not a result. Every replica judges it against the same state when its entry
 is applied, so one that arrives late or twice is refused or does nothing, the same way everywhere.
@@ -19,7 +19,7 @@ class _Command(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Bootstrap(_Command, frozen=True):
-    """The first leader's cluster file. From then on the log's copy is the one that counts."""
+    """Sets the cluster, from the first leader's file. From then on only the log's copy counts."""
 
     cluster: Cluster
 
@@ -34,8 +34,8 @@ class Submit(_Command, frozen=True):
     user: str
     key: str
     spec: JobSpec
-    limited: bool = False  # by its tenant's priority limit, as anyone but an operator is
-    recipe: str = ""  # if the replica that took it has worked that out, to spare the others
+    limited: bool = False  # true for anyone but an operator: the tenant's priority limit applies
+    recipe: str = ""  # worked out by the replica that took the submission, to spare the others
 
 
 class Cancel(_Command, frozen=True):
@@ -72,21 +72,21 @@ class Decided(_Command, frozen=True):
 
 
 class AbortGang(_Command, frozen=True):
-    """Some tasks started long ago, and the server of another is silent."""
+    """Stops a job that is stuck starting, because one of its servers is silent or unready."""
 
     job: str
     attempt: int
 
 
 class RestartHung(_Command, frozen=True):
-    """The job has been hung for a while, with all its servers connected."""
+    """Stops a job that has been hung for a while, so that it can be restarted."""
 
     job: str
     attempt: int
 
 
 class PartialRelease(_Command, frozen=True):
-    """Some tasks are gone and others linger, so the planner may have the freed servers back."""
+    """Frees the servers of a job's finished tasks for other jobs, while its other tasks linger."""
 
     job: str
     attempt: int
@@ -112,9 +112,9 @@ class Unintelligible(_Command, frozen=True):
 
 class Fence(_Command, frozen=True):
     server: int
-    incarnation: str  # the one the operator spoke of, so that a late fence cannot hit its successor
+    incarnation: str  # the one that the operator saw, so that a late fence spares a newer agent
     reason: str
-    silent_since_s: float = 0.0  # likewise, so that it cannot hit a server that came back meanwhile
+    silent_since_s: float = 0.0  # likewise, so that it spares a server that came back meanwhile
 
 
 class OrderPowerOff(_Command, frozen=True):
@@ -185,10 +185,13 @@ class HandOver(_Command, frozen=True):
 
 
 class Once(_Command, frozen=True):
-    """One try of a person's change. A late one must not undo what was done since an earlier one."""
+    """Wraps a change so that it takes effect once, however often its request is retried.
 
-    role: str  # each has its own memory, so that no user can crowd out an operator's calls
-    call: bytes  # the same for all its tries
+    Otherwise a late retry could undo what somebody did after the first try.
+    """
+
+    role: str  # answers are kept by role, so that users cannot push out those of operators
+    call: bytes  # a digest of the request, the same for all its retries
     command: "Command"
 
 
@@ -227,7 +230,7 @@ Command = (
 
 
 class Proposal(Struct, frozen=True, array_like=True):
-    ticket: int  # by which the replica that proposed it knows it again
+    ticket: int  # lets the replica that proposed it find its result
     command: Command
 
 
@@ -243,7 +246,7 @@ Result = Acknowledgement | Done | Problem | None
 
 
 class Refused(Exception):
-    """Raised before anything has been changed."""
+    """A command is rejected. It must be raised before the command has changed anything."""
 
     def __init__(self, code: ProblemCode, message: str) -> None:
         super().__init__(message)

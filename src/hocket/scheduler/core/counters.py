@@ -7,7 +7,7 @@ from hocket.scheduler.core.records import Server
 
 
 class ServerCounters:
-    """Removed servers are left out."""
+    """Servers by state, and slots by rack. Removed servers are left out."""
 
     def __init__(self) -> None:
         self.by_state: Counter[ServerState] = Counter()

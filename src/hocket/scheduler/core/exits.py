@@ -37,13 +37,16 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
 
 
 def _silent_peer(state: State, job: Job) -> int | None:
-    """When a server dies, the job's processes on the healthy ones fail for want of it."""
+    """A silent server of the job, if any. When one dies, the processes on the others fail too."""
     holding = (n for n in job.placement.servers if state.servers[n].task_of(job.id))
     return next((n for n in holding if state.servers[n].replica is None), None)
 
 
 def _blames_a_healthy_peer(state: State, job: Job, lost: int) -> bool:
-    """The exit of a healthy peer may be reported before anyone notices that a server is dead."""
+    """Whether the job's failure was blamed on a live server, though another was lost.
+
+    The exit of a healthy peer may be reported before anyone notices that a server is dead.
+    """
     if job.stop_cause != "failure" or job.exit_code is None or not job.avoid:
         return False
     blamed = job.avoid[-1]
@@ -74,6 +77,9 @@ def _failure(task: Task, server_name: str, end: Exit) -> str:
 
 
 def _ends_for_time_limit(job: Job) -> bool:
-    """A task that reaches its limit gets its grace period, in which the others may crash."""
+    """Whether a task that reached the time limit makes that the cause of the job's stop.
+
+    It replaces a failure only after the limit, since the other tasks crash when one ends there.
+    """
     failed_earlier = job.stop_cause == "failure" and job.lasted_s < (job.time_left_s or 0)
     return may_stop(job, "time_limit") and not failed_earlier

@@ -1,7 +1,7 @@
-"""Hung jobs: those of which every server has said that its task has stopped looping.
+"""Hung jobs: those whose every task has been reported as no longer looping.
 
-`agent.stalls` has how a server knows. A hung job is only reported, unless its user asked for a
-restart. That needs every server to be connected, so that their word is known to be fresh.
+`agent.telemetry.stalls` says how an agent knows. A hung job is only reported, unless its user asked
+for a restart. A restart needs all its servers to be connected, so that their reports are fresh.
 """
 
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from hocket.scheduler.core.state import State
 
 
 def task_stalled(state: State, number: int, task: Task, stalled_s: float) -> None:
-    """With 0, it loops again."""
+    """Records that a task has made no loop for this long or, with 0, that it loops again."""
     lifecycle.put_task(state, number, task, replace(task, stalled=bool(stalled_s)))
     old = state.jobs[task.job]
     job = replace(old, stalled_tasks=old.stalled_tasks + (1 if stalled_s else -1))

@@ -25,7 +25,10 @@ def hold_cancelled(state: State, job: Job) -> None:
 
 
 def note_released(state: State, number: int, begun: Iterable[TaskStatus]) -> None:
-    """A server says which released jobs it has begun. A restore may have forgotten those runs."""
+    """Records that a server has already run jobs that an operator released.
+
+    The state does not know of those runs if the same backup has been restored a second time.
+    """
     for task in begun:
         job = state.jobs.get(task.job)
         if job and not job.is_finished and task.attempt > job.attempt:

@@ -19,7 +19,7 @@ _OFTEN_ALIKE = set(Request.__struct_fields__) - {"name", "number", "submit_s", "
 
 
 def interned(job: Job) -> Job:
-    """An equal job."""
+    """An equal job that shares its strings with other jobs."""
     spec = replace(
         job.spec,
         command=tuple(map(_shared, job.spec.command)),
@@ -34,7 +34,7 @@ def interned(job: Job) -> Job:
 
 
 def interned_request(request: Request) -> Request:
-    """An equal request. A planner keeps one for every job."""
+    """An equal request that shares its values with others. A planner keeps one for every job."""
     alike = {name: _first_equal(getattr(request, name)) for name in _OFTEN_ALIKE}
     declared = request.declared and _interned_profile(request.declared)
     return replace(request, declared=declared, **alike)
@@ -50,5 +50,8 @@ def _shared(word: str) -> str:
 
 @lru_cache(WORDS_KEPT, typed=True)
 def _first_equal(value: Hashable) -> Any:
-    """Unlike `sys.intern` in Python 3.12, this lets go of what it no longer sees."""
+    """The first value seen that equals this one.
+
+    Unlike `sys.intern` in Python 3.12, this lets go of what it no longer sees.
+    """
     return value

@@ -8,7 +8,7 @@ from hocket.scheduler.core.records import Job, Ledger
 
 
 def introduce(job: Job, ledger: Ledger) -> list[Fact]:
-    """The facts that make a job known to a planner, if it is any of the planner's business."""
+    """The facts that make a job known to a planner. There are none for a held or finished job."""
     facts: list[Fact] = []
     if job.state == "queued" and not job.backoff_until_s:
         facts.append(JobQueued(_request(job, ledger)))
@@ -26,7 +26,7 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
 
 
 def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
-    """Puts right a planner that believes something else of the job."""
+    """The facts that make a planner forget a job and learn it afresh, after a refused decision."""
     return [JobGone(job.id, ledger.at_s, finished=False), *introduce(job, ledger)]
 
 

@@ -64,7 +64,10 @@ def release(state: State, command: Release) -> Done:
 
 
 def finish_held(state: State, job_ids: Iterable[str]) -> None:
-    """In an order that does not depend on whether the state came from a snapshot."""
+    """Finishes those of these held jobs that are cancelled and now known to run nowhere.
+
+    They are sorted, so that every replica does it in the same order.
+    """
     for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
         if job.cancelled and not state.why_it_may_run(job.id):
             _finish(state, job, "cancel")
@@ -103,7 +106,10 @@ def abort_gang(state: State, command: AbortGang) -> None:
 
 
 def launch_obstacle(state: State, job: Job) -> str | None:
-    """A server that cannot start its task, or a silent one that keeps started tasks waiting."""
+    """Why a starting job should be given up, if it should.
+
+    Either a server cannot start its task, or a silent server keeps the started tasks waiting.
+    """
     for number in job.placement.servers if job.state == "starting" else ():
         server = state.servers[number]
         if server.replica is not None and not server.problem:
@@ -122,7 +128,7 @@ def release_partly(state: State, command: PartialRelease) -> None:
         return
     job = replace(state.jobs[command.job], partly_released=True)
     job = state.put_job(_stop_billing(state, job, job.gone_tasks))
-    if job.plan.turns:  # which no planner would keep up, or take away
+    if job.plan.turns:  # the planner forgets the job, so nobody would update or end its turns
         put_plan(state, job, Plan(pins=job.plan.pins))
     state.changes.facts += [_gone(state, job), *lingering(state, job)]
 

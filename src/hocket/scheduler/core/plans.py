@@ -10,8 +10,8 @@ from hocket.scheduler.core.state import State
 
 PLANS_INDEXED = 32
 
-# By the identity of a plan, which is kept so that no other takes it. Hashing one would be as slow
-# as indexing it again.
+# Cached by the plan's id(), since hashing a plan is as slow as indexing it again. The plan
+# itself is kept too, so that no other object gets its id.
 _indexed: dict[int, tuple[Plan, dict[int, list[Pin]]]] = {}
 
 
@@ -22,12 +22,12 @@ def put_plan(state: State, job: Job, plan: Plan) -> None:
 
 
 def without_plan(job: Job) -> Job:
-    """For a job that has left its servers, and may be placed again."""
+    """The job with its plan cleared, for when it has left its servers and may be placed again."""
     return job if job.plan == Plan() else replace(job, plan=Plan(), version=job.version + 1)
 
 
 def own_part(plan: Plan, server: int) -> Plan:
-    """With only the pins from or to this server. A wide job's others are hundreds of kilobytes."""
+    """The plan with only the pins from or to this server. A wide job has very many others."""
     if not plan.pins:
         return plan
     if id(plan) not in _indexed:

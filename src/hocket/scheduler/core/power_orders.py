@@ -1,8 +1,9 @@
 """Whether a silent server may be switched off, and the record of each order to do so.
 
-Nothing can call a power command back, and a replica that is paused may run it at any later time. So
-a replica first puts its *order* into the log. The limits are judged there, and so hold across
-leaders. And a server takes no new job while any order for it is open, so a late one hits none.
+A power command cannot be recalled, and a replica that was paused may run it at any later time. So a
+replica first puts a *power order* into the log. The limits are checked there, so they hold across
+changes of leader. A server takes no new job while an order for it is open, so a late power command
+kills no new job.
 """
 
 from itertools import islice
@@ -80,6 +81,6 @@ def _of_the_last_hour(state: State) -> list[PowerOff]:
 
 
 def _is_counted(state: State, number: int) -> bool:
-    """Further tries in one silence are the same power-off."""
+    """Whether this silence already counts against the hourly limit. Retries do not count again."""
     silence = number, state.servers[number].silent_since_s
     return any((each.server, each.silent_since_s) == silence for each in _of_the_last_hour(state))

@@ -18,7 +18,7 @@ from hocket.scheduler.core.state import State
 
 RECIPES = 10_000
 RECIPES_OF_A_USER = 500
-LONGEST_TEXT = 2_000  # what follows is not looked at, since a replica does this in line
+LONGEST_TEXT = 2_000  # the rest is ignored, since a replica does this on its only thread
 
 Known = TypeVar("Known")
 
@@ -45,7 +45,10 @@ def remember(state: State, learned: RecipeLearned) -> None:
 
 
 def put(by_user: dict[str, dict[str, Known]], user: str, recipe: str, known: Known) -> None:
-    """When there is no room, the user with the most recipes loses the one longest unused."""
+    """Stores a value for a recipe.
+
+    When there is no room, the user with the most recipes loses the one longest unused.
+    """
     own = by_user.setdefault(user, {})
     is_new = own.pop(recipe, None) is None
     own[recipe] = known

@@ -77,7 +77,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
-    standing: Standing | None = None  # what it has earned by waiting, until a task of it has run
+    # Its place in the queue and promised start, until a task of it has run.
+    standing: Standing | None = None
 
     backoff_s: float = 0.0  # the wait before its latest restart
     backoff_until_s: float = 0.0  # the uptime when that ends; 0 once it has
@@ -98,7 +99,10 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def is_hung(self) -> bool:
-        """Not once a task has ended, since the others may well be saving the result."""
+        """Whether every task has stalled.
+
+        Not once one has ended: the rest may be saving results.
+        """
         whole = self.state == "running" and not self.gone_tasks
         return whole and self.stalled_tasks == len(self.placement.servers)
 
@@ -112,7 +116,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def is_stoppable(self) -> bool:
-        """Not while its next attempt would be held."""
+        """Whether it may be told to save. Not if it comes from a backup, since it would be held."""
         return self.spec.stoppable and not self.restored
 
     @property
@@ -127,12 +131,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def alarm_s(self) -> float:
-        """The uptime when the next thing that holds it back in the queue ends, or 0."""
+        """The uptime at which its backoff or its avoidance of servers ends. 0 if neither."""
         return self.backoff_until_s or self.avoid_until_s if self.state == "queued" else 0.0
 
     @property
     def live_accelerators(self) -> int:
-        """Those of its tasks that are not gone yet."""
+        """The accelerators of its tasks that are not gone yet."""
         return self.spec.accelerators - self.accelerators_of(self.gone_tasks)
 
     def accelerators_of(self, tasks: int) -> int:
@@ -140,17 +144,17 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def held_accelerators(self) -> int:
-        """As a quota counts them: all until it is partly released, and then those that linger."""
+        """What counts against its quota: all its accelerators, until it is partly released."""
         if not self.is_placed:
             return 0
         return self.live_accelerators if self.partly_released else self.spec.accelerators
 
     def accelerator_s(self, uptime_s: float) -> float:
-        """What its latest attempt has taken by then."""
+        """The accelerator-seconds that its latest attempt has used by this uptime."""
         return self.freed_accelerator_s + self.held_accelerators * (uptime_s - self.placed_uptime_s)
 
     def mesh(self, cluster: Cluster) -> Mesh:
-        """As declared. None is left if the cluster's servers have since changed their width."""
+        """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""
         try:
             return self.spec.mesh_between_servers(cluster.accelerators_per_server)
         except ValueError:
@@ -179,7 +183,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Task(Struct, frozen=True, array_like=True, gc=False):
-    """A claim on a server's slots, which lasts until its processes are proven gone."""
+    """A job's part on one server. It holds its slots until its processes are proven gone."""
 
     job: str
     attempt: int
@@ -197,7 +201,7 @@ class PowerOrder(Struct, frozen=True, array_like=True, gc=False):
 
 
 class PowerOff(Struct, frozen=True, array_like=True, gc=False):
-    """One that counts against the limit for an hour."""
+    """A server that was switched off. It counts against the limit for an hour."""
 
     server: int
     silent_since_s: float
@@ -225,7 +229,8 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     problem: str = ""  # why its agent wants no new jobs
     incomplete: bool = False  # its agent last said that it cannot account for some processes
     replica: int | None = None  # the one its agent is connected to
-    silent_since_s: float = 0.0  # the uptime when it last fell silent, which names that silence
+    # The uptime when it last fell silent, which identifies that silence.
+    silent_since_s: float = 0.0
     tasks: tuple[Task, ...] = ()
     orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
     restored: bool = False  # from a restore until it is known to have no orphans
@@ -260,7 +265,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def unheard(self) -> bool:
-        """Since a restore, so that anything may be running on it."""
+        """Whether it has not reported since a restore, so that anything may be running on it."""
         return self.restored and not self.orphans and not self.removed
 
     @property
@@ -289,16 +294,16 @@ class Spent(Struct, frozen=True, array_like=True):
 
 
 class Account(Struct):
-    """What outlives a user's jobs."""
+    """What is kept about a user after their jobs are forgotten."""
 
     forgotten_until_s: float = 0.0  # a key dated up to here may have made a forgotten job
-    kept_keys: set[str] = set()  # those that no horizon can stand for
+    kept_keys: set[str] = set()  # keys with no usable date, which must be remembered for good
     spent: dict[str, Spent] = {}  # by tenant
     failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
 
 
 class Ledger(Struct):
-    """All of the state but its jobs and servers."""
+    """All of the state but its jobs and servers: the log's position, settings and accounts."""
 
     epoch: int = 0
     position: int = 0
@@ -323,7 +328,8 @@ class Ledger(Struct):
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
-    answers: dict[str, dict[bytes, str]] = {}  # by role, to its latest changes, oldest first
+    # By role and request, recent answers for retries, oldest first.
+    answers: dict[str, dict[bytes, str]] = {}
 
     def failed_save(self, job: Job) -> str | None:
         """The job of this one's recipe that failed to save, unless any has saved since."""

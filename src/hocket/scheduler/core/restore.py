@@ -1,11 +1,13 @@
-"""Making a backup safe to run from, given that the cluster went on after it was taken.
+"""What a restore does to the state, given that the cluster ran on after the backup was taken.
 
 The epoch, job numbers and plan versions jump to the time of the restore, which is beyond anything
-that they reached since. Agents must register again, which shows what became of the placed jobs. No
-job starts again without an operator's word, and no dated key from before makes a new job.
+that they reached since the backup. Agents must register again, which shows what became of the
+placed jobs. No job starts again until an operator releases it, and no key dated before the restore
+makes a new job.
 
-The same backup may be restored again, which forgets those words too. So a released job's attempts
-are numbered from the time of the restore, and each agent that registers says which it has begun.
+The same backup may be restored again, which forgets those releases too. So a released job's
+attempts are numbered from the time of the restore, and each agent that registers says which of them
+it has begun.
 """
 
 from msgspec.structs import replace

@@ -95,7 +95,7 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
 
 
 def _may_have_run_again(state: State, job: Job) -> bool:
-    """In a later attempt, which the restored backup does not know of."""
+    """Whether the job may have had a later attempt, which the restored backup does not know of."""
     return job.restored and (job.has_restarts_left or job.spec.stoppable or not job.started_tasks)
 
 

@@ -1,4 +1,7 @@
-"""The one place where a planner's decision takes effect, once it has been checked."""
+"""The validator: checks each of the planner's decisions against the state, and applies it.
+
+A decision that fails the check goes back to the planner.
+"""
 
 import math
 
@@ -123,7 +126,7 @@ def _stop(state: State, job: Job, stop: Stop) -> None:
 
 
 def _give_up_room(state: State, name: str | None) -> None:
-    """Or else its idle servers would be kept for a job that cannot have the rest."""
+    """Stops keeping servers for a job, since it cannot have the rest of those that it needs."""
     if name and (job := state.jobs.get(name)) and job.room:
         state.put_job(replace(job, room=()))
         state.changes.facts.append(RoomKept(name, ()))

@@ -1,4 +1,7 @@
-"""What the leader does about things that have lasted too long. None of it frees a slot."""
+"""The watchdog: the commands that the leader proposes when something has lasted too long.
+
+None of them frees a slot.
+"""
 
 from collections.abc import Collection, Iterator
 
@@ -13,7 +16,7 @@ PATIENCE_S: dict[type[Command], float] = {
     PartialRelease: 1.0,
     Detached: 1.0,
     AbortGang: 15.0,
-    RestartHung: 10.0,  # by when a server whose word is stale has corrected it or gone silent
+    RestartHung: 10.0,  # long enough for a server with a stale report to correct it or go silent
 }
 
 
@@ -39,7 +42,11 @@ class Watchdog:
 
 
 def _is_saving(state: State, job: Job) -> bool:
-    """Its tasks may leave at different times, and the planner expects it back as a whole."""
+    """Whether the job is still saving.
+
+    If so it is not partly released, since its tasks may exit at different times and the planner
+    expects all its servers back together.
+    """
     in_time = state.ledger.uptime_s - job.stopped_uptime_s < job.spec.save_limit_s
     heard = all(state.servers[number].replica is not None for number in job.placement.servers)
     return job.stop_cause == "checkpoint" and in_time and heard

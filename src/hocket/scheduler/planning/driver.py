@@ -1,9 +1,9 @@
-"""The leader's conversation with its planner: facts from the log in, decisions to the log out.
+"""How the leader drives its planner: facts from the log go in, and decisions come out to the log.
 
-The planner takes its decisions as done, so each is either applied or answered by a fact that undoes
-it. A new epoch or a changed cluster raises the state's generation: decisions still on their way are
-then ignored, and the planner is briefed anew. A round begins only when the last one's decisions are
-in the log, so a planner that dies leaves nothing on its way.
+The planner assumes that its decisions take effect, so each is either applied or answered by a fact
+that undoes it. A new epoch or a changed cluster raises the state's *generation*: decisions that are
+still on their way are then ignored, and the planner is briefed anew. A *round* of planning begins
+only when the last one's decisions are in the log, so a planner that dies leaves none pending.
 """
 
 import asyncio
@@ -109,7 +109,10 @@ class Planning:
         return self._generation == generation and self._leadership.leading
 
     def _keeps_failing(self) -> bool:
-        """Some job may crash the planner each time, and that must not stop the whole cluster."""
+        """Whether to fall back on best-fit.
+
+        Some job may crash the planner each time, and that must not stop the whole cluster.
+        """
         return self._failed_s[0] > timeouts.now_s() - BEST_FIT_S
 
     async def _brief(self) -> None:
@@ -132,7 +135,10 @@ class Planning:
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
 
     async def _explain_until(self, tick_s: float) -> None:
-        """Or until there is news. A planner that is never idle still answers now and then."""
+        """Answers `why` questions until the next tick, or until there are new facts.
+
+        Or until there is news. A planner that is never idle still answers now and then.
+        """
         while self._is_current():
             await self._explanations.answer_one(self._ask_planner)
             if self._facts or timeouts.now_s() >= tick_s:
@@ -147,14 +153,20 @@ class Planning:
         return (await self._play(Round(explain=job))).explanation
 
     def _take_new_requests(self) -> list[Fact]:
-        """Only between rounds is it certain that no start of a queued job is on its way."""
+        """Facts for queued jobs whose request has changed.
+
+        They are sent only between rounds, when no start of a queued job can be on its way.
+        """
         names, self._new_requests = self._new_requests, []
         state = self._log_follower.state
         queued = filter(None, map(state.by_state["queued"].get, names))
         return [fact for job in queued for fact in reintroduce(job, state.ledger)]
 
     def _take_measurements(self) -> list[Fact]:
-        """Only loops run under a job's present plan can tell the planner how that plan is doing."""
+        """Facts for the loops that jobs have run under their present plans.
+
+        Older ones would mislead.
+        """
         measured, self._measured = self._measured, {}
         jobs = self._log_follower.state.jobs
         return [

@@ -27,7 +27,7 @@ class Explanations:
         return self._rested_s if self._waiting else None
 
     async def ask(self, user: str, job: str) -> Explanation | None:
-        """A question that nobody waits for any longer is never put to the planner."""
+        """The planner's explanation of a job. A question whose askers have all left is dropped."""
         answer = asyncio.get_running_loop().create_future()
         askers = self._waiting.setdefault(user, {}).setdefault(job, set())
         askers.add(answer)

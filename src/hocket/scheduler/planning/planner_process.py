@@ -38,7 +38,7 @@ class PlannerProcess:
         self._has_answered = False
 
     async def start(self) -> asyncio.subprocess.Process:
-        """Loading takes seconds, so a replica begins it before it has any question."""
+        """Starts the process. Loading takes seconds, so a replica does this before it needs it."""
         if self._process is None:
             pipe = asyncio.subprocess.PIPE
             self._has_answered = False
@@ -48,7 +48,10 @@ class PlannerProcess:
         return self._process
 
     async def play(self, round_: Round) -> PlannerReply:
-        """After `PlannerFailed`, the next round finds a new planner that knows nothing."""
+        """Has the planner do one round.
+
+        After `PlannerFailed`, the next one finds a new, empty planner.
+        """
         try:
             process = await self.start()
             async with asyncio.timeout(PLANNER_HUNG_S if self._has_answered else FIRST_ROUND_S):

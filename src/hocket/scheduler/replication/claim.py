@@ -37,7 +37,7 @@ class Claim:
         self._key = b"hocket/replicas/%d" % replica
 
     async def keep(self) -> None:
-        """Runs until it raises `ReplicaMoved`."""
+        """Takes the claim and keeps checking it. Runs until it raises `ReplicaMoved`."""
         while True:
             with suppress(OutcomeUnknown):
                 await self._check()

@@ -109,14 +109,14 @@ def _is_published(manifest: Manifest) -> Guard:
 
 
 class Log:
-    """Any call may raise `OutcomeUnknown`."""
+    """The log's operations on the store. Any call may raise `OutcomeUnknown`."""
 
     def __init__(self, store: Keys) -> None:
         self._store = store
 
     @property
     def restored_s(self) -> int | None:
-        """When the store was last restored, which tells one past from another; none until read."""
+        """When the store was last restored from a backup. None until the store has been read."""
         return self._store.restored_s
 
     async def append(self, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
@@ -173,7 +173,7 @@ class Log:
         return (await self._store.transact([_is_draft(position)], [put])).succeeded
 
     async def publish_snapshot(self, new: Manifest) -> bool:
-        """If it is still the draft, make it the latest, and drop all that it makes useless."""
+        """Makes the draft the latest snapshot, if it is still the draft, and deletes older data."""
         writes: list[Operation] = [
             Put(_MANIFEST, msgpack.encode(new)),
             Delete(_chunk_key(0, 0), _chunk_key(new.position, 0)),

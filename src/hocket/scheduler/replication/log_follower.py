@@ -1,4 +1,7 @@
-"""A replica's copy of the state, which follows the log and nothing else."""
+"""The log follower: applies the log's entries to this replica's copy of the state.
+
+Nothing else changes that copy, on the leader or on any other replica.
+"""
 
 import asyncio
 import logging
@@ -19,12 +22,12 @@ logger = logging.getLogger(__name__)
 ENTRY_OVERHEAD_BYTES = 2_000
 MOST_ENTRIES_A_READ = 512
 EARLY_ENTRIES = 32
-BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers starves the catching up
+BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps it from catching up
 
 
 class LogFollower:
     def __init__(self, log: Log, changed: Callable[[Changes | None], None]) -> None:
-        """`changed` hears of each entry's changes, or of none when a snapshot was loaded."""
+        """`changed` is called with each entry's changes, or with None after a snapshot."""
         self.state = State()
         self.advanced_s = now_s()
         self.current_s = -math.inf  # when it last had all of the log, as far as it knew
@@ -43,10 +46,10 @@ class LogFollower:
         return self.state.ledger.position
 
     def absorb(self, data: bytes, decoded: Entry | None = None) -> None:
-        """Take an entry that has just been committed.
+        """Applies an entry that the leader has just committed.
 
-        After a gap it is kept while the store is read. Otherwise, under load, the entries that
-        came during each reading would make the next gap.
+        One that comes after a gap is kept while the store is read. Otherwise, under load, the
+        entries that came during each reading would make the next gap.
         """
         if self._apply_if_next(data, decoded):
             self.current_s = self.absorbed_s = now_s()
@@ -65,7 +68,10 @@ class LogFollower:
             self._readers.pop(reader, None)
 
     async def serve_barriers(self) -> None:
-        """One reading of the head serves all who were waiting before it began."""
+        """Serves the callers of `barrier`.
+
+        One read of the head serves all who were already waiting.
+        """
         while True:
             await self._wanted.wait()
             self._wanted.clear()
@@ -132,6 +138,6 @@ class LogFollower:
             return False
         self.state, self.snapshot, self.log_bytes = state, manifest, 0
         self.advanced_s = now_s()
-        logger.info("Loaded the snapshot at position %d, being behind the log.", self.position)
+        logger.info("Loaded the snapshot at position %d, to catch up with the log.", self.position)
         self._changed(None)
         return True

@@ -116,13 +116,13 @@ class Peers:
         return {peer for peer in self.others if self.reaches(peer) and self.greetings[peer].ready}
 
     def most_have_lost(self, replica: int) -> bool:
-        """Whether this one is in a majority that cannot reach that one."""
+        """Whether this replica is in a majority that cannot reach that one."""
         reached = filter(self.reaches, self.others)
         agreeing = sum(replica not in self.greetings[peer].reaches for peer in reached)
         return not self.reaches(replica) and 2 * (1 + agreeing) > self.replicas
 
     def all_in_step(self, position: int) -> bool:
-        """Whether every other has greeted just now, and is not still catching up."""
+        """Whether every other replica has just sent a heartbeat, and is not still catching up."""
         return all(
             self.reaches(peer)
             and now_s() - self._heard_s[peer] < 2 * HEARTBEAT_S
@@ -138,7 +138,7 @@ Answer = TypeVar("Answer")
 
 
 class Questions(Generic[Answer]):
-    """Numbers for questions, by which their answers find whoever waits for them."""
+    """Requests to a peer or an agent, numbered so that each answer finds whoever waits for it."""
 
     def __init__(self, first: int = 0) -> None:
         self._numbers = itertools.count(first)

@@ -59,7 +59,7 @@ class Proposals:
             self._forward(unsent[first : first + MOST_A_FORWARD])
 
     def _withdraw(self, ticket: int, timer: asyncio.TimerHandle) -> None:
-        """Also when its caller has stopped waiting, so that no later leader is sent it."""
+        """Forgets a proposal that nobody waits for any more, so that no later leader gets it."""
         timer.cancel()
         self._pending.pop(ticket, None)
 

@@ -95,7 +95,7 @@ class MeasuredFlows:
         return news
 
     def take_all(self) -> list[FlowsMeasured]:
-        """For a planner that knows nothing yet."""
+        """The flows of all jobs, for a new planner."""
         self._untold = dict(self._jobs)
         for job in self._jobs.values():
             job.untold = set(job.by_source)
@@ -106,7 +106,8 @@ class MeasuredFlows:
             if name in self._jobs and not self._running(name, self._jobs[name].attempt):
                 del self._jobs[name]
                 self._untold.pop(name, None)
-        for fact in changes.facts if changes else ():  # a planner that is put right forgets them
+        # A planner that is told a job afresh forgets them.
+        for fact in changes.facts if changes else ():
             if isinstance(fact, JobAdopted) and (job := self._jobs.get(fact.request.name)):
                 self._untold[fact.request.name], job.untold = job, set(job.by_source)
 
@@ -115,7 +116,7 @@ class MeasuredFlows:
         return job if job and job.is_placed and job.attempt == attempt else None
 
     def _record(self, flows: Flows) -> bool:
-        """Whether it could be true."""
+        """Stores the flows, unless they do not fit the job. Returns whether it did."""
         if (job := self._running(flows.job, flows.attempt)) is None:
             return False
         known = self._jobs.get(job.id) or _JobFlows(

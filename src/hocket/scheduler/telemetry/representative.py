@@ -1,7 +1,8 @@
-"""Which server speaks for a job that has no gate, and is seen only in its traffic.
+"""Chooses the server whose measurements stand for a job that has no gate.
 
-A server that has sent its part looks idle while a slower link holds up the rest, and takes that
-time for compute. So the job is taken to be as the server with the longest bursts sees it.
+Such a job is seen only in its traffic. A server that has sent its part looks idle while a slower
+link holds up the rest, and takes that time for compute. So the *representative* is the server with
+the longest bursts.
 """
 
 from hocket.model.messages import PING_EVERY_S, PINGS_A_FULL_REPORT, Measurement
@@ -18,7 +19,10 @@ class Representative:
         self._burst_ms: dict[int, float] = {}  # by node rank
 
     def speaks(self, measurement: Measurement) -> bool:
-        """A server that takes over is heard from its next report on, so no loop counts twice."""
+        """Whether this report is the representative's.
+
+        A server that takes over counts from its next report on, so that no loop counts twice.
+        """
         node_rank, report = measurement.node_rank, measurement.report
         before_ms = self._burst_ms.get(node_rank, report.burst_ms)
         self._burst_ms[node_rank] = before_ms + SMOOTHING * (report.burst_ms - before_ms)

@@ -59,7 +59,10 @@ class _Loops:
         return self._rows[row * _WIDTH + _HEARD] if 0 <= row < len(self) else 0
 
     def take(self, first: int, count: int) -> "tuple[array[float], array[float]] | None":
-        """Their computes and bursts, if all are here. They and earlier loops are forgotten."""
+        """The computes and bursts of these loops, if all are here.
+
+        Forgets them and earlier ones.
+        """
         start, stop = first - self._first, first - self._first + count
         if start < 0 or stop > len(self):
             return None
@@ -80,7 +83,7 @@ class _Loops:
 
 @dataclass(slots=True)
 class Merger:
-    """For one attempt of a job that spans servers."""
+    """Merges the servers' reports, for one attempt of a job that spans servers."""
 
     servers: int
     stragglers: Stragglers = field(default_factory=Stragglers)
@@ -115,7 +118,7 @@ class Merger:
         return self._loops.heard(first.first_loop + first.report.loops - 1) >= self.servers
 
     def _mean_sent_bytes(self) -> float:
-        """The first server's own would mislead: the end of a pipeline sends half as much."""
+        """The mean over all servers, which differ: the end of a pipeline sends half as much."""
         return sum(self._sent_bytes.values()) / (len(self._sent_bytes) or 1)
 
     def _unmerged(self, one: Measurement) -> Measurement:

@@ -10,7 +10,7 @@ LEAST_EXCESS = 0.03  # of its compute over the other servers'
 
 
 class Stragglers:
-    """For one attempt of a job. It is told only of loops that every server has reported."""
+    """Finds the straggler of one attempt, from the loops that every server has reported."""
 
     __slots__ = ("_excesses", "_node_ranks")
 
@@ -25,7 +25,10 @@ class Stragglers:
             del self._node_ranks[0], self._excesses[0]
 
     def find(self) -> tuple[int, float] | None:
-        """Its node rank, and by what share its compute is longer."""
+        """The straggler's node rank, and by what share its compute is longer.
+
+        None if there is none.
+        """
         for node_rank, times in Counter(self._node_ranks).most_common(1):
             loops = zip(self._node_ranks, self._excesses, strict=True)
             excess = median(excess for slowest, excess in loops if slowest == node_rank)

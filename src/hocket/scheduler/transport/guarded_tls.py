@@ -1,7 +1,7 @@
 """The server's end of TLS, for many connections and for callers who may be hostile.
 
-The event loop's own TLS sets aside a large buffer for each connection, and does whatever work a
-stranger asks of it.
+The event loop's own TLS is not used, because it sets aside a large buffer for each connection, and
+lets an unauthenticated caller cause any amount of work.
 """
 
 import asyncio
@@ -70,7 +70,7 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
             self._socket.write(self._outgoing.read())
 
     def close(self) -> None:
-        """Once all that was written has gone, which a caller who reads nothing may not put off."""
+        """Closes once all that was written has gone, or at a deadline if nobody reads it."""
         if not self.is_closing():
             with suppress(ssl.SSLError):
                 self._tls.unwrap()
@@ -115,7 +115,7 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
             self._decrypt(self._incoming.read())
 
     def _decrypt(self, data: bytes) -> None:
-        """Record by record, so that no caller can make one read take long."""
+        """Decrypts record by record, so that no caller can make one read take long."""
         unread, start = self._unfinished + data, 0
         plain, work, going_on = list[bytes](), 0, True
         while going_on and (end := _end_of_record(unread, start)) <= len(unread):
@@ -137,12 +137,12 @@ class GuardedTls(asyncio.Protocol, asyncio.Transport):
             self.abort()
 
     def _is_peer(self) -> bool:
-        """After a pause, a replica rightly sends thousands of small records at once."""
+        """Whether the caller is a replica, which may send many small records after a pause."""
         identity = identity_of(self._tls.getpeercert())
         return identity is not None and identity.role == "replica"
 
 
 def _end_of_record(data: bytes, start: int) -> int:
-    """Beyond the data, if even the header is not whole."""
+    """Where the TLS record at `start` ends. That is beyond the data if its header is incomplete."""
     body = start + HEADER_BYTES
     return body + int.from_bytes(data[body - 2 : body])

@@ -1,4 +1,4 @@
-"""Taking connections, many at a time.
+"""Accepting connections in batches.
 
 The event loop's own servers accept one connection a turn. A process that is busy has long turns, so
 it would let in only tens of callers a second just when thousands are waiting. They would give up

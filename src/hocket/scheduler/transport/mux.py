@@ -1,7 +1,8 @@
-"""Many connections carried over one: streams in a mux, with a proxy at one end.
+"""A multiplexer: many connections, or *streams*, carried over one socket from a proxy to a replica.
 
-The mux is always read, so that no stream holds up another. Instead each stream has a window, in
-each direction. A writer is told to pause while more than that has not been taken at the other end.
+The socket is always read, so that no stream holds up another. Instead each stream has a flow
+control window in each direction. A writer is told to pause while more than that has not been
+consumed at the other end.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from hocket.model.frames import FrameReader, frame
 from hocket.site.identity import Credential
 
 WINDOW_BYTES = 64 * 1024
-PIECE_OVERHEAD_BYTES = 64  # so that a window holds only so many crumbs
+PIECE_OVERHEAD_BYTES = 64  # so that a window holds only so many tiny pieces
 
 Port = Literal["people", "agents"]
 
@@ -60,7 +61,7 @@ _BATCH: "msgpack.Decoder[list[_Any]]" = msgpack.Decoder(list[_Any])
 
 
 class Mux(asyncio.Protocol):
-    """What is sent in one turn of the event loop, or more, goes in one write."""
+    """One end of the socket. All that is sent in a turn of the event loop goes in one write."""
 
     def __init__(self, hear: Callable[["Mux", Opened | Admit], None]) -> None:
         self.streams: dict[int, Stream] = {}
@@ -82,7 +83,7 @@ class Mux(asyncio.Protocol):
         return stream
 
     def send(self, signal: _Any, gap_s: float = 0.0) -> None:
-        """It may wait for company until that long after the last write."""
+        """Queues a message. To batch writes, it may wait until `gap_s` after the last write."""
         self._unsent.append(signal)
         if (due_s := self._flushed_s + gap_s) < self._due_s:
             self._due_s = due_s
@@ -146,7 +147,7 @@ class Stream(asyncio.Transport):
             try:
                 self._protocol.data_received(signal.data)
             except Exception:
-                logger.exception("Closing one connection, which has met a bug.")
+                logger.exception("Closing one connection, because of an unexpected error.")
                 self.abort()
             self._take()
         elif isinstance(signal, _Taken):

@@ -23,7 +23,7 @@ from hocket.site.node_logs import start_logging
 from hocket.site.tls import server_context
 
 GAP_S = {"people": 0.0, "agents": 0.02}  # waking the replica costs as much as answering a ping
-MOST_BACKLOG_BYTES = 16 << 20  # beyond it the replica is stuck, and new callers had better move on
+MOST_BACKLOG_BYTES = 16 << 20  # beyond this the replica is stuck, and new callers are dropped
 
 
 class ProxyConfig(Struct, frozen=True):

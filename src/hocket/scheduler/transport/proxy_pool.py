@@ -1,4 +1,4 @@
-"""A replica's proxies, from the replica's side. They share its listening sockets."""
+"""The proxy pool: starts, watches and restarts a replica's proxies, which share its ports."""
 
 import asyncio
 import logging
@@ -35,10 +35,13 @@ class ProxyPool:
         self._replica = replica
         self._entrances = entrances
         self._admitted: frozenset[Port] = frozenset({"agents"})
-        self._muxes: dict[Mux, int] = {}  # with the orders that it has not answered
+        self._muxes: dict[Mux, int] = {}  # each with its number of unanswered pings
 
     async def run(self, servers: int, started: Callable[[], Awaitable[object]]) -> None:
-        """Until `started` returns, proxies shake hands and keep whatever their callers say."""
+        """Runs the proxies.
+
+        Until `started` returns they shake hands, and buffer what callers send.
+        """
         async with asyncio.TaskGroup() as tasks:
             for _ in range(1 + math.isqrt(servers // SERVERS_FOR_TWO)):
                 tasks.create_task(self._keep_one(started))
@@ -57,14 +60,17 @@ class ProxyPool:
             try:
                 await started()
                 await self._converse(near)
-                logger.error("Starting a new proxy, because one died or hung.")
+                logger.error("Starting a new TLS proxy, because one died or hung.")
             finally:
                 near.close()
                 await _dismiss(process)
             await asyncio.sleep(PROXY_RESTART_S)
 
     async def _spawn(self, mux: socket.socket) -> asyncio.subprocess.Process:
-        """It dies with the replica, or one that was stuck would keep the ports from the next."""
+        """Starts a proxy.
+
+        It dies with the replica, or a stuck one would keep the ports from the next.
+        """
         files = {port: entrance.listener.fileno() for port, entrance in self._entrances.items()}
         folder = str(self._site.folder)
         orders = proxy.ProxyConfig(folder, self._replica, mux.fileno(), files, self._admitted)
@@ -94,7 +100,7 @@ class ProxyPool:
 
 
 async def _dismiss(process: asyncio.subprocess.Process) -> None:
-    """It passes on the last answers, and ends by itself."""
+    """Waits for a proxy to pass on its last answers and exit, and kills it if it does not."""
     await at_most(PROXY_EXIT_S, process.wait())
     if process.returncode is None:
         process.kill()

@@ -1,10 +1,11 @@
-"""One certificate's share of a proxy. All callers without a certificate have one share.
+"""The rate limit of one certificate at a proxy. All callers without a certificate share one.
 
-The share is not its owner's, or a revoked certificate could use up that of its replacement.
+The limit is by certificate and not by user, or a revoked certificate could use up the allowance of
+its replacement.
 
 Every stream shares the mux, and a proxy reads faster than its replica. So a caller that sent
-without limit would fill the mux, and keep everyone else waiting behind it. Instead a limiter may
-pass on so many bytes a round. What comes after that is held, and its socket is read no further.
+without limit would fill the mux, and keep everyone else waiting behind it. Instead each certificate
+may pass on so many bytes a round. What comes after that is held, and its socket is not read.
 """
 
 import asyncio
@@ -33,14 +34,20 @@ class RateLimiter:
         self._complained_s = -math.inf
 
     def join(self, caller: asyncio.Transport, stream: asyncio.Transport) -> None:
-        """The oldest go first, so that idle connections cannot keep a newcomer out."""
+        """Adds a connection.
+
+        At the limit the oldest is closed, so idle ones keep no newcomer out.
+        """
         self._streams[caller] = stream
         if len(self._streams) > (MOST_OF_ONE_IDENTITY if self._who else MOST_WITHOUT_CERTIFICATE):
             self.leave(oldest := next(iter(self._streams)))
             oldest.abort()
             if now_s() > self._complained_s + COMPLAIN_EVERY_S:
                 self._complained_s = now_s()
-                logger.warning("Closing connections of %s: too many.", self._who or "strangers")
+                logger.warning(
+                    "Closing the oldest connections of %s, which has too many open.",
+                    self._who or "strangers",
+                )
 
     def leave(self, caller: asyncio.Transport) -> None:
         self._streams.pop(caller, None)
@@ -57,7 +64,7 @@ class RateLimiter:
             asyncio.get_running_loop().call_at(self._round_began_s + ROUND_S, self._begin_round)
 
     def _begin_round(self) -> None:
-        """The shortest first, so that a probe gets through a flood of other strangers."""
+        """Passes on what was held, shortest first, so that a health probe gets through a flood."""
         self._round_began_s, self._left_bytes = now_s(), BYTES_A_ROUND
         for caller in sorted(self._held, key=lambda each: len(self._held[each])):
             if self._left_bytes > 0:

@@ -1,1 +1,1 @@
-"""The store member that runs beside a replica. Start reading at `rules`."""
+"""The etcd member that Hocket runs beside each replica, and its supervisor. Start at `rules`."""

@@ -1,9 +1,11 @@
-"""A member's folders. Each life of the member has its own, which appears whole or not at all.
+"""A member's folders. Each time that it joins or is bootstrapped, a member begins a new *life*.
 
-member-000007/   the present life: life.json, etcd's data, etcd.log, and the seed if bootstrapped
-member-000006/   the life before, kept only for an operator to look at
-promised-N        the highest generation that it has promised
-scratch/         unfinished work
+Each life has its own folder, which appears whole or not at all.
+
+    member-000007/   the present life: life.json, etcd's data, etcd.log, and any seed
+    member-000006/   the life before, kept only for an operator to look at
+    promised-N       the highest generation that it has promised to bootstrap
+    scratch/         unfinished work
 """
 
 import contextlib
@@ -57,7 +59,7 @@ class MemberDisk:
         return Position(life.generation, *wal.last_entry(current / DATA / "member" / "wal"))
 
     def stamp(self) -> object:
-        """Changes if the disk is mounted, swapped or wiped while its member is stopped."""
+        """A value that changes if the disk is mounted, swapped or wiped."""
         files = sorted(self.folder.glob(f"member-*/{DATA}/member/wal/*.wal"))
         return [(file, (facts := file.stat()).st_ino, facts.st_ctime_ns) for file in files]
 
@@ -67,7 +69,11 @@ class MemberDisk:
                 os.truncate(current / LOG, 0)
 
     def next_generation(self) -> int:
-        """Counting from the clock also outranks disks that an operator's order has left out."""
+        """A number above every generation that this disk knows of.
+
+        It is also no less than the time, which puts it above those of any disks that an operator's
+        order has left out.
+        """
         life = self.life()
         promised = (
             int(file.name.removeprefix("promised-")) for file in self.folder.glob("promised-*")

@@ -43,7 +43,7 @@ class Remove(Struct, frozen=True):
 
 
 class Ready(Struct, frozen=True):
-    """Our learner may start."""
+    """The learner has been added, and may start."""
 
 
 class Blocked(Struct, frozen=True):

@@ -82,7 +82,7 @@ class Membership:
                 await self._gateway.call(self._endpoint, path, request, Nothing, MEMBERSHIP_S)
 
     def _placeholder(self, learner: joining.Member) -> str:
-        """etcd refuses a second member with the same address, so each learner gets one."""
+        """The address of a learner's placeholder. etcd refuses two members with one address."""
         replica = self._replicas[learner.replica]
         return _PLACEHOLDER.format(
             learner=learner.id, port=replica.store_peer_port, host=replica.host

@@ -37,7 +37,7 @@ class Etcd:
 
     @classmethod
     def find(cls, folder: Path) -> list[Self]:
-        """Those of our own that were started under a folder, whatever became of their files."""
+        """This account's etcd processes that were started under a folder, even a deleted one."""
         mark = b"\0--data-dir=" + bytes(folder.resolve()) + b"/"
         found = []
         for process in Path("/proc").glob("[0-9]*"):
@@ -52,7 +52,7 @@ class Etcd:
         return self._birth is not None and _birth(self.pid) == self._birth
 
     def lives_in(self, folder: Path | None) -> bool:
-        """False once it has ended, or its folder has been deleted or swapped under it."""
+        """Whether it still runs in this folder, and that has not been deleted or swapped."""
         cwd = f"/proc/{self.pid}/cwd"
         try:
             return self.is_alive() and folder is not None and folder.samefile(cwd)

@@ -42,7 +42,7 @@ Standing = Literal["behind", "caught up", "voter"]  # the first two are learners
 
 
 class Position(Struct, frozen=True, order=True):
-    """How far on a member's log is."""
+    """How far a member's log goes."""
 
     generation: int
     term: int
@@ -50,7 +50,7 @@ class Position(Struct, frozen=True, order=True):
 
 
 class Order(Struct, frozen=True):
-    """An operator's word, for what the members cannot decide by themselves."""
+    """An operator's decision, for what the members cannot decide by themselves."""
 
     kind: Literal["create", "vouch", "recover", "restore"]
     without: frozenset[int] = frozenset()  # members that are off, and are not to be waited for
@@ -99,7 +99,9 @@ class BootstrapProposal(Struct, frozen=True):
 
     @property
     def is_whole(self) -> bool:
-        """Whether it does even if a minority was."""
+        """Whether the furthest disk has every acknowledged write, even after a minority's
+        rollback.
+        """
         return all(self.stops) and self.is_whole_if_intact
 
 

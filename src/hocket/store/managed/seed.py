@@ -88,7 +88,7 @@ async def _save(folder: Path, seed: Path, is_restore: bool) -> None:
 
 
 async def _etcdctl(folder: Path, *arguments: object) -> bytes:
-    """etcd answers only once it has applied its whole log."""
+    """Runs etcdctl against the lone etcd, which answers only once it has applied its whole log."""
     while not (folder / _SOCKET).exists():  # noqa: ASYNC110 (nothing else tells us)
         await asyncio.sleep(0.01)
     patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"

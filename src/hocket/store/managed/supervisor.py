@@ -1,4 +1,4 @@
-"""Runs one replica's store member: it looks around, asks `rules` what to do, and does it."""
+"""The supervisor of one replica's store member: it polls the others, and does what `rules` says."""
 
 import asyncio
 import contextlib
@@ -54,7 +54,10 @@ class Supervisor:
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
-        """Holding the port also keeps a second supervisor off this member."""
+        """Serves the other supervisors.
+
+        Holding the port also keeps a second one off this member.
+        """
         app = web.Application(client_max_size=2**14)
         app.router.add_get("/report", self._serve_report)
         app.router.add_get("/seeds/{proposal}", self._serve_seed)
@@ -79,7 +82,7 @@ class Supervisor:
                 self._say(f"it will try again: {error}")
                 await asyncio.sleep(SLOWEST_POLL_S)
             except Exception:
-                log.exception("The store's supervisor met a bug, and will try again")
+                log.exception("The store's supervisor had an unexpected error, and will try again")
                 await asyncio.sleep(SLOWEST_POLL_S)
             calm_s = time.monotonic() - self._changed_s
             await asyncio.sleep(min(max(calm_s / 20, FASTEST_POLL_S), SLOWEST_POLL_S))
