@@ -33,9 +33,7 @@ from hocket.store.managed.rules import (
 )
 from hocket.store.managed.seed import read_first
 from hocket.store.programs import find_programs
-from hocket.store.timeouts import BOOTSTRAPPING_S
-
-MOST_CLOCK_ERROR_S = 5.0
+from hocket.store.timeouts import BOOTSTRAPPING_S, MOST_CLOCK_ERROR_S
 
 
 class MemberView(Struct):

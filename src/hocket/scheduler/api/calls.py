@@ -6,11 +6,12 @@ from dataclasses import dataclass
 from hashlib import blake2b
 from typing import Any, Generic
 
+from aiohttp import web
 from msgspec import json
 
 from hocket.model.api import Done
 from hocket.model.planning import Policy
-from hocket.model.routes import Gives, Route, Takes
+from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.core.commands import Command, Once, Refused
 from hocket.scheduler.core.records import Job
@@ -31,10 +32,16 @@ class Services:
 class Call(Generic[Takes]):
     services: Services
     credential: Credential
-    by_token: bool
-    path: Mapping[str, str]
+    request: web.Request
     input: Takes
-    name: str | None  # its target and the key that all its tries bear, if they bear one
+
+    @property
+    def path(self) -> Mapping[str, str]:
+        return self.request.match_info
+
+    @property
+    def by_token(self) -> bool:
+        return "Authorization" in self.request.headers
 
     @property
     def replica(self) -> Replica:
@@ -73,8 +80,10 @@ class Call(Generic[Takes]):
         return number
 
     async def change(self, command: Command) -> Done:
-        if self.name:
-            call = json.encode((self.caller.name, self.name, self.input))
+        """Commits a command. Retries that carry one idempotency key take effect once."""
+        if key := self.request.headers.get(KEY_HEADER):
+            target = ascii((self.request.method, self.request.raw_path, key))
+            call = json.encode((self.caller.name, target, self.input))
             command = Once(self.caller.role, blake2b(call, digest_size=16).digest(), command)
         result = await self.replica.write(command)
         assert isinstance(result, Done)

@@ -185,18 +185,30 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
         return api.LogPage(attempt, b"", 0, 0, 0, complete=job.is_finished)
 
     number = placement.servers[query.node_rank]
-    task = state.servers[number].task_of(job.id)
-    gone = task is None or task.attempt != attempt
+    progress = _task_progress(state, job, attempt, number)
     read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes)
     if (chunk := await call.replica.read_log(number, read)) is None:
         raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
-    is_latest = attempt == job.attempt
-    if chunk.missing and gone and is_latest and job.started_tasks == len(placement.servers):
+    if chunk.missing and progress == "ran":
         raise Refused("not_found", f"{state.server_name(number)} no longer has the log")
-    may_have_run = task.started if task and not gone else not is_latest or job.started_tasks > 0
-    end, missing = chunk.offset + len(chunk.data), chunk.missing and may_have_run
+    gone = progress not in ("starting", "running")
+    end = chunk.offset + len(chunk.data)
     complete = gone and end >= chunk.size_bytes
+    missing = chunk.missing and progress in ("running", "may have run")
     return api.LogPage(attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing)
+
+
+def _task_progress(
+    state: State, job: Job, attempt: int, number: int
+) -> Literal["starting", "running", "ran", "may have run", "never ran"]:
+    """Of a task that is gone, only the latest attempt's count of started tasks is known."""
+    if (task := state.servers[number].task_of(job.id)) and task.attempt == attempt:
+        return "running" if task.started else "starting"
+    if attempt != job.attempt:
+        return "may have run"
+    if job.started_tasks == len(job.placement.servers):
+        return "ran"
+    return "may have run" if job.started_tasks else "never ran"
 
 
 def summary(job: Job) -> api.JobSummary:

@@ -134,11 +134,7 @@ class _Server:
         if route.operator and credential.identity.role != "operator":
             raise Refused("forbidden", "only an operator may do that")
         given = await _decode(route, request)
-        by_token = "Authorization" in request.headers
-        key = request.headers.get(routes.KEY_HEADER)
-        name = key and ascii((route.method, request.raw_path, key))
-        call = Call(self._services, credential, by_token, request.match_info, given, name)
-        return await HANDLERS[route](call)
+        return await HANDLERS[route](Call(self._services, credential, request, given))
 
     def _credential_shown(self, request: web.Request) -> Credential | None:
         if (header := request.headers.get("Authorization")) is not None:

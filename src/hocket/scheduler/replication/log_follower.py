@@ -14,7 +14,7 @@ from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import Changes, State
 from hocket.scheduler.replication.log import Log, Manifest, decode_entry, position_of
-from hocket.scheduler.timeouts import RETRY_S, now_s
+from hocket.scheduler.timeouts import RETRY_S, STORE_BEHIND_S, now_s
 from hocket.store.gateway import OutcomeUnknown
 
 logger = logging.getLogger(__name__)
@@ -104,7 +104,7 @@ class LogFollower:
                     head,
                     position,
                 )
-                await asyncio.sleep(1.0)
+                await asyncio.sleep(STORE_BEHIND_S)
                 return False
             position, advanced_s = self.position, self.advanced_s
             while self.position < head:

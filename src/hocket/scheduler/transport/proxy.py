@@ -14,6 +14,7 @@ from typing import cast
 import uvloop
 from msgspec import Struct, json
 
+from hocket.scheduler.timeouts import PROXY_BATCH_S
 from hocket.scheduler.transport.listening import listen
 from hocket.scheduler.transport.mux import Admit, Mux, Opened, Port
 from hocket.scheduler.transport.rate_limiter import RateLimiter
@@ -22,7 +23,6 @@ from hocket.site.identity import Credential, Identity, credential_of
 from hocket.site.node_logs import start_logging
 from hocket.site.tls import server_context
 
-GAP_S = {"people": 0.0, "agents": 0.02}  # waking the replica costs as much as answering a ping
 MOST_BACKLOG_BYTES = 16 << 20  # beyond this the replica is stuck, and new callers are dropped
 
 
@@ -71,7 +71,7 @@ class _Caller(_Splice):
         credential = credential_of(transport.get_extra_info("peercert"))
         opened = Opened(self._number, self._port, credential)
         self._mux.send(opened)
-        self._other = self._mux.open(opened, _Splice(self._own), GAP_S[self._port])
+        self._other = self._mux.open(opened, _Splice(self._own), PROXY_BATCH_S[self._port])
         self._limiter = self._limiter_of(credential)
         self._limiter.join(self._own, self._other)
 

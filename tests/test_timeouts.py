@@ -1,0 +1,33 @@
+"""Timeouts are where docs/architecture.md says that they are."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+SOURCE = Path(__file__).parents[1] / "src" / "hocket"
+DURATION = re.compile(r"^(?:[A-Z_]+, )*([A-Z][A-Z_]*_S) = ", re.M)
+
+# The durations in these are parameters of a rule or of a measurement, and not waits.
+RULES = (
+    "agent/core/",
+    "agent/network/meter.py",
+    "agent/network/outflows.py",
+    "agent/network/probes.py",
+    "agent/network/rhythm.py",
+    "scheduler/api/shares.py",
+    "scheduler/core/",
+    "scheduler/telemetry/representative.py",
+    "scheduler/transport/rate_limiter.py",
+)
+
+
+@pytest.mark.parametrize("package", ["agent", "client", "scheduler", "store"])
+def test_a_packages_timeouts_are_all_in_one_file(package: str) -> None:
+    found = {
+        str(file.relative_to(SOURCE)): names
+        for file in (SOURCE / package).rglob("*.py")
+        if (names := DURATION.findall(file.read_text()))
+    }
+    assert found.pop(f"{package}/timeouts.py")
+    assert {file: names for file, names in found.items() if not file.startswith(RULES)} == {}
