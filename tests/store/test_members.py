@@ -240,7 +240,7 @@ def test_empty_disks_wait_for_a_backup_and_old_clients_are_shut_out(tmp_path: Pa
             a_day_ahead = SimpleNamespace(time=lambda: time.time() + 86_400)
             with (
                 patch("hocket.store.operator.time", a_day_ahead),
-                pytest.raises(HocketError, match="put the clocks right"),
+                pytest.raises(HocketError, match="correct the clocks"),
             ):
                 await operator.restore(backup, frozenset())
 

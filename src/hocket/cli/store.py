@@ -76,7 +76,7 @@ def restore(
 
 @store.command()
 def vouch(yes: Yes = False, site: SiteFolder = None) -> None:
-    """Go on without the missing replicas, on your word that the others' disks are intact."""
+    """Declare that the running replicas' disks are intact, and go on without the missing ones."""
     _run(site, lambda operator: operator.check_vouching())
     _confirm(VOUCHING, frozenset(), yes)
     _run(site, lambda operator: operator.vouch())

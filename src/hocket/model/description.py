@@ -49,8 +49,8 @@ def describe(
 
 def _groups(servers: int, matrix: _Matrix, total: float) -> list[list[int]]:
     """The smallest groups that stand out. A server that is in no group is left out."""
-    group_of = [[rank] for rank in range(servers)]
-    alone = active = len({rank for pair in matrix for rank in pair})
+    group_of = [[node_rank] for node_rank in range(servers)]
+    alone = active = len({node_rank for pair in matrix for node_rank in pair})
     count, largest, last = active, 1, 0.0
     for closeness, one, other in _closest_first(servers, matrix):
         kept, joining = group_of[one], group_of[other]
@@ -65,10 +65,14 @@ def _groups(servers: int, matrix: _Matrix, total: float) -> list[list[int]]:
             kept, joining = joining, kept
         alone -= (len(kept) == 1) + (len(joining) == 1)
         kept += joining
-        for rank in joining:
-            group_of[rank] = kept
+        for node_rank in joining:
+            group_of[node_rank] = kept
         count, largest, last = count - 1, max(largest, len(kept)), closeness
-    return [sorted(group) for rank, group in enumerate(group_of) if group[0] == rank and group[1:]]
+    return [
+        sorted(group)
+        for node_rank, group in enumerate(group_of)
+        if group[0] == node_rank and group[1:]
+    ]
 
 
 def _closest_first(servers: int, matrix: _Matrix) -> list[tuple[float, int, int]]:
@@ -88,7 +92,9 @@ def _closest_first(servers: int, matrix: _Matrix) -> list[tuple[float, int, int]
 
 def _shape(groups: list[list[int]], matrix: _Matrix) -> tuple[str, float]:
     """What most of the groups do among themselves, and how much traffic those groups carry."""
-    place = {rank: (n, at) for n, group in enumerate(groups) for at, rank in enumerate(group)}
+    place = {
+        node_rank: (n, at) for n, group in enumerate(groups) for at, node_rank in enumerate(group)
+    }
     inner: list[list[Edge]] = [[] for _ in groups]
     for (source, destination), sent in matrix.items():
         if source in place and destination in place:
@@ -167,7 +173,7 @@ def _sizes(groups: list[list[int]], servers: int) -> str:
 
 
 def _splits(groups: list[list[int]], racks: Sequence[int]) -> str:
-    spans = [len({racks[rank] for rank in group}) for group in groups]
+    spans = [len({racks[node_rank] for node_rank in group}) for group in groups]
     split = sum(span > 1 for span in spans)
     if len(groups) == 1:
         return f"it is split over {spans[0]:,} racks" if split else "it is in one rack"

@@ -2,6 +2,6 @@
 
 
 class HocketError(Exception):
-    """Something that a user or an operator can put right. The message says what, in one line."""
+    """Something that a user or an operator can fix. The message says what, in one line."""
 
     exit_code = 1

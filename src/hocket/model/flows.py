@@ -56,9 +56,9 @@ def describe_outflows(
     senders = _weighted(outflows)
     if not senders or 2 * len(senders) < len(servers):
         return ""
-    rank_of = {server: rank for rank, server in enumerate(servers)}
+    node_rank_of = {server: node_rank for node_rank, server in enumerate(servers)}
     listed = (
-        (rank_of[one.source], rank_of[destination], share * weight)
+        (node_rank_of[one.source], node_rank_of[destination], share * weight)
         for one, weight in senders
         for destination, share in zip(one.destinations, one.shares, strict=True)
     )

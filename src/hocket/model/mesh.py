@@ -42,7 +42,9 @@ def edges(mesh: Mesh) -> Iterator[Edge]:
     servers = stride = servers_in(mesh)
     for dimension in mesh:
         stride //= dimension.size
-        firsts = [rank for rank in range(servers) if rank // stride % dimension.size == 0]
+        firsts = [
+            node_rank for node_rank in range(servers) if node_rank // stride % dimension.size == 0
+        ]
         for one, other, part in group_edges(dimension.collective, dimension.size):
             share = part * dimension.share
             yield from ((first + one * stride, first + other * stride, share) for first in firsts)

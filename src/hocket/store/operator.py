@@ -103,7 +103,7 @@ class Operator:
         if not await self._is_connected_to_most():
             raise HocketError(
                 f"replica {self._me} and most of the others do not reach each other both ways, so "
-                "nothing was done; mend the network, or run this on another replica's machine"
+                "nothing was done; repair the network, or run this on another replica's machine"
             )
 
     async def vouch(self) -> None:
@@ -189,7 +189,7 @@ class Operator:
             if abs(error_s := member.clock_error_ms / 1000) > MOST_CLOCK_ERROR_S:
                 raise HocketError(
                     f"the clock of replica {member.replica} is {error_s:+.0f} s from this "
-                    "machine's, so nothing was done; put the clocks right first"
+                    "machine's, so nothing was done; correct the clocks first"
                 )
 
     async def _current_endpoint(self) -> str:

@@ -326,7 +326,7 @@ def _ordered(kind: str, view: View) -> bool:
 
 def _broken_links(relayed: Collection[int]) -> str:
     others = " and ".join(map(str, sorted(relayed)))
-    return f"it hears of replica {others} only through others; mend the network between them"
+    return f"it hears of replica {others} only through others; repair the network between them"
 
 
 def _waiting_for(absent: list[int], view: View) -> str:
