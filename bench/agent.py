@@ -47,7 +47,7 @@ def percentile(values: Sequence[float], share: float) -> float:
 
 
 def measure_starts(scheduler: Scheduler, jobs: int) -> dict[str, float]:
-    """From a launch's commit until the last of its processes runs."""
+    """The time from a launch's commit until the last of its processes runs."""
     delays_ms = []
     for job in map(str, range(jobs)):
         slots = tuple(range(random.choice((1, 1, 2, SLOTS))))

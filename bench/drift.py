@@ -89,7 +89,7 @@ class Planned(Paired):
 def losses(
     pairs: list[Pair], planner: Callable[[Cluster], Planner], seed: int = 0, apart: bool = False
 ) -> Records:
-    """By job. Jobs start at random, or with `apart` half a loop from their partners."""
+    """Each job's loss. Jobs start at random, or with `apart` half a loop from their partners."""
     jobs = [job for pair in pairs for job in pair]
     starts_s = np.random.default_rng(seed).uniform(0, LOOP_MS / 1000, len(jobs))
     if apart:
@@ -115,7 +115,7 @@ def against_rivals(pair: Pair, pairs: int = 20) -> dict[str, float]:
 
 
 def sweep() -> dict[str, object]:
-    """The loss under each fixed padding and slip, to hold the planner's choice against."""
+    """The loss under each fixed padding and slip, to compare the planner's choice with."""
     paddings = [0, 0.005, 0.01, 0.015, 0.02, 0.03, 0.04, 0.06, 0.09]
     slips = [0.05, 0.1, 0.125, 0.15, 0.2, 0.25, 0.3, 0.4, 1e6]
     best: dict[str, object] = {}

@@ -1,4 +1,4 @@
-"""Hold the lab's network against the max-min model, with hand-made plans and no scheduler.
+"""Compares the lab's network with the max-min model, with hand-made plans and no scheduler.
 
 Every job has a burst of 180 ms at 0.1 Gbit/s unless its case says otherwise, and every rack can
 send 0.1 Gbit/s to the spines. The model's burst times were worked out by hand.

@@ -45,7 +45,7 @@ STREAMS = {  # who submits in turn, the accelerators of a job, and how many jobs
 
 
 def jobs_lost(folder: Path, users: Sequence[str], accelerators: int, at_once: int) -> int:
-    """The server that a first job gets is bad: whatever starts there fails. None may restart."""
+    """The jobs that fail on a bad server, which kills whatever starts there. None may restart."""
     with Lab(lab_cluster(3, 2), folder, loopback=True, users=USERS) as lab, ExitStack() as stack:
         clients = {user: stack.enter_context(lab.client(user)) for user in USERS}
         first = clients[users[0]]

@@ -41,7 +41,7 @@ SOURCES = {
 
 
 def write(folder: Path, logs: Path | None, held_out: bool) -> dict[str, int]:
-    """Returns how many jobs each site has."""
+    """Writes a suite, and returns how many jobs each site has."""
     jobs = {}
     for name, workload in _suite(logs, held_out):
         save_workload(workload, folder / name)
@@ -63,7 +63,7 @@ def _suite(logs: Path | None, held_out: bool) -> Iterator[tuple[str, Workload]]:
 
 
 def _week(log: Log, source: Source, site: Site, held_out: bool, random: Random) -> Workload:
-    """From the log's first half, or its second. It is drawn again until it suits the site."""
+    """A week from the log's first half, or its second, drawn again until it suits the site."""
     days = WARM_UP_DAYS + MEASURED_DAYS
     first_s = log.jobs[len(log.jobs) // 100].submit_s  # a log may begin with a few outliers
     half_s = (log.jobs[-1].submit_s - first_s) / 2

@@ -96,7 +96,10 @@ def next_steps_ms(client: Client, jobs: list[str], steps: int) -> list[list[floa
 
 
 def fitting_batch(client: Client, burst_share: float) -> float:
-    """A rank's burst includes its wait for a slower rank, so only the shortest is all network."""
+    """The batch at which a burst is this share of a loop.
+
+    A rank's burst includes its wait for a slower rank, so only the shortest is all network.
+    """
     job = submit(client, TRIAL_BATCH)
     step_ms = median(next_steps_ms(client, [job], TRIAL_STEPS)[0])
     burst_ms = min(loop.burst_ms for loop in client.loops(job))

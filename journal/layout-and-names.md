@@ -2,7 +2,7 @@
 
 **The problem.** A maintainer from outside found some thirty private words, four classes named `Outcome`
 and three named `Replica`, and the parts of a replica and of an agent loose in one folder each. The
-architecture page said that one file had every timeout, while about 70 were elsewhere. What followed a
+architecture page said that one file had every timeout, while about 80 were elsewhere. What followed a
 job's stop was decided by a chain of conditions, beside a table that told half of it.
 [Renamed things](../docs/renamed.md) lists the result, and is the key to the journal's older pages.
 
@@ -41,6 +41,6 @@ beside the rule: changing a job's backoff changes what the log means, and should
 ## A field of a job
 
 A job's spec already travels whole from the client to the agent. What made a new field costly was the
-command line, which named each option three times, and the list of fields that the planner's process
+command line, which listed each option twice, and the list of fields that the planner's process
 shares between jobs. Both now go by the fields' names. Making the options from the spec itself was
 rejected, since their help and their order are written for people.

@@ -10,7 +10,7 @@ Places = Mapping[Emulation, Sequence[int]]
 
 
 def start_scattered(lab: Lab, places: Places) -> Trial:
-    """Timing is off. All other servers are drained, so a job has nothing better to wait for."""
+    """Starts jobs on these servers, untimed. All others are drained, so none waits for a better."""
     trial = Trial(lab)
     with lab.client() as client:
 

@@ -105,7 +105,7 @@ def _truth(trial: Trial, job: Emulation) -> Matrix:
 
 
 def _loop_error(trial: Trial, job: Emulation) -> float:
-    """A profile is the loop that nothing hinders, so collisions are left out of the truth."""
+    """The error of a job's learned loop. The true one leaves collisions out, as a profile does."""
     record, profile = trial.record(job), trial.status(job).profile
     assert record
     loops = record.loops[1:]

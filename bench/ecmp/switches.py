@@ -23,7 +23,7 @@ Flow = tuple[int, int]  # source and destination server
 
 
 class SpineCounters:
-    """Counts from when it is made. Acknowledgements, which go their own way, are left out."""
+    """Bytes by flow and spine, from when it is made. Acknowledgements are left out."""
 
     def __init__(self, cluster: Cluster, fabric: Fabric, protocol: str = "tcp") -> None:
         self._servers = {wiring.address(server): server for server in range(cluster.servers)}

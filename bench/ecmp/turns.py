@@ -74,7 +74,7 @@ def run(trouble: Trouble, seed: int, loops: int) -> dict[str, float]:
 
 @contextmanager
 def _few_cores(seed: int) -> Iterator[None]:
-    """For this thread, and all that it starts."""
+    """Confines this thread, and all that it starts, to a few cores."""
     cores = sorted(os.sched_getaffinity(0))
     first = seed * CORES_FOR_A_LAB
     os.sched_setaffinity(0, {cores[(first + n) % len(cores)] for n in range(CORES_FOR_A_LAB)})

@@ -37,6 +37,6 @@ def unseen_lab(
 
 
 def submit(client: Client, accelerators: int, options: str) -> str:
-    """Nothing is declared."""
+    """Submits a job that declares nothing."""
     command = (sys.executable, "-P", str(TRAIN), *options.split())
     return client.submit(JobSpec(command, accelerators=accelerators, env=JOB_VARIABLES)).job

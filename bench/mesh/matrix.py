@@ -21,7 +21,7 @@ JOBS = {  # servers, and options
 
 
 def run(seed: int, steps: int) -> dict[str, float]:
-    """The jobs run one after another."""
+    """Runs the jobs one after another, and compares each one's two matrices."""
     figures = {}
     with unseen_lab(2, 2, accelerators=PROCESSES) as (lab, client):
         for name, (servers, options) in JOBS.items():

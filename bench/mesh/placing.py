@@ -1,7 +1,7 @@
-"""What remembering a recipe's matrix gains, for a job whose heavy groups are not adjacent ranks.
+"""What remembering a recipe's matrix gains, for a job whose heavy groups are not adjacent.
 
-It has eight servers in two racks, and its heavy groups are ranks 0 and 4, 1 and 5, and so on. In
-the order of `best-fit`, they all span the racks. Hocket has to learn better from the first run.
+It has eight servers in two racks, and its heavy groups are node ranks 0 and 4, 1 and 5, and so on.
+In the order of `best-fit`, they all span the racks. Hocket has to learn better from the first run.
 With nothing in its way, each job sends for about 45% of a step.
 """
 

@@ -68,7 +68,7 @@ PARTS: dict[str, Callable[[Rig, Replicas], Awaitable[Figures]]] = {
 
 
 async def measure(part: str, options: argparse.Namespace) -> Figures:
-    """On a new site."""
+    """Measures one part, on a new site."""
     folder = options.keep / part if options.keep else Path(tempfile.mkdtemp(prefix="hocket-scale"))
     reaper = claim_folder(folder, keep_folder=bool(options.keep))
     try:

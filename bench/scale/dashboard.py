@@ -47,7 +47,7 @@ def _measure(
     home: str, token: str, pages: dict[str, tuple[str, str]], replica: psutil.Process
 ) -> dict[str, float]:
     def visit(browser: Browser, name: str) -> tuple[Page, float]:
-        """As a new visitor, with nothing cached and no connection open."""
+        """Opens a page as a new visitor, with nothing cached and no connection open."""
         page = browser.new_page(ignore_https_errors=True)
         address, last = pages[name]
         page.add_init_script(f"localStorage.setItem('hocket-token', '{token}')")

@@ -32,7 +32,9 @@ class Recovery(NamedTuple):
 
 
 async def settle(rig: Rig) -> None:
-    """Every job is new, and is planned again as its loop is learned. No fault causes that."""
+    """Waits until the new jobs' loops are learned, since the plans that follow are no fault's
+    doing.
+    """
     await rig.until_quiet(quiet_s=30.0, limit_s=150.0)
     await rig.stale_leader.read_state()
 

@@ -19,7 +19,7 @@ BYSTANDERS_PER_S = 100
 
 
 async def queue_up(rig: Rig, count: int) -> None:
-    """The first of these take what is free, so that the cluster ends up more than 90% full."""
+    """Submits many jobs. The first take what is free, so the cluster ends up over 90% full."""
     count = round(count * rig.load)
     while (missing := count - (await rig.view()).jobs["queued"]) > 0:
         await in_bulk(lambda _: rig.users.submit(*rig.traffic.job()), range(missing))
@@ -42,7 +42,7 @@ async def steady_acks(rig: Rig) -> dict[str, float]:
 
 
 async def most_acks(rig: Rig) -> dict[str, float]:
-    """Only acknowledgements that come within the 20 s count."""
+    """The highest rate of acknowledgements. Only those that come within the 20 s count."""
     calls = await rig.submissions(OFFERED_PER_S, HELD_S)
     end_s = calls[0].intended_s + HELD_S
     return {

@@ -109,7 +109,7 @@ class Observer:
         }
 
     def rejections(self, from_s: float) -> int:
-        """Of messages that were behind an agent's floor."""
+        """How many messages the agents rejected as too old."""
         return sum(
             isinstance(record, Audited) and record.at_s >= from_s and "older" in record.audit.why
             for record in self.records

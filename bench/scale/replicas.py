@@ -33,7 +33,7 @@ class Replicas:
         self.peak_mib |= self.memory_mib("VmHWM")
 
     def memory_mib(self, measure: str) -> Counter[str]:
-        """Of the largest replica, all its processes included; planner; and member of the store."""
+        """The memory of the largest replica with all its processes, planner, and store member."""
         most: Counter[str] = Counter()
         for number in self.nodes:
             own = {each: _mib(each, measure) for each in self.processes([number], store=False)}
@@ -43,7 +43,7 @@ class Replicas:
         return most
 
     def cpu_s(self) -> list[float]:
-        """Of each replica's own process."""
+        """The processor time of each replica's own process."""
         return [sum(node.process.cpu_times()[:2]) for node in self.nodes.values() if node.process]
 
     def store_disk_mib(self) -> int:

@@ -105,7 +105,7 @@ class Rig:
         }
 
     def short_job(self) -> tuple[str, JobSpec]:
-        """A stream of these leaves the cluster about as full as it was."""
+        """A short job. A stream of these leaves the cluster about as full as it was."""
         return self.traffic.job(lasts_s=self.servers / 1200)
 
     async def run_all(self, jobs: Sequence[tuple[str, JobSpec]]) -> None:
@@ -118,7 +118,7 @@ class Rig:
         return await self.observer.until(lambda: jobs <= self.observer.started_s.keys(), PATIENCE_S)
 
     async def until_quiet(self, quiet_s: float = 5.0, limit_s: float = 60.0) -> None:
-        """Until no job has been started or replanned for a while."""
+        """Waits until no job has been started or replanned for a while."""
         deadline_s = time.time() + limit_s
         self.observer.catch_up()
         while time.time() < deadline_s:
@@ -139,7 +139,7 @@ class Rig:
     async def submissions(
         self, per_s: float, for_s: float, job: Callable[[], tuple[str, JobSpec]] | None = None
     ) -> list[Call[api.Acknowledgement]]:
-        """Meanwhile, users look at their jobs and operators at the whole cluster."""
+        """Submits jobs at a rate, while users look at their jobs and operators at the cluster."""
         users, draw = self.users, job or self.traffic.job
 
         def look(at_s: float) -> Awaitable[Call[Any]]:

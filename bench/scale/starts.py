@@ -37,7 +37,7 @@ async def burst(rig: Rig) -> dict[str, float]:
 
 
 def _wait_s(rig: Rig, call: Call[api.Acknowledgement]) -> float:
-    """A job that has not started counts with its wait so far."""
+    """A job's wait. One that has not started counts with its wait so far."""
     return rig.observer.started_s.get(call.result.job, time.time()) - call.intended_s
 
 

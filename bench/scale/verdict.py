@@ -79,7 +79,7 @@ def _expiries_s(
 
 
 def _share(counts: list[int]) -> int:
-    """The jobs that the busiest users keep, since what the others leave unused is theirs."""
+    """How many finished jobs the busiest users keep, given what the others leave unused."""
     room = REMEMBERED_JOBS
     for served, count in enumerate(counts):
         if count > (share := room // (len(counts) - served)):

@@ -56,7 +56,7 @@ class Campaign(Struct, frozen=True):
 
 
 def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
-    """It leaves its records in `folder/records`, and its nodes' logs in `folder/site/nodes`."""
+    """Starts a campaign. Its records go to `folder/records`, its logs to `folder/site/nodes`."""
     folder.mkdir(parents=True)
     command = [sys.executable, "-m", __name__, str(folder), msgspec.json.encode(campaign).decode()]
     with (folder / "log").open("wb") as log:

@@ -15,14 +15,17 @@ class Disk:
         _mount_empty(self._copy)
 
     def remember(self) -> None:
-        """Whoever writes to it must be paused or dead, or the copy is of no single moment."""
+        """Copies the disk.
+
+        Its writer must be paused or dead, or the copy is of no single moment.
+        """
         _run("umount", self._copy)
         _mount_empty(self._copy)
         # An agent's shims are not paused with it, so a file may go while it is being copied.
         subprocess.run(["cp", "-a", f"{self._folder}/.", self._copy], check=False)
 
     def swap(self, for_old: bool) -> None:
-        """The next disk appears whole, since the node may be running."""
+        """Swaps the disk for an old or empty one, in one step, since the node may be running."""
         _mount_empty(self._spare)
         if for_old:
             _run("cp", "-a", f"{self._copy}/.", self._spare)

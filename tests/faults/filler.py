@@ -25,7 +25,7 @@ def remove(site: Site) -> None:
 
 
 async def _write(site: Site, operations: Iterable[Operation], until: type) -> bool:
-    """One after another, until one ends with this kind of error."""
+    """Writes one after another, until one ends with this kind of error."""
     gateway = Gateway(store_context(site, 0))
     async with gateway.session:
         store = Store(gateway, site.store_urls)

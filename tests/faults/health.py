@@ -15,7 +15,7 @@ from tests.faults.clients import Clients
 
 
 def ailing(site: Site, clients: Clients, servers: int) -> str:
-    """What is not whole, if anything."""
+    """What is wrong with the cluster, if anything."""
     for replica, client in enumerate(clients.of_replica):
         try:
             view = client.cluster()
@@ -31,7 +31,7 @@ def ailing(site: Site, clients: Clients, servers: int) -> str:
 
 
 def await_recovery(look: Callable[[], str]) -> str:
-    """What still ails the cluster at the deadline."""
+    """Waits for the cluster to be whole, and returns what is still wrong at the deadline."""
     deadline_s = time.monotonic() + RECOVERY_S
     while (complaint := look()) and time.monotonic() < deadline_s:
         time.sleep(0.2)

@@ -143,7 +143,7 @@ def _processes(signs: list[_Sign]) -> list[Process]:
 
 
 def read_history(folder: Path) -> History:
-    """Safe to call while the run goes on."""
+    """Reads a run's records. It is safe to call while the run goes on."""
     records = _read(folder / "faults.jsonl", Setup | Fault | Window | Episode)
     records += _read(folder / "clients.jsonl", Call)
     records += _read(folder / "challenges.jsonl", Challenge)
@@ -159,7 +159,7 @@ def read_history(folder: Path) -> History:
 
 
 def read_starts(folder: Path, key: str = "") -> list[Started]:
-    """Quicker than a whole history, for a schedule that waits for a process."""
+    """Reads a job's starts alone, which is quicker than a whole history."""
     files = folder.glob("processes-*.jsonl")
     lines = (line for path in files for line in _whole_lines(path).splitlines())
     wanted = (line for line in lines if b'"Started"' in line and key.encode() in line)

@@ -143,7 +143,10 @@ class Load:
             self._see_through(Order(life_s, GANG_SERVERS, loop_ms=loop_ms, restarts=restarts))
 
     def _see_through(self, order: Order) -> None:
-        """A refused key is never sent again, and some unknown ones are not, to see if they run."""
+        """Submits a job, with retries.
+
+        A refused key is never sent again, and some unknown ones are not, to see if they run.
+        """
         draws, key = self._draws, new_key()
         for _ in range(TRIES):
             replica = self._any_replica() if draws.random() < 0.3 else None

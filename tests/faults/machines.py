@@ -42,7 +42,7 @@ def init(site: Path, servers: int, hosts: list[str]) -> None:
 
 @app.command()
 def prepare(records: Path, names: list[str]) -> None:
-    """On each machine while the clocks agree, with its servers' numbers, or with `clients`."""
+    """Run on each machine while the clocks agree, with its servers' numbers or with `clients`."""
     (records / "locks").mkdir(parents=True, exist_ok=True)
     for name in names:
         (records / f"origin-{name}").write_text(str(time.time() - time.monotonic()))
@@ -50,7 +50,7 @@ def prepare(records: Path, names: list[str]) -> None:
 
 @app.command()
 def load(site: Path, records: Path, jobs_per_s: float = 20.0, gangs: int = 5) -> None:
-    """Until the file RECORDS/stop appears."""
+    """Runs the load until the file RECORDS/stop appears."""
     found = load_site(site)
     _journal(records).append(Setup(load_cluster(found.cluster_file).rack_of, SLACK_S))
     steady = Load(Clients(found, records), 0, jobs_per_s, gangs)
@@ -62,7 +62,7 @@ def load(site: Path, records: Path, jobs_per_s: float = 20.0, gangs: int = 5) ->
 
 @app.command()
 def fault(records: Path, kind: FaultKind, detail: str, servers: Numbers = None) -> None:
-    """Just before a fault."""
+    """Records a fault. Run it just before the fault."""
     pending = Fault(kind, time.monotonic(), 0, tuple(servers or ()), detail=detail)
     RecordFile(records / "pending").append(pending)
 
@@ -75,7 +75,7 @@ def window(records: Path, kind: WindowKind, seconds: float) -> None:
 
 @app.command()
 def healed(site: Path, records: Path) -> None:
-    """Just after a healing. It waits until the cluster is whole."""
+    """Records a healing, and waits until the cluster is whole."""
     found, healed_s = load_site(site), time.monotonic()
     faults = msgspec.json.Decoder(Fault).decode_lines((records / "pending").read_bytes())
     (records / "pending").unlink()
@@ -89,7 +89,7 @@ def healed(site: Path, records: Path) -> None:
 
 @app.command()
 def judge(records: Path) -> None:
-    """With every machine's records copied into one folder."""
+    """Judges a run, once every machine's records are copied into one folder."""
     history = read_history(records)
     violations = checkers.judge(history)
     print(*violations, json.dumps({"violations": len(violations)} | tally([history])), sep="\n")

@@ -19,7 +19,7 @@ class PowerStrip:
         self._lab, self._records = lab, records
 
     def configure(self, silent_s: float, most_an_hour: int = 1000) -> None:
-        """It holds for each replica from its next start."""
+        """Writes the fencing settings, which hold for each replica from its next start."""
         self.silent_s = silent_s
         command = [sys.executable, "-m", __name__, str(self._records), str(silent_s)]
         settings = {"command": command, "silent_s": silent_s, "most_an_hour": most_an_hour}

@@ -125,7 +125,9 @@ class Probe:
             )
 
     def _linger(self) -> NoReturn:
-        """In a session of its own, with no parent, no environment and no ear for warnings."""
+        """Runs on as an orphan: in its own session, with no environment, ignoring warning
+        signals.
+        """
         os.setsid()
         os.environ.clear()
         if os.fork():

@@ -274,7 +274,7 @@ class Setup(Record, frozen=True):
 
 
 class RecordFile:
-    """Any number of threads may append."""
+    """A file of records, to which any number of threads may append."""
 
     def __init__(self, path: Path) -> None:
         self._path = path

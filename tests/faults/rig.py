@@ -110,7 +110,7 @@ class Rig:
         return [replica.leader for replica in self.view(asking).replicas].index(True)
 
     def member(self, replica: int) -> list[psutil.Process]:
-        """Its etcd, which a replica that was restarted has adopted, and is not the parent of."""
+        """A replica's etcd, which is not its child if the replica has been restarted."""
         with suppress(psutil.NoSuchProcess):
             found = Etcd.find(self.lab.replicas[replica].data / "store")
             return [psutil.Process(etcd.pid) for etcd in found]

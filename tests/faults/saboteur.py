@@ -58,7 +58,7 @@ class Saboteur:
         return last_words
 
     def write_down(self) -> None:
-        """Once the cluster is whole again, since a server is silent until its agent is back."""
+        """Records the faults. Call it once the cluster is whole, and every agent is back."""
         for fault in self._faults:
             self._rig.journal.append(replace(fault, ended_s=time.monotonic()))
         self._faults.clear()
@@ -75,7 +75,7 @@ class Saboteur:
             self._killed.discard(node)
 
     def stop(self, nodes: Collection[Node]) -> None:
-        """In good order, as a service manager would."""
+        """Stops nodes in good order, as a service manager would."""
         self._faults.append(self._fault_of(nodes, "kill", "SIGTERM"))
         self._killed.update(nodes)
         for node in nodes:
@@ -98,7 +98,10 @@ class Saboteur:
             processes.kill(self._rig.member(replica))
 
     def drop_every_agent(self) -> None:
-        """By killing every replica, but not its store member. That excuses no job's failure."""
+        """Disconnects all agents by killing the replicas, but not the store.
+
+        No job may fail for it.
+        """
         self.note("kill", replicas=self._rig.replicas, detail="scheduler")
         for replica in self._lab.replicas:
             self._kill(replica)
@@ -129,7 +132,7 @@ class Saboteur:
         self._pause(self.proxies(replica)[:1])
 
     def stutter(self, replicas: Collection[int], part: Part, stopped_s: float) -> None:
-        """It stands in for a slow disk or a starved machine, by running only now and then."""
+        """Lets replicas run only now and then, as on a slow disk or a starved machine."""
         self.note("stutter", replicas=replicas, detail=f"{part}, {stopped_s:g} s at a time")
         targets = [each for replica in replicas for each in self._parts(replica, part)]
         healed = threading.Event()
@@ -144,7 +147,7 @@ class Saboteur:
         self._undos.append(healed.set)
 
     def cut_power(self, servers: Collection[int] = (), replicas: Collection[int] = ()) -> None:
-        """Everything is frozen first, so that no process sees another die."""
+        """Cuts the power. Everything is frozen first, so that no process sees another die."""
         self.note("power cut", servers, replicas)
         nodes = [self._lab.replicas[n] for n in replicas] + [self._lab.agents[n] for n in servers]
         self._killed.update(nodes)
@@ -200,7 +203,7 @@ class Saboteur:
         self._rig.network.drop(pairs, ports)
 
     def isolate(self, replica: int) -> None:
-        """From the other replicas. Its agents and clients still reach it."""
+        """Cuts a replica off from the others. Its agents and clients still reach it."""
         self.part(both_ways([replica], self._rig.others(replica)))
 
     def hold(self, hold: Hold, servers: Iterable[int] | None = None) -> None:
@@ -213,7 +216,7 @@ class Saboteur:
         self._rig.tap.holds = []
 
     def replay(self, *messages: Desired) -> None:
-        """Returns once the agent has judged each."""
+        """Plays old messages again, and returns once the agent has judged each."""
         server, since_s = messages[0].server, time.monotonic()
         self.note("replay", servers=[server])
         for message in messages:
@@ -249,7 +252,7 @@ class Saboteur:
         processes.send_signal(writers, signal.SIGCONT)
 
     def swap_disks(self, nodes: Collection[Node], how: Amnesia) -> None:
-        """For empty ones, or those that were last remembered."""
+        """Swaps the nodes' disks for empty ones, or for those that were last remembered."""
         self._faults.append(self._fault_of(nodes, how))
         for node in nodes:
             self._rig.disks[node].swap(for_old=how == "old disk")
@@ -267,7 +270,7 @@ class Saboteur:
             raise Missed("a full store")
 
     def step_clock(self, node: Node, by_s: float) -> None:
-        """The healing steps it back."""
+        """Steps a node's clock, until the healing steps it back."""
         self._faults.append(self._fault_of([node], "clock step", f"{by_s:+.2f} s"))
         clock = SteppedClock(self._rig.records, node.name)
         clock.set_ahead(by_s)

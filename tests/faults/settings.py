@@ -44,7 +44,7 @@ class Settings:
         return self._change("quota", tenant, accelerators, ask)
 
     def revoke(self, server: int, revoked: bool) -> Setting:
-        """Or else issue new credentials."""
+        """Revokes a server's credentials, or else issues new ones."""
         act = authenticator.revoke if revoked else authority.issue
         ask = partial(act, self._site, [Identity.server(server)])
         return self._change("revoked", server, int(revoked), ask)

@@ -1,4 +1,4 @@
-"""Points inside a node at which it kills or pauses itself, once, for a given job.
+"""Failpoints: places inside a node at which it kills or pauses itself, once, for a given job.
 
 Some faults must land between two lines, which no signal from outside can be sure to do. A wire is
 armed by a file. The first node to come by takes the file away, and leaves its name.

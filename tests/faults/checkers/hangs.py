@@ -31,7 +31,7 @@ def only_the_still_are_hung(history: History) -> Iterator[str]:
 
 
 def _stood_still(history: History, key: str, attempt: int, until_s: float) -> bool:
-    """Whether each process has, at some time."""
+    """Whether each of the attempt's processes has stood still at some time."""
     for process in history.processes_of[key]:
         end_s = min(until_s, process.exited.at_s) if process.exited else until_s
         moments_s = [*(loop.at_s for loop in process.loops if loop.at_s < end_s), end_s]

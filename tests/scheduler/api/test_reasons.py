@@ -15,7 +15,7 @@ NOW = Circumstances(
 )
 TIMED = Plan(Turns(440, 0, 50))
 SHARED = [SharedLink(2, "rack1>spine0", ("9", "10"))]
-RANKS = tuple(TaskView(number, f"server{number}", "running", False) for number in (0, 1))
+TASKS = tuple(TaskView(number, f"server{number}", "running", False) for number in (0, 1))
 
 
 def told(
@@ -23,7 +23,7 @@ def told(
     explanation: Explanation | None,
     plan: Plan = TIMED,
     now: Circumstances = NOW,
-    tasks: tuple[TaskView, ...] = RANKS,
+    tasks: tuple[TaskView, ...] = TASKS,
     overloaded: tuple[str, ...] = (),
     **changes: object,
 ) -> str:
@@ -116,7 +116,7 @@ def test_a_job_that_overloads_a_link_by_itself_is_told_that() -> None:
 
 
 def test_a_gang_that_has_broken_up_is_not_told_to_ask_again() -> None:
-    words = told("running", None, Plan(), tasks=(RANKS[0], replace(RANKS[1], state="gone")))
+    words = told("running", None, Plan(), tasks=(TASKS[0], replace(TASKS[1], state="gone")))
     assert "tasks have ended" in words and "ask again" not in words
 
 

@@ -135,7 +135,7 @@ class Checks:
         self.progress[job_id] = max(seen, self.progress.get(job_id, seen))
 
     def at_rest(self, states: list[State]) -> None:
-        """Once every fault has healed, and the deadline has passed."""
+        """The final checks, once every fault has healed and the deadline has passed."""
         unfinished = [job for job in self.truth.jobs.values() if not job.is_finished]
         assert not unfinished, f"P11: no progress: {unfinished[0]}"
         assert not any(self._alive.values()), "P3: a process outlived its job"

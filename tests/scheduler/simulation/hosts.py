@@ -1,4 +1,4 @@
-"""A server: the real agent state machine, over pretended processes, a disk and a connection."""
+"""A server: the real agent state machine, over fake processes, a disk and a connection."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

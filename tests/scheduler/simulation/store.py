@@ -1,4 +1,4 @@
-"""A store that keeps its word, but is slow, loses requests and replies, and shows stale data."""
+"""A store that is correct, but is slow, loses requests and replies, and shows stale data."""
 
 import asyncio
 from collections import deque
