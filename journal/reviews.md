@@ -118,5 +118,51 @@ The others: every ending was learned as a save; stops for a priority came late, 
 many; a resumed job was given its whole time limit again; and 150,000 jobs held by a quota made one
 decision take 7 s. That last is now 0.14 s, but each idle call still walks past them.
 
-**Count of rounds so far:** 11, 16 and 9 before this work, and then 4, 1 and 10 in three parts of one
-round. So the next round should be expected to find more.
+## Evidence of a save, broken links and format versions
+
+Reviewed against P1 to P13: all that changed since bd2459a in the agent, saving in the gate, the store,
+the scheduler's core and API, the site's files and the importer. Stops and upgrades were attacked in the
+lab, and the CSV reader with 1,500 damaged files. The rest was read.
+
+**6 bugs that lose work or give a wrong answer.** Each is fixed, and has a test that failed before.
+
+1. An agent of another format version counted as silent, so an upgrade could switch off a healthy server
+   with its jobs. In the lab it did. A handshake now begins the silence anew. That needs no word from the
+   agent, and so works with any release.
+2. With `torchrun train.py && publish`, a server that heard of a stop late published half a model: in 8
+   stops of 8, with its agent held for 0.1 to 10 s. One process now waits at its exit for its own signal,
+   and none of 8 did. A job with a handler of its own is still open to this, as [the page](../docs/stops.md) says.
+3. With `--signal INT` every bash script went on to its next command.
+4. If a trainer left in the 0.1 s between the pausing of its script and its signal, the script stayed
+   paused until the save limit. A good save was then shown as killed, and its recipe was spared.
+5. A job that was stopped while it started, and whose script had a trap, never got its signal. It
+   trained until its save limit, and was killed.
+6. A healthy server was blamed for its dead peer, if its exit was heard first. Blame now waits for the
+   end of the attempt, so a gang that is slow to leave delays it by its grace period.
+
+**3 others.**
+
+1. Fixed: the store's supervisors had no format version.
+2. The page on stops promised too much: a script does go on after a trap that does not exit, and a
+   wrapper that is no shell is not paused. It now says so.
+3. Open: an agent cannot be restarted while its write of a plan is stuck behind a job's lock. Writing
+   through a mapping would need no such lock. But making the mapping takes another that a job can contend
+   for, while the agent's own memory map is locked, and so might stall the whole agent. It was left out.
+
+Two costs were left as they are. A job with no handler holds its slots for its save limit, since it looks
+just like one that is still starting. And where no recipe is repeated, a [bad server](bad-servers.md)
+costs over twice the jobs that it did. A test job would help only if it failed there, and an operator who
+has such a command has the health check.
+
+**Tests that had been replaced.**
+
+| test | verdict |
+| --- | --- |
+| P2 allows an attempt that was handed back | Was weaker: any three bad ends on the server excused it, cancellations too. The agent's audit must now also show that it refused that very attempt. Handing back is within the promise, since no task began. |
+| the store's model, with a leader and links | About as sharp. In 2,400 seeds, four planted faults were caught 55, 73, 150 and 1,182 times before, and 52, 72, 120 and 1,184 times now. |
+| `stop-for-priority` has its own recipe | It asserts the same, but could hide a good save that is shown as failed. A checker now looks for that in every schedule. |
+| `sleep` and exit code 255 no longer count as saves | As strict: the rule changed, and both cases are now tested under the new one. But the planted belief in exit codes no longer reached the code that judges a stop. It does again. |
+| the bytes of a framework's loop | Was weaker: 256 bytes either way. It is exact again, with the framework's own small collectives. |
+
+**Count of rounds so far:** 11, 16 and 9; then 4, 1 and 10 in three parts of one round; then 6. So the
+next round should be expected to find more.

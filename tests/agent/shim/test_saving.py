@@ -200,6 +200,15 @@ def test_a_save_that_raises_has_failed_whatever_its_script_makes_of_that(
     assert end.output.endswith("No space left on device")
 
 
+@pytest.mark.parametrize(("checkpoint", "verdict"), [(None, "failed"), ("run", "in_time")])
+def test_submitits_exit_code_is_a_save_only_with_a_named_checkpoint(
+    scheduler: Scheduler, tmp_path: Path, checkpoint: str | None, verdict: str
+) -> None:
+    script = saver("Path('run').touch(); sys.exit(255)")
+    end = stop_script(scheduler, script, checkpoint=checkpoint, workdir=str(tmp_path))
+    assert end.save == verdict
+
+
 def test_a_service_that_leaves_cleanly_is_not_taken_for_the_trainer(scheduler: Scheduler) -> None:
     assert stop_script(scheduler, f"{saver('')} & sleep 600", save_limit_s=1).save == "too_late"
 
