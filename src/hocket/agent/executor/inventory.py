@@ -75,6 +75,7 @@ def _sightings(host: Host) -> list[FoundTask]:
 
 
 async def _end_orphans(found: FoundTask) -> None:
+    """Kills what is left of a task whose shim is gone, whether or not the log knows the task."""
     await end_processes(found.entry)
     found.exit = VANISHED
 

@@ -100,6 +100,8 @@ class Reported(_Command, frozen=True):
 
 
 class Detached(_Command, frozen=True):
+    """This replica no longer hears these servers' agents, so the servers become silent."""
+
     replica: int
     servers: tuple[int, ...]
 

@@ -14,7 +14,7 @@ from hocket.scheduler.core.state import State
 SWEEP_S = 1.0  # how often a leader that is in touch looks
 PATIENCE_S: dict[type[Command], float] = {
     PartialRelease: 1.0,
-    Detached: 1.0,
+    Detached: 1.0,  # for the agents of a replica that the leader cannot reach
     AbortGang: 15.0,
     RestartHung: 10.0,  # long enough for a server with a stale report to correct it or go silent
 }

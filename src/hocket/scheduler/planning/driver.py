@@ -4,6 +4,8 @@ The planner assumes that its decisions take effect, so each is either applied or
 that undoes it. A new epoch or a changed cluster raises the state's *generation*: decisions that are
 still on their way are then ignored, and the planner is briefed anew. A *round* of planning begins
 only when the last one's decisions are in the log, so a planner that dies leaves none pending.
+
+The planner runs in another process, where `planner_host` calls its `decide`.
 """
 
 import asyncio
