@@ -19,6 +19,7 @@ from hocket.planner.traffic.matrix import Matrix
 from hocket.planner.traffic.prior import Chances
 
 MEASURED, MODELLED = 0.03, 0.12  # errors of a rate and of a limit, in logarithms
+QUANTILE = 0.5
 STRAY = 0.02  # how likely a burst is to be slow for some other reason
 FASTER = np.linspace(0, 2.4, 81)  # the rates that are considered, above the fastest that was seen
 
@@ -27,7 +28,7 @@ FASTER = np.linspace(0, 2.4, 81)  # the rates that are considered, above the fas
 def infer(
     belief: Belief, speeds: tuple[SeenSpeed, ...], rack_gbps: float, server_gbps: float
 ) -> tuple[Chances, float]:
-    """The chances and the expected rate. Beforehand, every possible rate is as likely."""
+    """The chances and the median rate. Beforehand, every possible rate is as likely."""
     fastest = max(speed.gbps for speed in speeds)
     rates = math.log(fastest) + FASTER
     possible = np.exp(rates) <= max(fastest * 1.001, server_gbps)
@@ -41,7 +42,7 @@ def infer(
             row *= _normal(rates, seen, MEASURED) * unhindered + held
         joint /= joint.sum()
     chances = dict(zip(belief.chances, joint.sum(axis=1).tolist(), strict=True))
-    gbps = float(joint.sum(axis=0) @ np.exp(rates))
+    gbps = math.exp(rates[joint.sum(axis=0).cumsum().searchsorted(QUANTILE)])
     return chances, gbps if gbps > (1 + 2 * MEASURED) * fastest else fastest
 
 

@@ -120,4 +120,5 @@ class Router:
 
 
 def _mostly_set(flows: Flows) -> bool:
-    return bool(flows.share[flows.spine == UNSET].sum() <= (1 - MOSTLY) * flows.share.sum())
+    unknown = flows.share[flows.spine < 0].sum()
+    return bool(flows.even < 1 - MOSTLY and unknown <= (1 - MOSTLY) * flows.share.sum())
