@@ -19,7 +19,6 @@ from hocket.planner.traffic.matrix import Matrix
 from hocket.planner.traffic.prior import Chances
 
 MEASURED, MODELLED = 0.03, 0.12  # errors of a rate and of a limit, in logarithms
-QUANTILE = 0.5
 STRAY = 0.02  # how likely a burst is to be slow for some other reason
 FASTER = np.linspace(0, 2.4, 81)  # the rates that are considered, above the fastest that was seen
 
@@ -42,7 +41,7 @@ def infer(
             row *= _normal(rates, seen, MEASURED) * unhindered + held
         joint /= joint.sum()
     chances = dict(zip(belief.chances, joint.sum(axis=1).tolist(), strict=True))
-    gbps = math.exp(rates[joint.sum(axis=0).cumsum().searchsorted(QUANTILE)])
+    gbps = math.exp(rates[joint.sum(axis=0).cumsum().searchsorted(0.5)])
     return chances, gbps if gbps > (1 + 2 * MEASURED) * fastest else fastest
 
 

@@ -11,13 +11,11 @@ from typing import NamedTuple
 from hocket.planner.packing.window import Entry, Window
 from hocket.planner.queueing.promise import Promise, waiting_since_s
 
-SLIGHT = 0.01  # of a job's time
-PATIENCE = 1.0  # a job waits this many times what a place would cost it
+SLIGHT = 0.02  # of a job's time
+PATIENCE = 1.5  # a job waits this many times what a place would cost it
 LONGEST_RUN_S = 12 * 3600.0  # that counts for this
 BRIEFLY = 0.02  # of its run: the most that a job waits if there is room for all, or it has priority
-BRIEFLY_S = 900.0
-IN_PROPORTION = 0.0
-AGED = 0.0
+BRIEFLY_S = 900.0  # and never longer than this
 
 
 class Patience(NamedTuple):
@@ -38,11 +36,6 @@ def patience_of(entry: Entry, held_s: float | None, window: Window, promise: Pro
     request, run_s = entry.request, min(window.features(entry).run_s, LONGEST_RUN_S)
     since_s = window.now_s if held_s is None else held_s
     until_s = promise.overdue_s if request.name == promise.first.name else math.inf
-    if IN_PROPORTION:
-        until_s = min(
-            until_s, since_s + 1800 + IN_PROPORTION * (since_s - waiting_since_s(request))
-        )
-    since_s -= AGED * (since_s - waiting_since_s(request))
     if window.room_for_all or request.priority > window.entries[-1].request.priority:
         since_s = min(since_s, waiting_since_s(request))
         until_s = min(until_s, since_s + min(BRIEFLY_S, BRIEFLY * run_s))

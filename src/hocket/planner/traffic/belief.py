@@ -6,11 +6,10 @@ from functools import cached_property, lru_cache
 import numpy as np
 
 from hocket.planner.compiled import Floats, Ints
-from hocket.planner.traffic.cuts import best_orders, cuts_of, in_order_of, in_rank_order, weight
+from hocket.planner.traffic.cuts import best_orders, cuts_of, in_rank_order, weight
 from hocket.planner.traffic.matrix import Graph, Matrix, graph_of
 from hocket.planner.traffic.prior import Chances
 
-HEDGE = 0
 LIKELY = 0.5  # a matrix with this chance decides the order of the ranks
 BANDS = np.array([0.55, 0.3, 0.15])  # many matrices are priced as a light, a middle and a heavy one
 
@@ -37,15 +36,7 @@ class Belief:
     def orders(self) -> Ints:
         if self.has_favourite:
             return best_orders(self.likeliest, self.rack_size, self.lumpiness).orders
-        return in_order_of(self.likeliest, self._leader, self.rack_size, self.lumpiness).orders
-
-    @cached_property
-    def _leader(self) -> Matrix | None:
-        def risk(leader):
-            curves = np.array([in_order_of(m, leader, self.rack_size, self.lumpiness).curve for m in self.chances])
-            half = min(self.rack_size, self.likeliest.servers // 2)
-            return np.array([*self.chances.values()]) @ (weight(curves[:, (half + 1) // 2 : half + 1], self.lumpiness).mean(axis=1) ** 2)
-        return min([None, *list(self.chances)[:HEDGE]], key=risk) if HEDGE and not self.has_favourite else None
+        return in_rank_order(self.likeliest, self.rack_size).orders
 
     @cached_property
     def graph(self) -> Graph:
@@ -59,7 +50,7 @@ class Belief:
     @cached_property
     def curves(self) -> Floats:
         """[band, servers in a rack, power]: the cut that such a piece will probably have."""
-        curves = [in_order_of(matrix, self._leader, self.rack_size, self.lumpiness).curve for matrix in self.chances]
+        curves = [in_rank_order(matrix, self.rack_size).curve for matrix in self.chances]
         if self.has_favourite:
             curves[0] = best_orders(self.likeliest, self.rack_size, self.lumpiness).curve
         return self._banded(np.array(curves))

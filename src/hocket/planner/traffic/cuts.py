@@ -39,14 +39,6 @@ def in_rank_order(matrix: Matrix, most: int) -> Orders:
     return Orders(order[None], _curve_of(matrix, order, most))
 
 
-@lru_cache(maxsize=4096)
-def in_order_of(matrix: Matrix, leader: Matrix | None, most: int, lumpiness: float) -> Orders:
-    if leader is None:
-        return in_rank_order(matrix, most)
-    order = best_orders(leader, most, lumpiness).orders[0]
-    return Orders(order[None], _curve_of(matrix, order, most))
-
-
 @lru_cache(maxsize=1024)
 def best_orders(matrix: Matrix, most: int, lumpiness: float) -> Orders:
     orders = [np.arange(matrix.servers), _grown(matrix.graph), *_tilings(matrix)]

@@ -16,7 +16,7 @@ from hocket.planner.traffic.matrix import Matrix, matrix_of
 
 Chances = dict[Matrix, float]
 
-WORTH = 8.0  # of the first guess, in recipes seen at the site
+WORTH = 16.0  # of the first guess, in recipes seen at the site
 HEAVY = 0.8  # the share of the heavier of two dimensions
 TURNED = 0.2  # how often that is the outer one, against the inner
 
