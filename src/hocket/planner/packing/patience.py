@@ -11,7 +11,7 @@ from typing import NamedTuple
 from hocket.planner.packing.window import Entry, Window
 from hocket.planner.queueing.promise import Promise, waiting_since_s
 
-SLIGHT = 0.02  # of a job's time
+SLIGHT = 0.01  # of a job's time
 PATIENCE = 1.5  # a job waits this many times what a place would cost it
 LONGEST_RUN_S = 12 * 3600.0  # that counts for this
 BRIEFLY = 0.02  # of its run: the most that a job waits if there is room for all, or it has priority
