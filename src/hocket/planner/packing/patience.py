@@ -12,7 +12,7 @@ from hocket.planner.packing.window import Entry, Window
 from hocket.planner.queueing.promise import Promise, waiting_since_s
 
 SLIGHT = 0.01  # of a job's time
-PATIENCE = 1.5  # a job waits this many times what a place would cost it
+PATIENCE = 1.0  # a job waits this many times what a place would cost it
 LONGEST_RUN_S = 12 * 3600.0  # that counts for this
 BRIEFLY = 0.02  # of its run: the most that a job waits if there is room for all, or it has priority
 BRIEFLY_S = 900.0  # and never longer than this

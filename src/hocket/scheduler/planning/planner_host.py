@@ -24,9 +24,8 @@ class PlannerHost:
 
     def play(self, round_: Round) -> PlannerReply:
         if round_.cluster:
-            self._planner = make_planner(
-                "best-fit" if round_.plainly else self._policy, round_.cluster
-            )
+            policy = "best-fit" if round_.plainly else self._policy
+            self._planner = make_planner(policy, _as_steered(round_.cluster))
         planner = self._planner
         for fact in round_.facts:
             if isinstance(fact, JobQueued | JobAdopted):
@@ -54,3 +53,9 @@ if __name__ == "__main__":
     pipe = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     serve(convert(sys.argv[1], Policy), sys.stdin.buffer, pipe)
+
+
+def _as_steered(cluster: Cluster) -> Cluster:
+    """Agents that see no flows cannot probe them, so the planner must not count on its pins."""
+    is_blind = cluster.routing == "probed" and not cluster.flows_seen
+    return replace(cluster, routing="hashed") if is_blind else cluster
