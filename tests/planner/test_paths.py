@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Outflows
-from hocket.model.mesh import Mesh, mesh_of, servers_in
+from hocket.model.mesh import Mesh, edges, mesh_of, servers_in
 from hocket.model.planning import TimingSwitched
 from hocket.planner.network.paths import Paths
 from hocket.planner.network.routes import measured_flows
@@ -52,7 +52,9 @@ def test_pins_overload_no_link_more_than_a_hash_does_on_average(
     servers = random.permutation(cluster.servers)[: servers_in(mesh)].tolist()
 
     def fullest(shares: dict[int, float]) -> float:
-        return max([1.0, *shares.values()])
+        """The drawn shares need not add up to 1, as the planner's do."""
+        mean_sent = sum(share for _, _, share in edges(mesh)) / len(servers)
+        return max([1.0, *(share / mean_sent for share in shares.values())])
 
     def renumbered() -> list[int]:
         """Other servers of the same racks, for which the hash draws other spines."""

@@ -11,7 +11,7 @@ from itertools import count
 
 from hocket.model.job import Request
 
-_Place = tuple[int, float, int, int, str]  # ends with the name
+_Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arrival, and name
 _Line = tuple[int, int, str]  # a priority, a size, and a tenant if it has a quota
 
 

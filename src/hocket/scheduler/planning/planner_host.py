@@ -37,6 +37,12 @@ class PlannerHost:
         return PlannerReply(decisions, planner.busy, explanation)
 
 
+def _as_steered(cluster: Cluster) -> Cluster:
+    """Agents that see no flows cannot probe them, so the planner must not count on its pins."""
+    is_blind = cluster.routing == "probed" and not cluster.flows_seen
+    return replace(cluster, routing="hashed") if is_blind else cluster
+
+
 def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
     if policy.startswith("hocket"):
         warm_up()
@@ -53,9 +59,3 @@ if __name__ == "__main__":
     pipe = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     serve(convert(sys.argv[1], Policy), sys.stdin.buffer, pipe)
-
-
-def _as_steered(cluster: Cluster) -> Cluster:
-    """Agents that see no flows cannot probe them, so the planner must not count on its pins."""
-    is_blind = cluster.routing == "probed" and not cluster.flows_seen
-    return replace(cluster, routing="hashed") if is_blind else cluster
