@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from hocket.model.messages import Exit, Status
+from hocket.model.plan import Plan
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import (
@@ -203,6 +204,13 @@ def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
     patch.setattr(lifecycle, "task_gone", task_gone)
 
 
+def send_only_outgoing_pins(patch: pytest.MonkeyPatch) -> None:
+    def own_part(plan: Plan, server: int) -> Plan:
+        return Plan(plan.turns, tuple(pin for pin in plan.pins if pin.source == server))
+
+    patch.setattr(presence, "own_part", own_part)
+
+
 @pytest.mark.parametrize(
     ("plant", "promise"),
     [
@@ -212,6 +220,7 @@ def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
         (read_without_a_barrier, "P[19]"),
         (register_any_boot, "P[37]"),
         (trust_an_empty_disk, "P2"),
+        (send_only_outgoing_pins, "P5"),
     ],
 )
 def test_a_planted_bug_is_caught(

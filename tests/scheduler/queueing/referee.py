@@ -16,14 +16,15 @@ class Referee:
         self._site = site
         self._first: Job | None = None
         self._due_s = math.inf
+        self._first_s: dict[str, float] = {}  # by job, as the log had it after the last round
         self._starts: list[tuple[Job, Claims]] = []  # in this round, each with what it found
         self._claims: Claims = []  # as the planner has them, if some start was handed back
         self.counts = Counter[str]()
         site.before_commit, site.after_round = self.decided, self._judge
 
     def excuse(self) -> None:
-        """An operator changed a quota, or a server failed or came back."""
-        self._first, self._due_s = None, math.inf
+        """A server failed, or a higher priority started. The first job keeps its place."""
+        self._due_s = math.inf
 
     def decided(self, decision: Decision) -> None:
         state = self._site.state
@@ -59,24 +60,47 @@ class Referee:
         if site.planner.busy or any(job.id in queued for job, _ in starts):
             return  # another round follows at once
         name, latest_s = site.first() or (None, None)
-        if self._first and self._first.id in queued and site.planner.queue.get(self._first.id):
-            spec = self._first.spec
-            rivals = (j for j in queued.values() if j.id == name or j.spec.tenant == spec.tenant)
-            outranked = any(job.spec.priority > spec.priority for job in rivals)
-            assert name == self._first.id or outranked, "P14: the first job lost its place"
-        if name is None or self._first is None or name != self._first.id:
-            self.excuse()
+        if self._first is None or name != self._first.id:
+            if self._first and self._first.id in queued:
+                is_fair = self._must_yield(self._first, queued.get(name or ""))
+                assert is_fair, "P14: the first job lost its place"
+            self._first, self._due_s = None, math.inf
+        standings = (job.standing for job in queued.values() if job.standing)
+        self._first_s = {each.job: each.first_s for each in standings if each.first_s}
         if name is None:
             return
         job = self._first = queued[name]
         assert job.standing and job.standing.first_s, "P14: the log does not know who is first"
+        sure_s = sure_room_s(site.state, job, claims_in(site.state))
         if latest_s is None:
-            sure_s = sure_room_s(site.state, job, claims_in(site.state))
             assert sure_s == self._due_s == math.inf, "P14: a latest start is missing"
             return
         assert latest_s <= max(self._due_s, site.now_s), "P14: a latest start was put off"
+        bound_s = max(sure_s, job.standing.latest_start_s or 0.0)
+        assert latest_s <= bound_s + 1e-3, "P14: a latest start is later than limits now give"
         self._due_s = min(self._due_s, latest_s)
         assert site.now_s <= self._due_s + SLACK_S, "P14: a job waits past its latest start"
+
+    def _must_yield(self, job: Job, successor: Job | None) -> bool:
+        """It is outranked, too few servers are left, or its tenant's quota holds it back."""
+        state, spec = self._site.state, job.spec
+        needed = state.ledger.cluster.servers_for(spec.accelerators)
+        quota = state.ledger.quotas.get(spec.tenant, math.inf)
+        claimed = sum(
+            other.spec.accelerators
+            for other in state.by_state["queued"].values()
+            if other.spec.tenant == spec.tenant and other.spec.accelerators <= quota
+            if self._rank(other) < self._rank(job)
+        )
+        return (
+            (successor is not None and self._rank(successor) < self._rank(job))
+            or sum(server.usable for server in state.servers) < needed
+            or state.held_by[spec.tenant] + claimed + spec.accelerators > quota
+        )
+
+    def _rank(self, job: Job) -> tuple[int, float]:
+        """Within a priority, a job that was first earlier, and only stepped aside, is ahead."""
+        return -job.spec.priority, self._first_s.get(job.id, math.inf)
 
 
 def _place(job: Job) -> tuple[int, float, int]:

@@ -88,21 +88,18 @@ class Adversary:
 
     def _set_quota(self) -> None:
         self.site.do(commands.SetQuota("vision", self._random.choice([16, 24, 48])))
-        self.referee.excuse()
 
     def _add_server(self) -> None:
         number = self.site.state.ledger.cluster.servers
         self.site.do(commands.AddServer(NewServer(f"new{number}", 0)))
         self.site.hear(number)
-        if any(server.drained for server in self.site.state.servers):
-            self.referee.excuse()  # a job that was first before the drain may fit again
 
     def _drain(self) -> None:
         server = self._random.randrange(3)
-        self.site.do(
-            commands.Drain(server, "repair" if self.site.state.servers[server].usable else None)
-        )
-        self.referee.excuse()
+        reason = "repair" if self.site.state.servers[server].usable else None
+        self.site.do(commands.Drain(server, reason))
+        if reason:
+            self.referee.excuse()
 
     def _before_commit(self, decision: Decision) -> None:
         self.referee.decided(decision)

@@ -56,6 +56,9 @@ class Checks:
         if apply(self.truth, entry).results:
             validate(self.truth)
         self.latest_starts.check(self.truth)
+        for job in self.truth.placed():
+            first = self._plans.setdefault((job.id, job.version), job.plan)
+            assert first == job.plan, "P5: the log gives one version two plans"
         for job_id, attempt in attempts.items():
             job = self.truth.jobs[job_id]
             unwell = job.state in ("stopping", "failed", "queued") or job.attempt > attempt
@@ -109,8 +112,10 @@ class Checks:
 
     def planned(self, server: int, launch: Launch) -> None:
         self.counts["plans"] += 1
-        first = self._plans.setdefault((launch.job, launch.version), launch.plan)
-        assert first == launch.plan, "P5: one version has two plans"
+        whole = self._plans[launch.job, launch.version]
+        assert launch.plan.turns == whole.turns, "P5: one version has two plans"
+        own = tuple(pin for pin in whole.pins if server in (pin.source, pin.destination))
+        assert launch.plan.pins == own, "P5: a server has other pins than its part of the plan"
         assert launch.version >= self._versions[server, launch.job], "P6: a version went back"
         self._versions[server, launch.job] = launch.version
 

@@ -20,7 +20,7 @@ class LatestStarts:
     def __init__(self, counts: Counter[str]) -> None:
         self._counts = counts
         self._calm, self._troubled_s = False, 0.0
-        self._avoided: dict[str, tuple[int, ...]] = {}
+        self._avoided: dict[str, set[int]] = {}
         self._promised: dict[str, Standing] = {}
         self._due_s: dict[str, float] = {}  # of the first job, if the site has been calm
 
@@ -45,10 +45,11 @@ class LatestStarts:
             self._due_s = {}
 
     def _is_calm(self, state: State) -> bool:
-        """A server that a waiting job must newly avoid counts as one that has failed."""
+        """A server that a job must newly avoid, after it became first, counts as failed."""
         before, now_s = self._avoided, state.ledger.at_s
-        self._avoided = {job.id: job.avoid for job in state.by_state["queued"].values()}
-        avoids_more = any(before.get(name, avoid) != avoid for name, avoid in self._avoided.items())
+        self._avoided = {job.id: set(job.avoid) for job in state.by_state["queued"].values()}
+        waited = self._promised.keys() & before.keys()
+        avoids_more = any(self._avoided[name] - before[name] for name in waited)
         if not self._calm or avoids_more or not all(server.usable for server in state.servers):
             self._troubled_s = now_s
         return now_s > self._troubled_s + LAUNCH_S
@@ -69,7 +70,7 @@ class LatestStarts:
             as_planned_s = sure_room_s(state, job, self._recent_claims(state))
             bound_s = as_planned_s + state.ledger.cluster.max_delay_s + LAUNCH_S
             assert latest_s <= bound_s or not is_new, "P14: a promise is later than limits give"
-            self._due_s = {job.id: max(latest_s, sure_s)}
+            self._due_s = {job.id: latest_s if is_new else max(latest_s, sure_s)}
             self._counts["latest starts"] += 1
         late_s = sure_s - self._due_s[job.id]
         assert late_s <= LAUNCH_S, "P14: a job waits past its latest start, or may have to"

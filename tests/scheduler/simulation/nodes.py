@@ -3,11 +3,13 @@
 import asyncio
 from collections.abc import Callable
 from functools import partial
+from itertools import pairwise
 
 from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
-from hocket.model.plan import Plan, Turns
+from hocket.model.plan import Pin, Plan, Turns
 from hocket.model.planning import Policy, Replan, RoomKept, Stop
+from hocket.scheduler.core.records import Job
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica
@@ -92,7 +94,13 @@ class Node:
             for job in self.replica.state.placed():
                 if timeline.chance(0.1):
                     turns = Turns(500.0, timeline.random.uniform(0, 500), 50.0)
-                    decisions.append(Replan(job.id, Plan(turns), None))
+                    decisions.append(Replan(job.id, Plan(turns, _pins(job, turns)), None))
                 if self._network.stop_chance and timeline.chance(self._network.stop_chance):
                     decisions += [Stop(job.id, "placement"), RoomKept(job.id, (0,))]
         return PlannerReply(decisions, outcome.busy, outcome.explanation)
+
+
+def _pins(job: Job, turns: Turns) -> tuple[Pin, ...]:
+    """From each server to the next, on a spine that changes with the shift."""
+    spines = (int(turns.shift_ms) % 2,)
+    return tuple(Pin(*pair, spines) for pair in pairwise(job.placement.servers))
