@@ -164,5 +164,31 @@ has such a command has the health check.
 | `sleep` and exit code 255 no longer count as saves | As strict: the rule changed, and both cases are now tested under the new one. But the planted belief in exit codes no longer reached the code that judges a stop. It does again. |
 | the bytes of a framework's loop | Was weaker: 256 bytes either way. It is exact again, with the framework's own small collectives. |
 
-**Count of rounds so far:** 11, 16 and 9; then 4, 1 and 10 in three parts of one round; then 6. So the
-next round should be expected to find more.
+## The planner with traffic matrices
+
+**4 defects, all fixed.** None gave a wrong placement.
+
+1. The front of the queue had no bound, since any user has 1,001 priorities for each size. With 100,000
+   jobs of 300 sizes, a decision took 2 to 4 s at 10 priorities and 4 to 6 s at 1,000. The front now
+   has 4,096 jobs, and a decision takes 0.2 to 0.4 s.
+2. The caches of matrices counted entries, not their size. Each new all-to-all mesh of 1,024 servers
+   kept 3 MiB after its job had gone: 918 MiB after 250, and growing. The pairs in memory are now
+   counted, and the same run levels off at 442 MiB.
+3. A waiting job kept each offer that it was priced for, at 8 bytes a rack, for half an hour. It now
+   keeps a digest. This was found by reading, and was not measured.
+4. The speed of a job over more than 256 racks was remembered with racks confused. It is now left out.
+
+**Looked for and not found.** 1,076 random sites of 70 events each gave no crash and no decision over
+2 s. They had racks of 0 to 256 servers, up to 256 spines and 64 flows a pair, dead links, and shares
+and reports from 0 to absurd, with NaN among the flows. Nor did 2,213 more crash with Numba's bounds checks on. The
+allowance for pricing held up no job in the queues that were built to exhaust it. 10,000 recipes of the
+greatest size weigh 75 MiB.
+
+**Left open.** The first placement of a job of 4,093 servers, on racks of 256 with 256 spines, takes
+3.5 s. Jobs that still wait keep their matrices, which only the length of the front bounds. And a job
+whose own flows share a link in every loop has the slowed loop as its profile: 540, 580 and 660 ms for
+a true 500, at 0.6, 0.7 and 0.9 of a link. The loops inferred for placing it were 462, 490 and 544 ms.
+One place gives only a bound on a job's rate, so neither is within 2% there.
+
+**Count of rounds so far:** 11, 16 and 9; then 4, 1 and 10 in three parts of one round; then 6; then 4. So
+the next round should be expected to find more.

@@ -6,10 +6,13 @@ each line stand for a queue of any length.
 
 import heapq
 from bisect import bisect_left, insort
+from collections import defaultdict
 from collections.abc import Container, Iterator
 from itertools import count
 
 from hocket.model.job import Request
+
+LONGEST_FRONT = 4096  # jobs
 
 _Place = tuple[int, float, int, int, str]  # -priority, submit time, number, arrival, and name
 _Line = tuple[int, int, str]  # a priority, a size, and a tenant if it has a quota
@@ -30,8 +33,19 @@ class Queue:
         return (self._jobs[place[-1]][1] for place in heapq.merge(*self._lines.values()))
 
     def front(self, depth: int) -> list[Request]:
-        """The first jobs of every line, in order."""
-        places = sorted(place for line in self._lines.values() for place in line[:depth])
+        """The first jobs of every line, in order.
+
+        Any user can open thousands of lines. Where the front would then be too long, lines that
+        differ only in priority count as one, and each has an equal part of it.
+        """
+        lines = list(self._lines.values())
+        if sum(min(depth, len(line)) for line in lines) > LONGEST_FRONT:
+            alike = defaultdict[tuple[int, str], list[_Place]](list)
+            for (_, size, tenant), line in self._lines.items():
+                alike[size, tenant] += line[:depth]
+            depth = max(1, LONGEST_FRONT // len(alike))
+            lines = [heapq.nsmallest(depth, places) for places in alike.values()]
+        places = sorted(place for line in lines for place in line[:depth])
         return [self._jobs[place[-1]][1] for place in places]
 
     def get(self, name: str) -> Request | None:

@@ -77,10 +77,12 @@ def belief_of(chances: Chances, rack_size: int, lumpiness: float) -> Belief:
     """Chances are rounded to percents, so that jobs that are much alike share one belief."""
     percents = ((matrix, round(100 * chance)) for matrix, chance in chances.items())
     likely = sorted((each for each in percents if each[1]), key=lambda each: -each[1])
-    return _belief(tuple(likely), rack_size, lumpiness)
+    return shared_belief(tuple(likely), rack_size, lumpiness)
 
 
 @lru_cache(maxsize=1024)
-def _belief(percents: tuple[tuple[Matrix, int], ...], rack_size: int, lumpiness: float) -> Belief:
+def shared_belief(
+    percents: tuple[tuple[Matrix, int], ...], rack_size: int, lumpiness: float
+) -> Belief:
     total = sum(percent for _, percent in percents)
     return Belief({matrix: percent / total for matrix, percent in percents}, rack_size, lumpiness)

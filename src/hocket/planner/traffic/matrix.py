@@ -9,7 +9,7 @@ import struct
 import zlib
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 import numpy as np
 
@@ -38,6 +38,14 @@ class Matrix:
     destination: Ints
     share: Floats
     even: float  # what each server also spreads evenly over all the others
+
+    pairs_in_memory: ClassVar[int] = 0  # over all matrices
+
+    def __post_init__(self) -> None:
+        Matrix.pairs_in_memory += len(self.share)
+
+    def __del__(self) -> None:
+        type(self).pairs_in_memory -= len(self.share)
 
     @staticmethod
     def of(servers: int, source: Ints, destination: Ints, share: Floats, even: float) -> "Matrix":

@@ -56,18 +56,18 @@ def prior(servers: int, seen: Iterable[Matrix]) -> Chances:
     for layout, chance in LAYOUTS.items():
         weights[_at_size(layout, servers)] += WORTH * chance
     for matrix in seen:
-        weights[_at_size(_closest(matrix), servers)] += 1
+        weights[_at_size(closest_layout(matrix), servers)] += 1
     total = sum(weights.values())
     return {matrix: weight / total for matrix, weight in weights.items()}
 
 
 def resized(matrix: Matrix, servers: int) -> Matrix:
     """What the same job would probably send on another number of servers."""
-    return matrix if matrix.servers == servers else _at_size(_closest(matrix), servers)
+    return matrix if matrix.servers == servers else _at_size(closest_layout(matrix), servers)
 
 
 @lru_cache(maxsize=4096)
-def _closest(matrix: Matrix) -> Layout:
+def closest_layout(matrix: Matrix) -> Layout:
     return max(LAYOUTS, key=lambda layout: matrix.overlap(_at_size(layout, matrix.servers)))
 
 
