@@ -62,9 +62,8 @@ and under 0.6 is noise.
   number hardly matters.
 - **We expected subset sums to win on sites of large jobs, and they lost.** Much of what is idle there is a
   remainder: 150 servers hold nine jobs of 16, whatever the order.
-- **Goodput and the guard trade.** An earlier setting made 93.0 without stops but broke the guard on 6 sites, and
-  its successor on 13 with stops. Weighting small sizes more, and charging each stop for 4 servers more than the job has, made
-  that 4 and 7 for about 0.2 point.
+- **Goodput and the guard trade.** Earlier settings made 92.7 to 93.0 without stops, but broke the guard on 6
+  sites, and on 13 with stops. Weighting small sizes more, and a larger `PER_JOB`, made that 4 and 7 for about 0.1 point.
 - **The guard does not hold by construction**, and nothing here imitates it. What breaks it is middle-sized jobs
   that best-fit would have backfilled at once, and all-to-all jobs that wait for a good place.
 - At the reference site small jobs hardly wait, so none is left to fill the fragments, and 2% stands idle.

@@ -63,5 +63,5 @@ A decision takes 19 to **37 ms** at the 99th percentile at the reference site (t
   under an unknown hash its flows collide by chance, and it cannot be undone.
 - **Idle servers**: 2.5 to 2.9 points, much of it a remainder that no waiting job fits.
 - **Worth trying next:** real neighbours in the footprints again, kept in the log; a price on each rack's links that
-  follows demand, in place of the cap; and patience that grows with the fabric's tightness, since four times as much
-  won back 1 to 2 points on `narrow` and `theta-blind`.
+  follows demand, in place of the cap; and patience that grows with the fabric's tightness, since a patience of 4
+  in place of 1.5 won back 1 to 2 points on `narrow` and `theta-blind`.

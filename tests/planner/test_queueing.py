@@ -258,3 +258,11 @@ def test_with_room_for_all_a_job_does_not_wait_out_a_neighbour_that_is_just_like
     for name, loop_ms in (("first", 400), ("second", 410)):
         request = Request(name, 24, driver.now_s, declared=loop(loop_ms, 0.4))
         assert driver.tell(JobQueued(request), after_s=1)
+
+
+def test_a_job_far_back_is_not_said_to_wait_for_a_quota_that_it_is_within() -> None:
+    driver = full_of_single_servers(1, 4)
+    driver.tell(QuotaSet("default", 10_000), JobQueued(Request("high", 16, priority=1)))
+    driver.tell(*(JobQueued(Request(str(number), 8)) for number in range(40)))
+    driver.end("old0")
+    assert driver.planner.explain("39") == Waiting("behind", behind="high")

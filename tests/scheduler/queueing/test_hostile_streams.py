@@ -133,7 +133,7 @@ def forget_standings(patch: pytest.MonkeyPatch) -> None:
 
 
 def keep_rooms(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(Promise, "is_due", False)
+    patch.setattr(Promise, "is_at_latest_start", False)
 
 
 @pytest.mark.parametrize(
