@@ -95,6 +95,8 @@ PLACED_ANEW = [
     replace(FIRST, process="c", at_s=6.0, rank=1, servers=(4, 0)),
     *(loop(9.0, process="c"), Exited("c", 9.1, 0)),
 ]
+IN_ONE_RACK = replace(FIRST, servers=(0, 1))
+RESTORE = Fault("old disk", 3.0, 9.0, replicas=(0, 1, 2), detail="a restore")
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
 OFF = SwitchedOff(0, 19.0, silent_s=12.0)
@@ -215,7 +217,10 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P11", "crashed", [], [Episode("fatal", 0.1, 0.5, 0.6, crashed=("replica0",))]),
     ("P11", "with a quorum", [], [Window("tolerable", 1.5, 30.0)]),
     ("P12", "stood still", [EXIT], [Exited("a", 20.0, 0)]),
-    ("P12", "uses no link", [FIRST], [replace(FIRST, servers=(0, 1)), loop(4.6, 2)]),
+    ("P12", "uses no link", [FIRST], [IN_ONE_RACK, loop(4.6, 2)]),
+    ("P12", "uses no link", [FIRST], [IN_ONE_RACK, replace(RESTORE, began_s=0.5), loop(4.6, 2)]),
+    ("P12", "uses no link", [FIRST], [IN_ONE_RACK, RESTORE, loop(4.6, 2), loop(4.8, 3)]),
+    ("P12", "uses no link", [FIRST], [IN_ONE_RACK, RESTORE, replace(loop(4.6, 2), turns=None)]),
     ("P12", "nothing had changed", [], CALM),
     ("P12", "4 epochs", [], [Window("no election", 0, 9), *(accept(n, n) for n in (3, 4, 5))]),
     ("P12", "failover", [], [Window("failover", -20.0, -19.0)]),
@@ -285,6 +290,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("permissions", [], [replace(READ, kind="trespass", code="forbidden")]),
     ("answers", [], [SLOW, Fault("pause", 2, 7, replicas=(0,), detail="scheduler")]),
     ("full store", [], [*FULL, READ]),
+    ("P12", [FIRST], [IN_ONE_RACK, RESTORE, loop(4.6, 2)]),
     ("P12", [], [*STORM, NEWCOMER, loop(3.5, process="c")]),
     ("restores", [], [NOT_FOUND, Window("forgettable", 0.5, 1.5)]),
     ("revocations", [], [REVOCATION, accept(3.0)]),

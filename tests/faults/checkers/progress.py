@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from tests.faults.checkers.deadlines import FAILOVER_S, PROGRESS_S, RECOVERY_S, TOLERATING_S
 from tests.faults.checkers.plans import stalls
-from tests.faults.history import History, grouped
+from tests.faults.history import History, Process, grouped
 from tests.faults.records import Window
 
 MOST_CALM_EPOCHS = 3  # a starved machine may have an election or two of its own
@@ -41,7 +41,7 @@ def others_undisturbed(history: History) -> Iterator[str]:
         for from_s, to_s in stalls(history, process):
             yield f"{process} stood still for {to_s - from_s:.1f} s"
         racks = {history.setup.rack_of[server] for server in process.started.servers}
-        if len(racks) == 1 and len({loop.version for loop in process.loops}) > 1:
+        if len(racks) == 1 and _was_replanned(history, process):
             yield f"{process} was replanned, though it uses no link"
     for window in history.windows("calm"):
         yield from _replanned_in(history, window)
@@ -55,6 +55,18 @@ def others_undisturbed(history: History) -> Iterator[str]:
     for window in history.windows("failover"):
         if (took_s := failover_s(history, window)) > FAILOVER_S:
             yield f"the failover at {window.began_s:.0f} took {took_s:.1f} s"
+
+
+def _was_replanned(history: History, process: Process) -> bool:
+    """Each restore in a job's life gives it one new version, which must have the same turns."""
+    calls = history.calls_of[process.started.key]
+    from_s = min((call.sent_s for call in calls), default=process.started.at_s)
+    restores = sum(
+        fault.detail == "a restore" and from_s < fault.began_s < process.last_sign_s
+        for fault in history.faults
+    )
+    versions = {loop.version: loop.turns for loop in process.loops}
+    return len(versions) > 1 + restores or len(set(versions.values())) > 1
 
 
 def _replanned_in(history: History, window: Window) -> Iterator[str]:
