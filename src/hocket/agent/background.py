@@ -33,7 +33,8 @@ class BackgroundHandler(logging.Handler):
         done = Future[None]()
         with suppress(queue.Full, TimeoutError):
             self._waiting.put_nowait(done)
-            await asyncio.wait_for(asyncio.wrap_future(done), OWN_LOG_FLUSH_S)
+            async with asyncio.timeout(OWN_LOG_FLUSH_S):  # 3.11's wait_for can lose a cancellation
+                await asyncio.wrap_future(done)
 
     def _write(self) -> None:
         while True:
