@@ -484,3 +484,65 @@ In the nine clusters that waive nothing:
 
 Stops and older epochs are thin here, and rest mostly on the simulation.
 [What is not covered](../docs/fault-testing.md#what-is-not-covered) has grown by this round's features.
+
+## An independent check of the latest start, saves and the new planner
+
+Everything was run once, with a new seed, on 20 cores of a shared machine. The load average was 50 to 240.
+**The run was not clean.** It found a bug in the agent and missed a deadline, and the machine itself
+stood still in the middle of it.
+
+| run | commit | faults | acknowledged | timed gangs | stops | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| **everything**, seed 147283 | 8294c0d | 689 | 27,691 | 2,607 | 33 | 99, of four causes |
+| of those, the nine clusters that waive nothing | | 659 | 24,977 | 2,454 | 33 | 94 |
+| and the three that waive promises, as above | | 30 | 2,714 | 153 | 0 | 5 |
+| the 27 schedules that were hit or not reached, after the fix; `recover` waives promises | 45e6b24 | 93 | 4,465 | 354 | 11 | 0 |
+| simulation with `--stops`, 500 seeds from 1205840 | 8294c0d | 8,093 | 17,480 | | 2,852 | 0 |
+| simulation, 300 seeds from 1206340 | 8294c0d | 4,839 | 10,668 | | 0 | 0 |
+| simulation with `--limits`, 300 seeds from 1207000, with 1,527 latest starts | 8294c0d | 4,988 | 10,471 | | 0 | 3, of P14 |
+| 600 hostile streams, with 7,262 latest starts | 8294c0d | | | | | 0 |
+
+No job was lost or ran twice, no slot held two jobs, and no check of epochs, plans, stops or saves failed.
+The whole run was not repeated after the fix.
+
+| violations | cause | now |
+| --- | --- | --- |
+| 5, of P1 and P11 | In `rolling-restart` an agent got SIGTERM just as it started a job. It went silent and never exited, so four jobs were never shown as ended. Python 3.11's `asyncio.wait_for` had swallowed the cancellation of that start. | Fixed, with a test (45e6b24). |
+| 1, of P11 | In `broken-links` with five replicas, a new job ran after 16.4 s, where 15 s are allowed. The store never stuck, but took 32 s from the power cut, as each step was passed along the chain. The load average was about 100. | Open. It was repeated only with three replicas, where it has passed. |
+| 92, of P8, P11, P12, answers and floods | The virtual machine was snapshotted, as its kernel's log shows. Calls then took up to 22 s. All 48 stalls of jobs began within 0.25 s of each other, across the clusters, and every other violation overlaps that time. | No limit was changed. The schedules then under way were played again. |
+| 1, of P12 | The checker's mistake. A job on one server ran through a restore, which gives every job a new version, and was taken for replanned. | Each restore in a job's life allows one new version, with the same turns. |
+
+The hung agent ended its cluster early, so that `rolling-restart` missed there and 14 other schedules were
+not reached. Another cluster played each of them, except `lying-neighbour`. All were played after the fix.
+
+### A wrong clock breaks the latest start
+
+`--limits` had run on four seeds in `make test`, and had no option in the benchmark. On new seeds 9 of 900
+failed. In each, a job had been placed while the leader's clock was days behind. The planner then took that
+job's limit to have passed, and counted on its servers. With no clock steps, none of 600 seeds missed a
+latest start. The log cannot tell a step from an outage, so the cure is for agents to report the time that
+is left. That is not built. [The promises](../docs/promises.md) had said that none depends on a clock, and
+now say that P14 does. The checker does not excuse it.
+
+Those 600 seeds showed two more things. In three, a start was refused in the round in which the promise was
+made, and still counted with its limit, so the promise was later than it had to be. And in one the final
+comparison of replicas failed, because it came 6 ms after a commit. They agreed 50 ms later.
+
+### Were the new checks strict?
+
+| check | found | now |
+| --- | --- | --- |
+| the referee of P14: a quota, a drain or a server added during a drain | each let any first job lose its place and its time | the log must show that it is outranked, lacks servers, or is held by its own quota |
+| a higher priority in the same tenant | it excused even a tenant with no quota | only if it claims the quota |
+| a first job that the planner had dropped | was excused | is not |
+| a latest start after an excuse | had no bound | is no later than the promise, or than limits now give |
+| busy and handed-back rounds | sound, since the next round is judged | the fine print says that a refused start may count |
+| the simulation's P14: avoided servers | any change for any waiting job began the check anew | only a further server, for a job that has a promise |
+| a new promise that was too early | passed | must be kept |
+| 0.5 s of planner lag | sound, but not in the fine print | it is |
+| the simulation's P5 | no random plan had pins, and comparing whole plans would have failed on right ones | plans have pins, each server's must be its part of the log's, and a planted bug is caught |
+
+The fine print also gained that added servers can bring back a job that had stepped aside, that jobs ahead
+claim a quota first, and that best-fit promises nothing while it stands in for a failing planner. Three
+changes were strict as they stood: P2's excuse for an attempt that was handed back, the check that a real
+save is not shown as failed, and the plant `believe_exit_codes`.
