@@ -55,7 +55,8 @@ best-fit's 79.1. The old planner was tuned on these, and kept two things that th
 jobs last, and compared jobs of one size for each hole. Simple forms of both gained nothing on the varied sites.
 
 A decision takes 19 to **37 ms** at the 99th percentile at the reference site (target 20), and over 20 on 2 of the
-36 varied sites. Those machines had every core busy.
+36 varied sites. Those machines had every core busy. On a quiet one, run alternately on the `tallow-full` preset, the old
+planner took 12.2, 11.9 and 11.9 ms, and the new one 17.7, 21.2 and 17.5.
 
 ## What limits it
 

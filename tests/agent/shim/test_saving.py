@@ -49,9 +49,12 @@ time_to_save = SaveSignal()
 print("ready")
 while not time_to_save(): time.sleep(0.01)
 exec(sys.argv[1])"""
-WITH_LOADERS = """import sys, time, torch
+# Each life of the workers meets in a file of its own. In torchrun's store, restarted workers can
+# read each other's old addresses, and then hang.
+WITH_LOADERS = """import os, sys, time, torch
 from hocket.gate.pytorch_saving import save_signal
-torch.distributed.init_process_group("gloo")
+meeting = f"file://{__file__}.{os.environ['TORCHELASTIC_RESTART_COUNT']}"
+torch.distributed.init_process_group("gloo", meeting, rank=int(os.environ["RANK"]), world_size=2)
 time_to_save = save_signal()
 batches = iter(torch.utils.data.DataLoader(range(10**6), num_workers=2))
 next(batches), next(batches), time_to_save(), print("ready")
