@@ -73,7 +73,7 @@ class Operator:
 
     async def absent(self) -> frozenset[int]:
         """The replicas that do not answer, which must be few enough to go on without."""
-        view = await self._view()
+        view = await self._settled_view()
         absent = frozenset(member for member, status in enumerate(view) if status is None)
         if self._me in absent or len(absent) >= majority(len(view)):
             raise HocketError(
@@ -92,7 +92,7 @@ class Operator:
 
     async def check_vouching(self) -> None:
         """Raises unless `hocket store vouch` is all that the store is waiting for."""
-        view = await self._view()
+        view = await self._settled_view()
         if leading(view):
             raise HocketError("the store has a leader, so there is nothing to vouch for")
         if not most_have_data(view):
@@ -150,6 +150,11 @@ class Operator:
         if self._site.store_endpoints:
             raise HocketError("this site brings its own etcd, so manage it with etcd's own tools")
         return await self._peers.view()
+
+    async def _settled_view(self) -> View:
+        if not self._site.store_endpoints:
+            await self._peers.let_hearsay_settle()
+        return await self._view()
 
     async def _is_connected_to_most(self) -> bool:
         heard = (await self._peers.gossip(self._me)).heard

@@ -13,7 +13,7 @@ from hocket.model.formats import SUPERVISORS, Decoder, FormatMismatch
 from hocket.site.config import Site
 from hocket.store.managed.gossip import Gossip, merge
 from hocket.store.managed.rules import Order, Status
-from hocket.store.timeouts import SEED_QUIET_S, SUPERVISOR_S
+from hocket.store.timeouts import SEED_QUIET_S, SLOWEST_POLL_S, SUPERVISOR_S
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +41,13 @@ class Supervisors:
         answered = [report for report in reports if report]
         heard = {n: one.status for report in answered for n, one in report.gossip.heard.items()}
         return [report.status if report else heard.get(n) for n, report in enumerate(reports)]
+
+    async def let_hearsay_settle(self) -> None:
+        """A dead member's last status is passed on for a few rounds, so wait those out."""
+        reports = await self._reports()
+        heard = {member for report in reports if report for member in report.gossip.heard}
+        if any(report is None and member in heard for member, report in enumerate(reports)):
+            await asyncio.sleep(len(reports) * (SLOWEST_POLL_S + SUPERVISOR_S))
 
     async def gossip(self, me: int) -> Gossip:
         others = ((n, report) for n, report in enumerate(await self._reports()) if n != me)
