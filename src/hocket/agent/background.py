@@ -33,7 +33,7 @@ class BackgroundHandler(logging.Handler):
         done = Future[None]()
         with suppress(queue.Full, TimeoutError):
             self._waiting.put_nowait(done)
-            async with asyncio.timeout(OWN_LOG_FLUSH_S):  # 3.11's wait_for can lose a cancellation
+            async with asyncio.timeout(OWN_LOG_FLUSH_S):
                 await asyncio.wrap_future(done)
 
     def _write(self) -> None:

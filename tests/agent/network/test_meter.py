@@ -52,14 +52,15 @@ def test_an_rdma_job_gets_a_loop_from_its_port_and_flows_only_from_its_own_repor
 
     async def train() -> Report:
         measuring = asyncio.create_task(meter.run())
-        while (reports and not meter.outflows) or not (seen := meter.report()):
-            counter.write_text(f"{int(counter.read_text()) + 1_000_000}\n")
-            framework.add([(1, 4e6 * reports)])
-            await asyncio.sleep(0.15)
+        async with asyncio.timeout(120):
+            while (reports and not meter.outflows) or not (seen := meter.report()):
+                counter.write_text(f"{int(counter.read_text()) + 1_000_000}\n")
+                framework.add([(1, 4e6 * reports)])
+                await asyncio.sleep(0.15)
         measuring.cancel()
         return seen[0]
 
-    assert asyncio.run(asyncio.wait_for(train(), 120)).sent_bytes == 4_000_000
+    assert asyncio.run(train()).sent_bytes == 4_000_000
     assert meter.outflows == (Outflows(0, (7,), (1.0,), (-1,), ANY) if reports else None)
 
 

@@ -60,8 +60,10 @@ class Etcd:
             return False
 
     async def stop(self, grace_s: float = 0.0) -> None:
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._end(signal.SIGTERM), grace_s)
+        if grace_s:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(grace_s):
+                    await self._end(signal.SIGTERM)
         await self._end(signal.SIGKILL)
 
     async def _end(self, how: signal.Signals) -> None:
