@@ -1,0 +1,46 @@
+"""Dependencies: the jobs that must end before another may be queued, and how they must end."""
+
+import re
+from functools import lru_cache
+from typing import Literal, NamedTuple, cast, get_args
+
+MOST_DEPENDENCIES = 256
+
+After = Literal["afterok", "afternotok", "afterany"]
+
+_JOB = re.compile(r"[0-9]{1,18}(?:_[0-9]{1,9})?")
+_VERBS: dict[After, str] = {"afterok": "succeed", "afternotok": "fail", "afterany": "end"}
+
+
+class Dependency(NamedTuple):
+    after: After
+    job: str  # or an array, or one of its elements
+
+    def is_met(self, succeeded: bool) -> bool:
+        """By a job that has ended. As in Slurm, one that was cancelled counts as failed."""
+        return self.after == "afterany" or succeeded == (self.after == "afterok")
+
+    @property
+    def in_words(self) -> str:
+        return f"job {self.job} to {_VERBS[self.after]}"
+
+
+@lru_cache(256)
+def parse_dependencies(text: str) -> tuple[Dependency, ...]:
+    """Reads Slurm's syntax, such as afterok:12:13,afterany:14. Raises `ValueError`."""
+    if "?" in text:
+        raise ValueError("dependencies cannot be alternatives (?); a comma requires them all")
+    found: dict[Dependency, None] = {}
+    for term in text.split(","):
+        after, *jobs = term.split(":")
+        if after not in get_args(After):
+            raise ValueError(
+                f"{after[:40]!r} is not a kind of dependency that Hocket has; "
+                "use afterok:JOB, afternotok:JOB or afterany:JOB"
+            )
+        if not jobs or not all(map(_JOB.fullmatch, jobs)):
+            raise ValueError(f"{after} must be followed by jobs' numbers, as in {after}:12:13_4")
+        found.update(dict.fromkeys(Dependency(cast(After, after), job) for job in jobs))
+    if len(found) > MOST_DEPENDENCIES:
+        raise ValueError(f"a job may depend on {MOST_DEPENDENCIES} others; an array counts as one")
+    return tuple(found)
