@@ -62,7 +62,9 @@ async def push(site: Site, port: int, folder: Path) -> None:
 
 
 async def _append(log: Log, ledger: Ledger) -> None:
-    entry = encode_entry(ledger.epoch, ledger.position + 1, ledger.leader or 0, time.time(), [])
+    entry = encode_entry(
+        ledger.epoch, ledger.position + 1, ledger.leader or 0, time.time(), ledger.uptime_s, []
+    )
     while True:
         with suppress(OutcomeUnknown):
             if await log.append((ledger.epoch, ledger.position), ledger.epoch, entry):

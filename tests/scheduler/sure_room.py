@@ -19,7 +19,7 @@ def killed_s(job: Job, start_s: float) -> float:
 
 def claims_in(state: State) -> Claims:
     def claim(job: Job) -> tuple[float, int]:
-        return killed_s(job, job.placed_s), len(job.placement.slots)
+        return killed_s(job, job.placed_uptime_s), len(job.placement.slots)
 
     claims: Claims = [[] for _ in state.servers]
     for job in state.placed():
@@ -31,7 +31,7 @@ def claims_in(state: State) -> Claims:
 
 def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     """By trying each moment at which a task is killed."""
-    cluster, now_s = state.ledger.cluster, state.ledger.at_s
+    cluster, now_s = state.ledger.cluster, state.ledger.uptime_s
     width, needed = cluster.accelerators_per_server, cluster.servers_for(job.spec.accelerators)
     usable = [number for number, server in enumerate(state.servers) if server.usable]
     if len(usable) - len(job.avoid) >= needed:

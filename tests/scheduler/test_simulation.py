@@ -26,10 +26,11 @@ from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import log
+from hocket.scheduler.replication.leadership import Leadership
 from hocket.store.client import Absent
 from tests.scheduler.queueing.test_hostile_streams import forget_standings, let_any_job_start
-from tests.scheduler.simulation.nodes import Node
-from tests.scheduler.simulation.world import CLUSTER, World, simulate, simulate_limits
+from tests.scheduler.simulation.nodes import START_S, Node
+from tests.scheduler.simulation.world import CLUSTER, LimitedWorld, World, simulate, simulate_limits
 
 
 @pytest.mark.parametrize("seed", [*range(30), 136])
@@ -42,12 +43,16 @@ def test_promises_hold_while_jobs_are_stopped(seed: int) -> None:
     assert simulate(seed, stops=True).counts["stops"] > 0
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [*range(4), 81186])
 def test_the_first_job_starts_by_its_latest_start(seed: int) -> None:
     assert simulate_limits(seed).counts["latest starts"] > 0
 
 
-@pytest.mark.parametrize("plant", [let_any_job_start, forget_standings])
+def go_by_the_wall_clock(patch: pytest.MonkeyPatch) -> None:
+    patch.setattr(Leadership, "uptime_s", property(lambda leadership: leadership._clock()))
+
+
+@pytest.mark.parametrize("plant", [let_any_job_start, forget_standings, go_by_the_wall_clock])
 def test_a_planted_bug_in_the_queue_is_caught(
     plant: Callable[[pytest.MonkeyPatch], None], monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -55,6 +60,36 @@ def test_a_planted_bug_in_the_queue_is_caught(
     with pytest.raises(AssertionError, match="P14"):
         for seed in range(30):
             simulate_limits(seed)
+
+
+@pytest.mark.parametrize("error_s", [-1e6, 1e6])
+@pytest.mark.parametrize("then", ["it is set right", "the leader dies", "all start again"])
+def test_a_job_placed_by_a_wrong_clock_counts_with_its_true_limit(
+    error_s: float, then: str
+) -> None:
+    def submit(accelerators: int, limit_s: float) -> None:
+        spec = JobSpec(("sleep", "1000"), accelerators, time_limit_s=limit_s, grace_s=0)
+        nodes[0].deliver(0.0, partial(propose, commands.Submit("alice", str(limit_s), spec)))
+        timeline.run_until(timeline.now_s + 2.0)
+
+    with closing(LimitedWorld(0)) as world:
+        nodes, timeline, truth = world.network.nodes, world.timeline, world.checks.truth
+        for host in world.hosts:
+            host.boot()
+        timeline.run_until(5.0)
+        leader = truth.ledger.leader or 0
+        nodes[leader].clock_error_s = error_s
+        submit(8, limit_s=100)
+        nodes[leader].clock_error_s = 0.0
+        for number in {"the leader dies": [leader], "all start again": range(3)}.get(then, []):
+            nodes[number].crash()
+            nodes[number] = Node(number, world.cluster, world.network, world.store)
+        timeline.run_until(20.0)
+        submit(CLUSTER.accelerators, limit_s=10)
+        standing = truth.jobs["2"].standing
+        assert standing and standing.latest_start_s
+        promised_s = truth.ledger.date_of(standing.latest_start_s) - START_S
+        assert promised_s == pytest.approx(5 + 100 + world.cluster.max_delay_s, abs=1.5)
 
 
 def test_a_seed_replays_its_run() -> None:

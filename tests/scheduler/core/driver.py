@@ -30,7 +30,8 @@ class Driver:
 
     def __init__(self) -> None:
         self.state = State()
-        self.now_s = START_S
+        self.now_s = START_S  # the uptime
+        self.clock_error_s = 0.0
         self.epoch = 1
         self.entries: list[bytes] = []
         self._keys = itertools.count()
@@ -41,7 +42,14 @@ class Driver:
 
     def do(self, *some: Command) -> Result:
         position = self.state.ledger.position + 1
-        entry = Entry(self.epoch, position, 0, self.now_s, tuple(Proposal(1, c) for c in some))
+        entry = Entry(
+            self.epoch,
+            position,
+            0,
+            self.now_s + self.clock_error_s,
+            self.now_s,
+            tuple(Proposal(1, c) for c in some),
+        )
         self.entries.append(STATE.encode(entry))
         changes = apply(self.state, decode_entry(self.entries[-1]))
         validate(self.state)
@@ -51,11 +59,8 @@ class Driver:
         return changes.results.get(1)
 
     def wait(self, seconds: float) -> None:
-        """In entries close enough together for the uptime to follow."""
-        end_s = self.now_s + seconds
-        while self.now_s < end_s:
-            self.now_s = min(self.now_s + 100, end_s)
-            self.do()
+        self.now_s += seconds
+        self.do()
 
     def refusal(self, command: Command) -> str | None:
         result = self.do(command)

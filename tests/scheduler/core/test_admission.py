@@ -31,11 +31,9 @@ def test_the_key_of_a_forgotten_job_is_refused_even_if_the_clock_goes_back(
     site: Driver, key: str
 ) -> None:
     site.do(Cancel(site.submit(SPEC, key), "alice"))
-    while site.state.jobs and site.now_s < START_S + 2 * admission.HISTORY_S:
-        site.now_s += 100
-        site.do()
+    site.wait(admission.HISTORY_S)
     assert not site.state.jobs
-    site.now_s = START_S
+    site.clock_error_s = -admission.HISTORY_S
     assert site.refusal(Submit("alice", key, SPEC)) == "key_expired"
     site.submit(SPEC, dated_key(START_S + 1001))
     site.submit(SPEC, key, user="bob")
@@ -45,7 +43,7 @@ def test_the_key_of_a_forgotten_job_is_refused_even_if_the_clock_goes_back(
 def test_a_wrong_clock_refuses_and_forgets_nothing(site: Driver, error_s: float) -> None:
     finished = site.submit(SPEC)
     site.do(Cancel(finished, "alice"))
-    site.now_s += error_s
+    site.clock_error_s = error_s
     site.submit(SPEC, dated_key(START_S))
     assert finished in site.state.jobs
 

@@ -43,7 +43,7 @@ def test_a_new_job_waits_for_one_explanation_at_most_and_users_take_turns(
         running.cancel()
 
     no_flows = Mock(take_all=list, take_news=list)
-    planning = Planning(play, Mock(state=site.state), Mock(), Mock(), no_flows, lambda: 0.0)
+    planning = Planning(play, Mock(state=site.state), Mock(), Mock(), no_flows)
     asyncio.run(ask())
     assert [it for it in order if it != "tick"] == [floods[0], "news", own, *floods[1:]]
 

@@ -32,7 +32,7 @@ class Referee:
         if job and isinstance(decision, Start):
             found = self._claims if self._starts else claims_in(state)
             self._starts.append((job, found))
-            claim, at = killed_s(job, state.ledger.at_s), decision.placement
+            claim, at = killed_s(job, state.ledger.uptime_s), decision.placement
             own = [(claim, len(at.slots))]
             self._claims = [tasks + own * (n in at.servers) for n, tasks in enumerate(found)]
             if self._first and job.spec.priority > self._first.spec.priority:
@@ -104,4 +104,4 @@ class Referee:
 
 
 def _place(job: Job) -> tuple[int, float, int]:
-    return -job.spec.priority, job.requeued_s or job.submitted_s, int(job.id)
+    return -job.spec.priority, job.queued_uptime_s, int(job.id)

@@ -53,9 +53,9 @@ class Site:
 
     def do(self, *some: commands.Command) -> commands.Result:
         proposals = tuple(commands.Proposal(1, command) for command in some)
-        entry = commands.Entry(
-            self._epoch, self.state.ledger.position + 1, 0, self.now_s, proposals
-        )
+        position = self.state.ledger.position + 1
+        date_s = self.now_s + DAY_S * (position % 7 - 3)  # the leader's wall clock is no use
+        entry = commands.Entry(self._epoch, position, 0, date_s, self.now_s, proposals)
         changes = apply(self.state, entry)
         self._facts += changes.facts
         self._new_requests += changes.new_requests

@@ -41,7 +41,7 @@ def wait_s(site: Site, job: str, each_minute: Callable[[], object] = lambda: Non
         return job in site.started_s
 
     site.run(2 * DAY_S, until=has_started)
-    return site.started_s.get(job, site.now_s) - site.state.jobs[job].submitted_s
+    return site.started_s.get(job, site.now_s) - site.state.jobs[job].queued_uptime_s
 
 
 def small_jobs(site: Site, every_s: float, run_s: float) -> Callable[[], None]:

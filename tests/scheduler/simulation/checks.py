@@ -16,12 +16,14 @@ from hocket.scheduler.replication.log import decode_entry
 from hocket.store.client import Put
 from tests.scheduler.invariants import contents, loaded, validate
 from tests.scheduler.simulation.latest_starts import LatestStarts
+from tests.scheduler.simulation.loops import Timeline
 
 ORDER = {"queued": 0, "starting": 1, "running": 2, "stopping": 3}
 
 
 class Checks:
-    def __init__(self) -> None:
+    def __init__(self, timeline: Timeline) -> None:
+        self._timeline = timeline
         self.truth = State()  # the log as the store holds it, applied at once
         self.counts: Counter[str] = Counter()
         self.latest_starts = LatestStarts(self.counts)
@@ -46,6 +48,7 @@ class Checks:
         entry, ledger = decode_entry(put.value), self.truth.ledger
         assert entry.position == ledger.position + 1, "P10: the log was overwritten"
         assert entry.epoch >= ledger.epoch, "P4: a deposed leader wrote"
+        self.latest_starts.written(entry.uptime_s, self._timeline.now_s)
         self._apply(replace(entry, proposals=()))
         for proposal in entry.proposals:
             self._apply(replace(entry, proposals=(proposal,)))

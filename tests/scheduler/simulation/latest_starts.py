@@ -3,6 +3,9 @@
 Under any fault, a waiting job keeps what it was promised. Once the faults are over and while all
 servers are usable, a new promise is no later than limits give, and the first job starts by its
 latest start, or as soon as limits allow if faults have already put that out of reach.
+
+All of that is in uptime, which is held to the simulation's true time: it never runs ahead, and once
+the faults are over it does not fall behind.
 """
 
 import math
@@ -20,12 +23,26 @@ class LatestStarts:
     def __init__(self, counts: Counter[str]) -> None:
         self._counts = counts
         self._calm, self._troubled_s = False, 0.0
+        self._written_s = self._uptime_s = 0.0  # of the last entry
+        self._least_lag_s = -math.inf  # of the uptime behind the true time
+        self._calm_lag_s = math.inf
         self._avoided: dict[str, set[int]] = {}
         self._promised: dict[str, Standing] = {}
         self._due_s: dict[str, float] = {}  # of the first job, if the site has been calm
 
     def faults_are_over(self) -> None:
         self._calm = True
+
+    def written(self, uptime_s: float, true_s: float) -> None:
+        """An entry was stamped at some moment since the one before it was written."""
+        lag_s = true_s - uptime_s
+        assert uptime_s >= self._uptime_s, "P14: the uptime went back"
+        assert lag_s >= self._least_lag_s - 1e-6, "P14: the uptime ran ahead"
+        self._least_lag_s = max(self._least_lag_s, self._written_s - uptime_s)
+        self._written_s, self._uptime_s = true_s, uptime_s
+        if self._calm:
+            self._calm_lag_s = min(self._calm_lag_s, lag_s)
+            assert lag_s <= self._calm_lag_s + 0.1, "P14: the uptime fell behind"
 
     def check(self, state: State) -> None:
         before, queued = self._promised, state.by_state["queued"]
@@ -46,7 +63,7 @@ class LatestStarts:
 
     def _is_calm(self, state: State) -> bool:
         """A server that a job must newly avoid, after it became first, counts as failed."""
-        before, now_s = self._avoided, state.ledger.at_s
+        before, now_s = self._avoided, state.ledger.uptime_s
         self._avoided = {job.id: set(job.avoid) for job in state.by_state["queued"].values()}
         waited = self._promised.keys() & before.keys()
         avoids_more = any(self._avoided[name] - before[name] for name in waited)
@@ -56,11 +73,13 @@ class LatestStarts:
 
     def _recent_claims(self, state: State) -> Claims:
         """With those of the jobs whose ends the planner may not have heard of yet."""
-        claims, now_s = claims_in(state), state.ledger.at_s
+        claims, now_s = claims_in(state), state.ledger.uptime_s
         for job in state.jobs.values():
-            if job.placements and job.finished_s and job.finished_s > now_s - 0.5:
+            if job.placements and job.is_finished and job.finished_uptime_s > now_s - 0.5:
                 for server in job.placement.servers:
-                    claims[server].append((killed_s(job, job.placed_s), len(job.placement.slots)))
+                    claims[server].append(
+                        (killed_s(job, job.placed_uptime_s), len(job.placement.slots))
+                    )
         return claims
 
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:

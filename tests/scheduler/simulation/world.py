@@ -54,7 +54,7 @@ class World:
         self.timeline = timeline = Timeline(seed)
         self.random = timeline.random
         self.loop = Loop(timeline)
-        self.checks = Checks()
+        self.checks = Checks(timeline)
         self.store = Store(timeline, self.checks.written)
         self.network = network = Network(timeline)
         network.policy = self.policy

@@ -236,6 +236,7 @@ def summary(job: Job) -> api.JobSummary:
 def detail(replica: Replica, job: Job) -> api.JobDetail:
     servers = job.placement.servers if job.placements else ()
     track = replica.telemetry.tracks.get(job.id)
+    first_s = job.standing.first_s if job.standing and job.state == "queued" else None
     return api.JobDetail(
         **asdict(summary(job)),
         spec=job.spec,
@@ -255,7 +256,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         backoff_s=max(0.0, job.backoff_until_s - replica.state.ledger.uptime_s),
         avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
         room=tuple(map(replica.state.server_name, job.room)),
-        first_s=job.standing.first_s if job.standing and job.state == "queued" else None,
+        first_s=first_s and replica.state.ledger.date_of(first_s),
     )
 
 

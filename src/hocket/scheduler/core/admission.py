@@ -65,7 +65,8 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     job_id = str(ledger.next_job)
     ledger.next_job += 1
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
-    job = state.put_job(replace(job, recipe=command.recipe or recipe_of(spec)))
+    recipe = command.recipe or recipe_of(spec)
+    job = state.put_job(replace(job, recipe=recipe, queued_uptime_s=ledger.uptime_s))
     state.changes.facts += introduce(job, ledger)
     return Acknowledgement(job_id, duplicate=False)
 

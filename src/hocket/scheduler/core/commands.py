@@ -240,7 +240,8 @@ class Entry(Struct, frozen=True, array_like=True):
     epoch: int
     position: int
     leader: int
-    at_s: float
+    at_s: float  # the date, by the leader's wall clock
+    uptime_s: float  # see `Leadership.uptime_s`
     proposals: tuple[Proposal, ...] = ()
 
 

@@ -16,10 +16,10 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
             facts.append(job.standing)
     elif job.is_placed and not job.partly_released:
         request = _request(job, ledger)
-        facts.append(JobAdopted(request, job.placement, job.placed_s, job.plan, job.profile))
+        facts.append(JobAdopted(request, job.placement, job.placed_uptime_s, job.plan, job.profile))
         if job.state == "stopping":
             saving = job.stop_cause == "checkpoint"
-            facts.append(JobStopping(job.id, job.placed_s + job.lasted_s, saving))
+            facts.append(JobStopping(job.id, job.stopped_uptime_s, saving))
     if facts and job.room:
         facts.append(RoomKept(job.id, job.room))
     return facts
@@ -27,7 +27,7 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
 
 def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
     """The facts that make a planner forget a job and learn it afresh, after a refused decision."""
-    return [JobGone(job.id, ledger.at_s, finished=False), *introduce(job, ledger)]
+    return [JobGone(job.id, ledger.uptime_s, finished=False), *introduce(job, ledger)]
 
 
 def _request(job: Job, ledger: Ledger) -> Request:

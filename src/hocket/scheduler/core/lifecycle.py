@@ -42,7 +42,7 @@ def cancel(state: State, command: Cancel) -> None:
     elif job.state == "held" and state.why_it_may_run(job.id):
         holds.hold_cancelled(state, job)
     else:
-        state.changes.facts.append(JobGone(job.id, state.ledger.at_s, finished=False))
+        state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))
         _finish(state, job, "cancel")
 
 
@@ -134,12 +134,12 @@ def release_partly(state: State, command: PartialRelease) -> None:
 
 
 def _gone(state: State, job: Job) -> JobGone:
-    return JobGone(job.id, state.ledger.at_s, finished=job.stop_cause is None)
+    return JobGone(job.id, state.ledger.uptime_s, finished=job.stop_cause is None)
 
 
 def lingering(state: State, job: Job) -> list[TaskLingers]:
     held = (number for number in job.placement.servers if state.servers[number].task_of(job.id))
-    killed_s = job.request.killed_s(job.placed_s)
+    killed_s = job.request.killed_s(job.placed_uptime_s)
     return [TaskLingers(number, job.spec.tenant, killed_s) for number in held]
 
 
@@ -188,7 +188,7 @@ def _end_attempt(state: State, job: Job) -> None:
             number = f"{job.restarts_used} of {job.spec.restarts}"
             _requeue(state, backoff.before_restart(state, job), f"is queued for restart {number}")
         case "renew":
-            job = replace(job, requeued_s=state.ledger.at_s, ran_s=0.0, limit_used_s=0.0)
+            job = replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0, limit_used_s=0.0)
             _requeue(state, job, "is queued again, with a new time limit")
         case "requeue":
             _requeue(state, job, "is queued again")

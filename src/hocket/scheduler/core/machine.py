@@ -20,7 +20,7 @@ from hocket.scheduler.core import (
 from hocket.scheduler.core.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state import Changes, State
 
-LONGEST_STEP_S = 120.0  # more between two entries is an outage, or a clock that was stepped
+DATE_SLACK_S = 1.0  # so that a date that was promised does not waver from one entry to the next
 ANSWERS_KEPT = 10_000
 
 
@@ -77,8 +77,9 @@ def apply(state: State, entry: Entry) -> Changes:
     if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
-    ledger.uptime_s += min(max(entry.at_s - ledger.at_s, 0.0), LONGEST_STEP_S)
-    ledger.position, ledger.at_s = entry.position, entry.at_s
+    ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
+    if abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
+        ledger.origin_s = entry.at_s - entry.uptime_s
     backoff.expire(state)
     bad_servers.try_again(state)
     for proposal in entry.proposals:

@@ -73,7 +73,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
     checkpoint_changed: bool = False  # during its latest stop, as some task has seen
-    requeued_s: float = 0.0  # when its time limit last sent it to the back of the queue
+    queued_uptime_s: float = 0.0  # its submission, or when its time limit sent it to the back
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
@@ -165,7 +165,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         return Request(
             name=self.id,
             accelerators=self.spec.accelerators,
-            submit_s=self.requeued_s or self.submitted_s,
+            submit_s=self.queued_uptime_s,
             declared=self.profile,
             time_limit_s=self.time_left_s and self.time_left_s + self.ran_s,
             priority=self.spec.priority,
@@ -309,8 +309,9 @@ class Ledger(Struct):
     position: int = 0
     leader: int | None = None
     successor: int | None = None  # the replica that has been asked to take over
-    at_s: float = 0.0  # by the leader's clock, which may be wrong
-    uptime_s: float = 0.0  # for measuring how long things last, since it never jumps
+    at_s: float = 0.0  # the date, to be shown to people; the leader's clock may be wrong
+    uptime_s: float = 0.0  # for the planner, and all else that measures time, since it never jumps
+    origin_s: float = 0.0  # the date less the uptime
     generation: int = 0  # rises whenever the planner must be built anew
     next_job: int = 1
     first_version: int = 1
@@ -330,6 +331,9 @@ class Ledger(Struct):
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
     # By role and request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
+
+    def date_of(self, uptime_s: float) -> float:
+        return self.origin_s + uptime_s
 
     def failed_save(self, job: Job) -> str | None:
         """The job of this one's recipe that failed to save, unless any has saved since."""

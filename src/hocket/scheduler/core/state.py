@@ -145,10 +145,10 @@ class State:
             self.changes.facts.append(self.server_fact(number))
 
     def server_fact(self, number: int) -> ServerChanged:
-        server, ledger = self.servers[number], self.ledger
+        server = self.servers[number]
         if server.state != "silent" or not replace(server, replica=0).usable:
             return ServerChanged(number, server.usable)
-        return ServerChanged(number, False, ledger.at_s - (ledger.uptime_s - server.silent_since_s))
+        return ServerChanged(number, False, server.silent_since_s)
 
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)

@@ -139,7 +139,7 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
         job = replace(job, stopped_uptime_s=state.ledger.uptime_s)
         if not job.partly_released:
             saving = cause == "checkpoint"
-            state.changes.facts.append(JobStopping(job.id, state.ledger.at_s, saving))
+            state.changes.facts.append(JobStopping(job.id, state.ledger.uptime_s, saving))
     job = replace(job, stop_cause=cause, reason=reason)
     doing = "is told to save a checkpoint" if cause == "checkpoint" else "is stopping"
     return move(state, job, "stop", f"{doing}, because {reason}")

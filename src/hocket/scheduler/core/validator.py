@@ -140,7 +140,7 @@ def _objection_to_stop(state: State, job: Job) -> str | None:
         return "its user or the site does not allow that"
     if job.gone_tasks:
         return "it is ending by itself"
-    if ledger.at_s - job.placed_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
+    if ledger.uptime_s - job.placed_uptime_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
         return "it has only just started"
     return None
 

@@ -5,7 +5,8 @@ that undoes it. A new epoch or a changed cluster raises the state's *generation*
 still on their way are then ignored, and the planner is briefed anew. A *round* of planning begins
 only when the last one's decisions are in the log, so a planner that dies leaves none pending.
 
-The planner runs in another process, where `planner_host` calls its `decide`.
+The planner runs in another process, where `planner_host` calls its `decide`. All of its times are
+uptimes, so no wall clock can mislead it.
 """
 
 import asyncio
@@ -19,12 +20,12 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.messages import Measurement
-from hocket.model.planning import Decision, Explanation, Fact, JobMeasured, Replan, Start
+from hocket.model.planning import Decision, Explanation, Fact, JobMeasured, Replan, Start, Waiting
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
-from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.records import Job, Ledger
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
@@ -49,14 +50,12 @@ class Planning:
         leadership: Leadership,
         proposals: Proposals,
         flows: MeasuredFlows,
-        clock: Callable[[], float],
     ) -> None:
         self._play = play
         self._log_follower = log_follower
         self._leadership = leadership
         self._proposals = proposals
         self._flows = flows
-        self._clock = clock
         self._generation: int | None = None  # that the planner has been briefed for
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
@@ -132,7 +131,7 @@ class Planning:
         generation = self._log_follower.state.ledger.generation
         facts = [*self._facts, *self._take_new_requests(), *self._flows.take_news()]
         facts, self._facts = facts + self._take_measurements(), []
-        outcome = await self._play(Round(None, facts, self._clock()))
+        outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
         await self._commit(generation, outcome.decisions)
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
 
@@ -152,7 +151,8 @@ class Planning:
                 return
 
     async def _ask_planner(self, job: str) -> Explanation | None:
-        return (await self._play(Round(explain=job))).explanation
+        explanation = (await self._play(Round(explain=job))).explanation
+        return _with_dates(explanation, self._log_follower.state.ledger)
 
     def _take_new_requests(self) -> list[Fact]:
         """Facts for queued jobs whose request has changed.
@@ -170,9 +170,9 @@ class Planning:
         Older ones would mislead.
         """
         measured, self._measured = self._measured, {}
-        jobs = self._log_follower.state.jobs
+        jobs, origin_s = self._log_follower.state.jobs, self._log_follower.state.ledger.origin_s
         return [
-            JobMeasured(name, measurement.report, _first_loop_s(measurement))
+            JobMeasured(name, measurement.report, _first_loop_s(measurement) - origin_s)
             for name, measurement in measured.items()
             if name in jobs and jobs[name].version == measurement.version
         ]
@@ -184,6 +184,17 @@ class Planning:
                 propose(Decided(generation, _bounded(decision)), None) for decision in decisions
             ]
             await results[-1]
+
+
+def _with_dates(explanation: Explanation | None, ledger: Ledger) -> Explanation | None:
+    if not isinstance(explanation, Waiting):
+        return explanation
+    until_s, latest_s = explanation.until_s, explanation.latest_start_s
+    return replace(
+        explanation,
+        until_s=until_s and ledger.date_of(until_s),
+        latest_start_s=latest_s and ledger.date_of(latest_s),
+    )
 
 
 def _first_loop_s(measurement: Measurement) -> float:

@@ -74,9 +74,11 @@ class Keys(Protocol):
     async def peek(self, *ranges: Range) -> TxnResult: ...
 
 
-def encode_entry(epoch: int, position: int, leader: int, at_s: float, batch: list[Raw]) -> bytes:
+def encode_entry(
+    epoch: int, position: int, leader: int, at_s: float, uptime_s: float, batch: list[Raw]
+) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
-    return STATE.encode((epoch, position, leader, at_s, batch))
+    return STATE.encode((epoch, position, leader, at_s, uptime_s, batch))
 
 
 def decode_entry(data: bytes) -> Entry:

@@ -29,7 +29,8 @@ class LogFollower:
     def __init__(self, log: Log, changed: Callable[[Changes | None], None]) -> None:
         """`changed` is called with each entry's changes, or with None after a snapshot."""
         self.state = State()
-        self.advanced_s = now_s()
+        self.applied_s = now_s()  # when it applied the last entry or snapshot
+        self.advanced_s = now_s()  # the same, unless that was no sign of a live leader
         self.current_s = -math.inf  # when it last had all of the log, as far as it knew
         self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
@@ -88,7 +89,7 @@ class LogFollower:
         if (decoded.position if decoded else position_of(data)) != self.position + 1:
             return False
         entry = decoded or decode_entry(data)
-        self.advanced_s = now_s()
+        self.applied_s = self.advanced_s = now_s()
         self.log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
         self._changed(apply(self.state, entry))
         return True
@@ -137,7 +138,7 @@ class LogFollower:
         if not state or manifest.position <= self.position:
             return False
         self.state, self.snapshot, self.log_bytes = state, manifest, 0
-        self.advanced_s = now_s()
+        self.applied_s = self.advanced_s = now_s()
         logger.info("Loaded the snapshot at position %d, to catch up with the log.", self.position)
         self._changed(None)
         return True
