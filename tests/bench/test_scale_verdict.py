@@ -15,6 +15,7 @@ from hocket.model.plan import Plan, Turns
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.jobs import summary
 from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import State
 from tests.faults import records as checked
 
 SPEC = JobSpec(("train",))
@@ -48,7 +49,7 @@ def test_a_finished_job_may_be_forgotten_only_once_the_history_is_full(
 ) -> None:
     def lost_after(others: int, user: str = "alice") -> bool:
         job = summary(
-            Job("1", "alice", "key", SPEC, 0, 1.0, True, state="cancelled", cancelled=True)
+            State(), Job("1", "alice", "key", SPEC, 0, 1.0, True, state="cancelled", cancelled=True)
         )
         cancel = Call(routes.CANCEL, "alice", api.Input(), "1", 4.0, 4.0, 5.0, job)
         seen = [*RUNNING, Ended(5.0, 0, "1", 1, 0)] if ran else []

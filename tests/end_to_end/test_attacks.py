@@ -90,7 +90,7 @@ def heard(connection: ssl.SSLSocket) -> Iterator[ToAgent]:
 
 def every_route(job: str) -> Iterator[tuple[str, str, bool]]:
     for route in HANDLERS:
-        path = route.path.format(job=job, server=0, link=0, tenant="default")
+        path = route.path.format(job=job, server=0, link=0, tenant="default", pool="default")
         yield route.method, path, route.operator
 
 

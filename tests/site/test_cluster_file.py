@@ -3,9 +3,9 @@ from pathlib import Path
 import pytest
 
 from hocket.model.cluster import Cluster
+from hocket.model.hostlist import expand
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.files import BadFile
-from hocket.site.hostlist import expand
 
 REGULAR = """\
 [cluster]

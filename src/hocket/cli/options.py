@@ -6,8 +6,8 @@ from typing import Annotated
 
 import typer
 
+from hocket.model import hostlist
 from hocket.model.errors import HocketError
-from hocket.site import hostlist
 
 SiteFolder = Annotated[
     Path | None,

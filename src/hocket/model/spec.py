@@ -28,6 +28,7 @@ Text = Annotated[str, Meta(pattern=_TEXT, max_length=32_768)]
 Line = Annotated[str, Meta(pattern=_LINE, max_length=256)]
 FilePath = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=1024)]
 Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
+Hostlist = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=4096)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
 ProcessPer = Literal["auto", "accelerator", "server"]
@@ -72,6 +73,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     checkpoint: FilePath | None = None  # a file or folder that every save must change
     requeue_at_limit: bool = False  # at its time limit it saves, and is queued with a new limit
     mesh: Line | None = None  # its parallelism, such as "tp=8,pp=4,dp=2"; none: it is learned
+    pool: Name | None = None  # none: the default pool
+    exclude: Hostlist | None = None  # servers on which it must never run, as in "gpu[01-03],gpu07"
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from hocket.model import hostlist
 from hocket.model.cluster import Cluster
 from hocket.model.words import count, listing
-from hocket.site import hostlist
 from hocket.site.files import BadFile
 
 

@@ -105,7 +105,7 @@ def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
     stranger, server = served.http(None), served.http(Identity.server(0))
     bob = served.http(Identity("user", "bob"))
     for route in ROUTES:
-        path = route.path.format(job=job, server=0, link=0, tenant="default")
+        path = route.path.format(job=job, server=0, link=0, tenant="default", pool="default")
         body = b'{"on": false}' if route is routes.JOB_TIMING else None
         assert request(stranger, route.method, path, body)[0] == 401
         assert request(stranger, route.method, path, body, Authorization="Bearer ~~")[0] == 401

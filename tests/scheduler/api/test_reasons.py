@@ -33,6 +33,7 @@ def told(
         name="",
         user="alice",
         tenant="speech",
+        pool="default",
         accelerators=16,
         priority=0,
         state=state,

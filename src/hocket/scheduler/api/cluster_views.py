@@ -3,7 +3,10 @@
 from collections import Counter
 from functools import cache
 
+from msgspec.structs import astuple
+
 from hocket.model import api
+from hocket.model.pool import Pool, PoolView
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state import State
@@ -27,6 +30,7 @@ async def servers(replica: Replica) -> api.ServerList:
             orphans=len(server.orphans),
             replica=None if server.replica is None else names(server.replica),
             drained=server.drained is not None,
+            pool=cluster.pool_of(number).name,
         )
         async for some in in_slices(enumerate(state.servers))
         for number, server in some
@@ -56,6 +60,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         routing=ledger.cluster.routing,
         spines=ledger.cluster.spines,
         accelerators_per_server=ledger.cluster.accelerators_per_server,
+        pools=[_pool(state, pool) for pool in ledger.cluster.pools],
         accelerators=state.accelerators,
         busy_accelerators=sum(rack.busy_slots for rack in racks),
         servers=dict(+state.counters.by_state),
@@ -117,9 +122,26 @@ def _replica(replica: Replica, number: int) -> api.ReplicaView:
     )
 
 
+def _pool(state: State, pool: Pool) -> PoolView:
+    counters, is_default = state.counters.of_pool[pool.name], pool == state.ledger.cluster.pools[0]
+    return PoolView(
+        *astuple(pool),
+        servers=counters.by_state.total(),
+        servers_up=counters.by_state["up"],
+        busy_accelerators=counters.busy_slots,
+        free_accelerators=counters.free_slots,
+        queued_jobs=state.queued_for[pool.name] + is_default * state.queued_for[None],
+    )
+
+
 def _racks(state: State) -> list[api.RackView]:
     counters = state.counters
-    counts = counters.servers_of_rack, counters.up_of_rack, counters.busy_slots_of_rack
+    counts = (
+        counters.servers_of_rack,
+        counters.up_of_rack,
+        counters.busy_slots_of_rack,
+        counters.slots_of_rack,
+    )
     racks = range(state.ledger.cluster.racks)
     return [api.RackView(rack, *(count[rack] for count in counts)) for rack in racks]
 

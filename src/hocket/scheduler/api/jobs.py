@@ -38,7 +38,7 @@ async def cancel(call: Call[api.Input]) -> api.JobSummary:
     job = await call.job()
     if not (job.is_finished or job.cancelled):
         await call.replica.write(commands.Cancel(job.id, call.caller.name))
-    return summary(call.replica.state.job(job.id))
+    return summary(call.replica.state, call.replica.state.job(job.id))
 
 
 @handlers.of(routes.RELEASE)
@@ -63,19 +63,22 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     if query.user not in (None, user):
         raise Refused("forbidden", "only an operator sees other users' jobs")
     state = await call.replica.read()
-    return await _page(_newest_first(state, user, query.key), partial(_matches, query), query.limit)
+    jobs = _newest_first(state, user, query.key)
+    return await _page(state, jobs, partial(_matches, query), query.limit)
 
 
 @handlers.of(routes.QUEUE)
 async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
-    queued = (await call.replica.read()).by_state["queued"].values()
-    return await _page(queued, call.may_touch, call.input.limit)
+    state = await call.replica.read()
+    return await _page(state, state.by_state["queued"].values(), call.may_touch, call.input.limit)
 
 
-async def _page(jobs: Iterable[Job], wanted: Callable[[Job], bool], limit: int) -> api.JobList:
+async def _page(
+    state: State, jobs: Iterable[Job], wanted: Callable[[Job], bool], limit: int
+) -> api.JobList:
     found: list[api.JobSummary] = []
     async for some in in_slices(jobs):
-        found += map(summary, filter(wanted, some))
+        found += (summary(state, job) for job in some if wanted(job))
         if len(found) > limit:
             break
     return api.JobList(found[:limit], more=len(found) > limit)
@@ -177,7 +180,9 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
 async def log(call: Call[api.LogQuery]) -> api.LogPage:
     job, query, state = await call.job(), call.input, call.replica.state
     attempt = job.attempt if query.attempt is None else query.attempt
-    if query.node_rank >= state.ledger.cluster.servers_for(job.spec.accelerators):
+    if query.node_rank >= state.ledger.cluster.pool(job.spec.pool).servers_for(
+        job.spec.accelerators
+    ):
         raise Refused("not_found", f"job {job.id} has no server of node rank {query.node_rank}")
     if (placement := dict(job.placements).get(attempt)) is None:
         if query.attempt:
@@ -211,13 +216,14 @@ def _task_progress(
     return "may have run" if job.started_tasks else "never ran"
 
 
-def summary(job: Job) -> api.JobSummary:
+def summary(state: State, job: Job) -> api.JobSummary:
     return api.JobSummary(
         job=job.id,
         key=job.key,
         name=job.spec.name,
         user=job.user,
         tenant=job.spec.tenant,
+        pool=state.ledger.cluster.pool(job.spec.pool).name,
         accelerators=job.spec.accelerators,
         priority=job.spec.priority,
         state=job.state,
@@ -238,7 +244,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
     track = replica.telemetry.tracks.get(job.id)
     first_s = job.standing.first_s if job.standing and job.state == "queued" else None
     return api.JobDetail(
-        **asdict(summary(job)),
+        **asdict(summary(replica.state, job)),
         spec=job.spec,
         tasks=[_task_view(replica.state, job, number) for number in servers],
         slots=job.placement.slots if job.placements else (),

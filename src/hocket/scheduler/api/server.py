@@ -160,8 +160,8 @@ class _Server:
 
 async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
     try:
-        if tenant := request.match_info.get("tenant"):
-            msgspec.convert(tenant, Name)
+        if name := request.match_info.get("tenant") or request.match_info.get("pool"):
+            msgspec.convert(name, Name)
         if route.method == "GET":
             return msgspec.convert(dict(request.query), route.takes, strict=False)
         async with asyncio.timeout(REQUEST_S):

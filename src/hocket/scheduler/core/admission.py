@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Acknowledgement
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
+from hocket.scheduler.core import pools
 from hocket.scheduler.core.commands import Refused, Submit
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.recipes import recipe_of
@@ -49,7 +50,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     spec = _under_tenant(state, user, spec)
     size_bytes = _size_bytes(spec)
     _check_key(state, account, key)
-    _check_fit(state, spec)
+    pools.check_fit(state, spec)
     _check_time_to_leave(state, spec)
     if command.limited:
         _check_priority(state, spec)
@@ -133,16 +134,6 @@ def _credible_date_s(state: State, key: str) -> float | None:
     return date_s if date_s is not None and date_s <= state.ledger.at_s + KEY_AHEAD_S else None
 
 
-def _check_fit(state: State, spec: JobSpec) -> None:
-    if spec.accelerators > (most := state.accelerators):
-        problem = f"the job needs {spec.accelerators} accelerators and the cluster has {most}"
-        raise Refused("impossible", problem)
-    try:
-        spec.mesh_between_servers(state.ledger.cluster.accelerators_per_server)
-    except ValueError as error:
-        raise Refused("impossible", str(error)) from None
-
-
 def _check_time_to_leave(state: State, spec: JobSpec) -> None:
     """Refuses a grace period or a save limit above the site's maximum.
 
@@ -169,4 +160,5 @@ def _check_priority(state: State, spec: JobSpec) -> None:
 def _size_bytes(spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
     text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
+    text_bytes += len(spec.exclude or "")
     return JOB_BYTES + text_bytes + len(spec.mesh or "") + len(spec.checkpoint or "")

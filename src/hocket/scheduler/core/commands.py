@@ -6,7 +6,15 @@ is applied, so one that arrives late or twice is refused or does nothing, the sa
 
 from msgspec import Struct
 
-from hocket.model.api import Acknowledgement, Done, NewServer, Problem, ProblemCode, StopSettings
+from hocket.model.api import (
+    Acknowledgement,
+    Done,
+    NewServer,
+    PoolSettings,
+    Problem,
+    ProblemCode,
+    StopSettings,
+)
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Status
 from hocket.model.planning import Decision
@@ -158,6 +166,11 @@ class AddServer(_Command, frozen=True):
     server: NewServer
 
 
+class SetPool(_Command, frozen=True):
+    name: str
+    settings: PoolSettings
+
+
 class RemoveServer(_Command, frozen=True):
     server: int
 
@@ -222,6 +235,7 @@ Command = (
     | MoveJobs
     | AddServer
     | RemoveServer
+    | SetPool
     | SetLink
     | SetQuota
     | SetPriorityLimit

@@ -26,6 +26,7 @@ def interned(job: Job) -> Job:
         env={name: _shared(value) for name, value in job.spec.env.items()},
         workdir=job.spec.workdir and _shared(job.spec.workdir),
         tenant=_shared(job.spec.tenant),
+        pool=job.spec.pool and _shared(job.spec.pool),
     )
     profile = spec.declared if job.profile == spec.declared else job.profile
     return replace(

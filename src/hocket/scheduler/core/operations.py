@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import UNSAVED, Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
-from hocket.scheduler.core import bad_servers, commands, transitions
+from hocket.scheduler.core import bad_servers, commands, pools, transitions
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import Server
@@ -60,6 +60,8 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         raise Refused("conflict", f"{new.name} is a number, or already the name of a server")
     if new.rack > cluster.racks:
         raise Refused("impossible", f"the next new rack is number {cluster.racks}")
+    pool = pools.named(cluster, new.pool)
+    pool_numbers = (*(cluster.pool_numbers or [0] * cluster.servers), cluster.pools.index(pool))
     link_gbps = cluster.link_gbps
     if new.rack == cluster.racks:
         gbps = max(link_gbps[-2 * cluster.spines :]) if new.link_gbps is None else new.link_gbps
@@ -71,11 +73,12 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         rack_of=(*cluster.rack_of, new.rack),
         link_gbps=link_gbps,
         server_names=(*names, new.name),
-    )
+    ).with_pools(cluster.pools, pool_numbers)
     # A restore may have forgotten this server, along with the jobs that run on it.
     state.put_server(cluster.servers, Server(restored=bool(state.ledger.restored_s)))
     state.ledger.generation += 1
-    return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}.")
+    in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
+    return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
 
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:

@@ -155,8 +155,9 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     def mesh(self, cluster: Cluster) -> Mesh:
         """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""
+        width = cluster.pool(self.spec.pool).accelerators_per_server
         try:
-            return self.spec.mesh_between_servers(cluster.accelerators_per_server)
+            return self.spec.mesh_between_servers(width)
         except ValueError:
             return ()
 
@@ -179,6 +180,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             grace_s=self.spec.grace_s,
             save_limit_s=self.spec.save_limit_s if self.spec.stoppable else 0.0,
             number=int(self.id),
+            pool=self.spec.pool,
+            exclude=self.spec.exclude,
         )
 
 

@@ -39,6 +39,7 @@ class State:
         self.by_key: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by user, then key
         self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
         self.finished_of: dict[str, OrderedDict[str, None]] = defaultdict(OrderedDict)  # by user
+        self.server_numbers: dict[str, int] = {}  # by name: the latest server to have had it
         self.partly_gone: set[str] = set()  # jobs that could be partly released
         self.hung: set[str] = set()  # jobs
         self.alarms: list[tuple[float, str]] = []  # a heap of queued jobs' `alarm_s`, some outdated
@@ -50,6 +51,7 @@ class State:
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
         self.counters = ServerCounters()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
+        self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
         self.finished_bytes = 0
@@ -57,8 +59,7 @@ class State:
 
     @property
     def accelerators(self) -> int:
-        width = self.ledger.cluster.accelerators_per_server
-        return self.counters.by_state.total() * width
+        return self.counters.slots_of_rack.total()
 
     def job(self, job_id: str) -> Job:
         if job := self.jobs.get(job_id):
@@ -96,6 +97,10 @@ class State:
             self._count_active(job, +1)
         elif old.state != job.state:
             del self.by_state[old.state][job.id]
+        if old and old.state == "queued":
+            self.queued_for[old.spec.pool] -= 1
+        if job.state == "queued":
+            self.queued_for[job.spec.pool] += 1
         if job.is_finished:
             self._count_active(job, -1)
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
@@ -119,6 +124,7 @@ class State:
     def put_server(self, number: int, server: Server) -> None:
         if number == len(self.servers):
             self.servers.append(Server(removed=True))
+            self.server_numbers[self.server_name(number)] = number
         old, self.servers[number] = self.servers[number], server
         if old.replica is not None:
             self.attached[old.replica].discard(number)
@@ -134,12 +140,9 @@ class State:
         self.orphans.pop(number, None)
         if server.orphans:
             self.orphans[number] = server.orphans
-        rack, width = (
-            self.ledger.cluster.rack_of[number],
-            self.ledger.cluster.accelerators_per_server,
-        )
-        self.counters.count(old, rack, width, -1)
-        self.counters.count(server, rack, width, +1)
+        rack, pool = self.ledger.cluster.rack_of[number], self.ledger.cluster.pool_of(number)
+        self.counters.count(old, rack, pool, -1)
+        self.counters.count(server, rack, pool, +1)
         self.changes.servers.add(number)
         if server.usable != old.usable:
             self.changes.facts.append(self.server_fact(number))

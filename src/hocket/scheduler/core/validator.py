@@ -7,9 +7,11 @@ import math
 
 from msgspec.structs import replace
 
+from hocket.model import hostlist
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
 from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start, Stop, StopReason
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core import backoff, checkpoints, recipes, transitions
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
@@ -47,19 +49,24 @@ def carry_out(state: State, command: Decided) -> None:
             state.put_job(replace(job, standing=standing))
 
 
-def objection(state: State, accelerators: int, placement: Placement) -> str | None:
-    """Why a job of this size cannot be put there."""
-    cluster = state.ledger.cluster
+def objection(state: State, spec: JobSpec, placement: Placement) -> str | None:
+    """Why the job cannot be put there."""
+    cluster, accelerators = state.ledger.cluster, spec.accelerators
+    pool = cluster.pool(spec.pool)
     servers, slots = set(placement.servers), set(placement.slots)
-    if not len(servers) == len(placement.servers) == cluster.servers_for(accelerators):
+    if not len(servers) == len(placement.servers) == pool.servers_for(accelerators):
         return "it has the wrong number of servers"
     if not len(slots) == len(placement.slots) == accelerators // len(servers):
         return "it has the wrong number of slots"
-    if not all(0 <= slot < cluster.accelerators_per_server for slot in slots):
+    if not all(0 <= slot < pool.accelerators_per_server for slot in slots):
         return "it names a slot that does not exist"
     for number in placement.servers:
         if not (0 <= number < cluster.servers and state.servers[number].usable):
             return f"server {number} is not usable"
+        if cluster.pool_of(number) != pool:
+            return f"server {number} is not in the pool {pool.name}"
+        if spec.exclude and cluster.server_name(number) in hostlist.excluded(spec.exclude):
+            return f"it excludes server {number}"
         for task in state.servers[number].tasks:
             if not slots.isdisjoint(task.slots):
                 return f"job {task.job} holds those slots on server {number}"
@@ -76,7 +83,7 @@ def _start(state: State, job: Job, start: Start) -> None:
     ledger, placement = state.ledger, start.placement
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
-    if reason := objection(state, job.spec.accelerators, placement) or _over_quota(state, job):
+    if reason := objection(state, job.spec, placement) or _over_quota(state, job):
         _hand_back(state, job, reason)
         return
     if backoff.steer_away(state, job, placement):

@@ -31,15 +31,15 @@ export function rackMap(cluster, links) {
   const size = cluster.racks.length <= LARGE_TILES_UP_TO && "large";
   return card("Racks and links", legend(CONTENTION),
     h("div.racks", { class: size, "--spines": cluster.spines },
-      cluster.racks.map((rack, index) => tile(rack, linksOf[index], cluster))),
+      cluster.racks.map((rack, index) => tile(rack, linksOf[index]))),
     h("p.caption",
       "The bar is the share of a rack's accelerators in use. ",
       "Below it, a column for each spine: the link up, and under that the link down. ",
       "The deeper the red, the more that its jobs ask beyond what it carries."));
 }
 
-function tile(rack, links, cluster) {
-  const busy = rack.busy_slots / (rack.servers * cluster.accelerators_per_server || 1);
+function tile(rack, links) {
+  const busy = rack.busy_slots / (rack.slots || 1);
   const out = rack.servers - rack.servers_up;
   return h("div.rack",
     h("a.name", { href: `#/servers?rack=${rack.rack}` },

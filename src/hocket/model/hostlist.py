@@ -1,0 +1,53 @@
+"""Slurm's short way to write many names: `gpu[01-03,07],login1`."""
+
+import itertools
+import re
+from functools import lru_cache
+
+MOST_NAMES = 100_000
+MOST_EXCLUDED = 1024  # by one job
+
+_PATTERN = re.compile(r"(?:\[[^\[\]]*\]|[^,])*")  # up to a comma that is outside brackets
+_HOST = re.compile(r"\w[\w.-]{0,62}", re.ASCII)
+
+
+def expand(hostlist: str, most: int = MOST_NAMES) -> list[str]:
+    """Raises `ValueError`. Its work is bounded by `most` and the length of the text."""
+    names: list[str] = []
+    end = -1
+    while end < len(hostlist) and (pattern := _PATTERN.match(hostlist, end + 1)):
+        names += _names(pattern[0].strip(), most - len(names))
+        end = pattern.end()
+        if len(names) > most:
+            raise ValueError(f"more than {most:,} names")
+    return names
+
+
+@lru_cache(256)
+def excluded(hostlist: str) -> frozenset[str]:
+    """The names in a job's `exclude`."""
+    return frozenset(expand(hostlist, MOST_EXCLUDED))
+
+
+def _names(pattern: str, room: int) -> list[str]:
+    """Stops as soon as there are more than there is room for."""
+    names = [""]
+    for index, part in enumerate(re.split(r"\[([^\[\]]*)\]", pattern)):
+        endings = _numbers(part, room) if index % 2 else [part]
+        names = list(map("".join, itertools.islice(itertools.product(names, endings), room + 1)))
+        if len(names[0]) > 63:
+            break
+    if bad := [name for name in names if not _HOST.fullmatch(name)]:
+        raise ValueError(f"{bad[0][:80]!r} is not a host name")
+    return names
+
+
+def _numbers(ranges: str, room: int) -> list[str]:
+    numbers: list[str] = []
+    for span in ranges.split(","):
+        found = re.fullmatch(r"([0-9]{1,18})(?:-([0-9]{1,18}))?", span.strip())
+        if not found or int(found[2] or found[1]) < int(found[1]):
+            raise ValueError(f"{span[:80]!r} is not a range such as 01-16")
+        wanted = range(int(found[1]), int(found[2] or found[1]) + 1)[: room + 1 - len(numbers)]
+        numbers += (str(number).zfill(len(found[1])) for number in wanted)
+    return numbers

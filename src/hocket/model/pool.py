@@ -1,0 +1,52 @@
+"""A pool: servers of one kind. A job runs within one pool, as in one Slurm partition."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from hocket.model import words
+
+DEFAULT_POOL = "default"  # the name of the only pool, where a site has given it none
+MOST_POOLS = 32
+
+Width = Annotated[int, Meta(ge=1, le=64)]
+ServerGbps = Annotated[float, Meta(gt=0, le=1e9)]
+Cores = Annotated[int, Meta(ge=0, le=100_000)]
+MemoryGib = Annotated[float, Meta(ge=0, le=1e6)]
+
+
+class Pool(Struct, frozen=True, gc=False):
+    """What each of the pool's servers has."""
+
+    name: str
+    accelerators_per_server: int
+    server_gbps: float
+    accelerator: str = ""  # its type, such as "H100", for people and for Slurm's --gres
+    cores_per_server: int = 0  # 0: not declared
+    memory_gib: float = 0.0  # likewise
+
+    @property
+    def description(self) -> str:
+        """Such as "8 H100 accelerators, 112 cores, 2,048 GiB and 400 Gbit/s"."""
+        parts = (
+            words.count(self.accelerators_per_server, f"{self.accelerator} accelerator".lstrip()),
+            self.cores_per_server and words.count(self.cores_per_server, "core"),
+            self.memory_gib and f"{self.memory_gib:,g} GiB",
+            words.rate(self.server_gbps),
+        )
+        return words.listing([part for part in parts if part])
+
+    def servers_for(self, accelerators: int) -> int:
+        return -(-accelerators // self.accelerators_per_server)
+
+
+class PoolView(Pool, frozen=True, kw_only=True):
+    servers: int
+    servers_up: int
+    busy_accelerators: int
+    free_accelerators: int  # on servers that take jobs
+    queued_jobs: int
+
+    @property
+    def accelerators(self) -> int:
+        return self.servers * self.accelerators_per_server
