@@ -33,7 +33,7 @@ def test_indices_can_be_taken_out_in_any_order(order: list[int]) -> None:
 
 def test_elements_sort_after_their_array_and_have_one_name() -> None:
     jobs = ["9", "12", "12_0", "12_3", "12_10", "13", "120"]
-    assert sorted(jobs[::-1], key=id_order) == jobs
+    assert sorted(set(jobs), key=id_order) == jobs
     assert (split_id("12_3"), split_id("12_03")) == (("12", 3), ("12_03", None))
 
 
