@@ -13,6 +13,9 @@ from hocket.model.planning import Decision, FlowsMeasured, Running, Start
 from hocket.model.spec import JobSpec
 from hocket.planner.compiled import Floats
 from hocket.planner.estimation.run_times import SAMPLES, RunTimes
+from hocket.planner.policies.phased import Phased
+from hocket.planner.stops import mover
+from hocket.scheduler.core import commands
 from tests.planner.test_learning import seen
 from tests.scheduler.queueing.site import HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_hostile_streams import Adversary
@@ -37,17 +40,42 @@ def what_follows(seed: int, new_leader: bool) -> tuple[object, list[str]]:
     return first, starts
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", [*range(20), 379])
 def test_it_has_the_same_first_job_and_latest_start_and_starts_the_same_jobs(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Run times are held still: a new leader estimates them afresh, from the runs in the log."""
+    """Two things that are not in the log are held still.
+
+    A new leader estimates run times afresh, and it does not know when a waiting job last looked for
+    jobs to stop.
+    """
 
     def samples_s(_: RunTimes, request: Request, *histories: object) -> Floats:
         return np.geomspace(0.1, 1, SAMPLES) * min(HOUR_S, request.time_limit_s or HOUR_S)
 
     monkeypatch.setattr(RunTimes, "samples_s", samples_s)
+    monkeypatch.setattr(mover, "RETRY_S", 0.0)
+    monkeypatch.setattr(mover, "URGENT_RETRY_S", 0.0)
     assert what_follows(seed, new_leader=True) == what_follows(seed, new_leader=False)
+
+
+def test_it_counts_each_past_run_once_and_knows_how_long_saves_take() -> None:
+    def estimates() -> tuple[list[float], float]:
+        assert isinstance(site.planner, Phased)
+        estimator, request = site.planner._estimator, Request("new", 16, user="alice")
+        estimator.review(np.zeros(0))
+        return estimator.samples_s(request).tolist(), estimator.stop_s(request)
+
+    site = Site(Cluster.regular(1, 2))
+    for run_s in (100, 400, 900):
+        job = site.submit(JobSpec(("train",), 8, stoppable=True), Conduct(run_s))
+        site.run(60)
+        site.do(commands.Requeue(job, "alice"))
+        site.run(HOUR_S)
+    before = estimates()
+    site.elect()
+    site.settle()
+    assert estimates() == before
 
 
 def traffic(site: Site, job: str) -> tuple[str, str]:
