@@ -4,13 +4,14 @@ import math
 import shlex
 import textwrap
 import time
+from functools import partial
 from itertools import chain
 from typing import Annotated, Literal
 
 import typer
 from typer import Option
 
-from hocket.cli.log_pages import print_log, read_tail
+from hocket.cli.log_pages import print_failure, print_log, read_tail
 from hocket.cli.options import JobId, JobIds, SiteFolder, duration_s
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
 from hocket.client import Client
@@ -96,20 +97,23 @@ def logs(
     node_rank: Annotated[
         int, Option(min=0, help="Which of the job's servers, counted from 0.")
     ] = 0,
+    rank: Annotated[
+        int | None, Option(min=0, help="Only the process with this RANK, on whichever server.")
+    ] = None,
     attempt: Annotated[int | None, Option(min=1, help="By default the latest.")] = None,
     tail: Annotated[int | None, Option(min=1, help="Begin this many lines from the end.")] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
-    """Print what a job wrote on one of its servers."""
+    """Print what a job wrote on one of its servers, or what one of its processes wrote."""
     with Client.for_site(site) as client:
         detail = client.status(job)
         if not detail.attempt and not follow:
             note(f"Job {job} is {detail.state}, and has no log.")
             return
-        read = client.follow_log if follow else client.read_log
+        read = partial(client.follow_log if follow else client.read_log, rank=rank)
         if tail and detail.attempt:
-            offset, pages = read_tail(client, job, node_rank, attempt, tail)
+            offset, pages = read_tail(client, job, node_rank, attempt, tail, rank)
             rest = read(job, node_rank, pages[-1].attempt, pages[-1].next_offset) if follow else ()
             print_log(chain(pages, rest), as_json, offset)
         else:
@@ -129,13 +133,13 @@ def wait(
     began_s, limit_s = time.monotonic(), math.inf if timeout is None else timeout
     with Client.for_site(site) as client:
         ended = [client.wait(job, began_s + limit_s - time.monotonic()) for job in jobs]
-    for job in ended:
-        if as_json:
-            print_json(job)
-        elif job.state == "succeeded":
-            typer.echo(f"Job {job.job} succeeded after {_time(job)}.")
-    for job in ended:
-        exit_as(job)
+        for job in ended:
+            if as_json:
+                print_json(job)
+            elif job.state == "succeeded":
+                typer.echo(f"Job {job.job} succeeded after {_time(job)}.")
+        for job in ended:
+            exit_as(client, job)
 
 
 def cancel(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -162,8 +166,9 @@ def requeue(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> N
                 typer.echo(done.message)
 
 
-def exit_as(job: JobSummary) -> None:
+def exit_as(client: Client, job: JobDetail) -> None:
     if job.state != "succeeded":
+        print_failure(client, job)
         raise JobFailed(job)
 
 
@@ -207,6 +212,8 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",
         "Command": _printable(shlex.join(spec.command)),
         "Folder": _printable(spec.workdir or ""),
+        "Output": spec.output,
+        "Errors": spec.error,
         "Recipe": job.recipe,
         "Accelerators": f"{job.accelerators}, one process for each {spec.one_process_for_each()}",
         "Time limit": spec.time_limit_s

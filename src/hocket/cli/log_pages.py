@@ -8,9 +8,12 @@ import msgspec
 from msgspec.structs import replace
 
 from hocket.cli.output import note
-from hocket.client import Client
-from hocket.model.api import LogPage
+from hocket.client import Client, Refused
+from hocket.model.api import JobDetail, LogPage
 from hocket.model.messages import MAX_LOG_CHUNK_BYTES
+
+FAILURE_LINES = 20
+FAILURE_BYTES = 8192
 
 
 def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
@@ -33,13 +36,28 @@ def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
         sys.stdout.buffer.flush()
 
 
+def print_failure(client: Client, job: JobDetail) -> None:
+    """Prints the last lines of the process that failed first, if one did, on standard error."""
+    if job.state != "failed" or (rank := job.failed_rank) is None:
+        return
+    try:
+        pages = client.read_log(job.job, attempt=job.attempt, offset=-FAILURE_BYTES, rank=rank)
+        text = b"".join(page.data for page in pages).decode(errors="replace")
+    except Refused as refusal:
+        note(f"Rank {rank} failed first, but {refusal}.")
+        return
+    if lines := text.rstrip().splitlines()[-FAILURE_LINES:]:
+        note(f"Rank {rank} failed first. This is the end of `hocket logs {job.job} --rank {rank}`:")
+        print(*lines, sep="\n", file=sys.stderr)
+
+
 def read_tail(
-    client: Client, job: str, node_rank: int, attempt: int | None, lines: int
+    client: Client, job: str, node_rank: int, attempt: int | None, lines: int, rank: int | None
 ) -> tuple[int, list[LogPage]]:
     """Where the last lines begin, and their pages. If too few are kept, 0 and all that are."""
     back_bytes = MAX_LOG_CHUNK_BYTES
     while True:
-        pages = list(client.read_log(job, node_rank, attempt, -back_bytes))
+        pages = list(client.read_log(job, node_rank, attempt, -back_bytes, rank))
         text = b"".join(page.data for page in pages).removesuffix(b"\n")
         if text.count(b"\n") >= lines:
             pages = _without_first(len(text.rsplit(b"\n", lines)[0]) + 1, pages)

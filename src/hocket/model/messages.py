@@ -112,6 +112,7 @@ class ReadLog(Struct, frozen=True, tag=True):
     attempt: int
     offset: int  # negative: that many bytes before the end
     limit_bytes: int
+    rank: int | None = None  # of one of the task's several processes; none: all of them
 
 
 class CheckRack(Struct, frozen=True, tag=True):
@@ -133,6 +134,8 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     ]
     code: Annotated[int, Meta(ge=0, le=255)] | None = None  # 128 + N for signal N
     detail: Line = ""
+    rank: Natural | None = None  # of the first process to fail, unless it had been told to end
+    failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # and the Unix time when it did
     # The rest is set only if it was told to save before it had ended.
     save: (
         Literal[

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from hocket.model import parallelism
+from hocket.model import file_patterns, parallelism
 from hocket.model.job import Pattern, Profile
 from hocket.model.launchers import find_launchers
 from hocket.model.mesh import Mesh, mesh_of
@@ -75,6 +75,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     mesh: Line | None = None  # its parallelism, such as "tp=8,pp=4,dp=2"; none: it is learned
     pool: Name | None = None  # none: the default pool
     exclude: Hostlist | None = None  # servers on which it must never run, as in "gpu[01-03],gpu07"
+    output: FilePath | None = None  # a file that gets a copy of its output, such as logs/%j.out
+    error: FilePath | None = None  # another, for its standard error
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):
@@ -89,6 +91,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             if self.pattern:
                 raise ValueError("give a mesh or a pattern, but not both")
             parallelism.parse(self.mesh)
+        for pattern in filter(None, (self.output, self.error)):
+            file_patterns.check(pattern)
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
@@ -117,6 +121,9 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         if self.process_per == "auto":
             return "server" if find_launchers(self.command) else "accelerator"
         return self.process_per
+
+    def processes_on_a_server(self, slots: int) -> int:
+        return slots if self.one_process_for_each() == "accelerator" else 1
 
 
 def in_words(error: Exception) -> str:

@@ -120,3 +120,23 @@ def test_a_checkpoint_is_looked_at_with_the_jobs_own_rights(
         ("in_time", True),
         ("in_time", False),
     ]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change accounts")
+def test_output_files_are_opened_as_the_job_s_account(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    (tmp_path / "accounts.toml").write_text('alice = "nobody"')
+    unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
+    with TemporaryDirectory() as name:
+        (shared := Path(name)).chmod(0o777)
+        (shared / "root's").write_text("kept")
+        (shared / "link").symlink_to("root's")
+        scheduler.desire(
+            launch("1", "echo hi >/dev/stdout", workdir=name, output="new/%j"),
+            launch("2", "echo hi", workdir=name, output="link", slots=(1,)),
+        )
+        assert scheduler.exit_of("1").code == 0
+        assert scheduler.exit_of("2").detail.endswith("link': Permission denied")
+        assert ((shared / "new/1").owner(), (shared / "new/1").read_text()) == ("nobody", "hi\n")
+        assert (shared / "root's").read_text() == "kept"

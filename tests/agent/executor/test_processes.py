@@ -7,6 +7,7 @@ import subprocess
 import sys
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import ANY
 
 import psutil
 import pytest
@@ -75,7 +76,7 @@ def test_each_way_to_end_is_told_apart(scheduler: Scheduler) -> None:
         launch("4", workdir="/no/such\nfolder", slots=(4,)),
         launch("5", "trap 'exit 0' TERM; sleep 600 & wait", time_limit_s=0.2, slots=(5,)),
     )
-    assert scheduler.exit_of("1") == Exit("exited", 3, "RANK 1 exited with 3")
+    assert scheduler.exit_of("1") == Exit("exited", 3, "RANK 1 exited with 3", 1, ANY)
     assert scheduler.exit_of("2").code == 128 + signal.SIGSEGV
     assert scheduler.exit_of("3") == Exit(
         "spawn_failed", 127, "cannot run 'no-such-program': No such file or directory"

@@ -9,7 +9,7 @@ import pytest
 from hocket.agent.core.events import TaskId
 from hocket.agent.executor import disk
 from hocket.agent.shim import logs
-from hocket.agent.shim.logs import copy_to_log, read_log
+from hocket.agent.shim.logs import Log, copy_to_logs
 from hocket.agent.telemetry.loops import LoopReader, summarise
 from hocket.gate import Loop
 from hocket.gate.channel import CHANNEL_BYTES, ring_of, write_loop
@@ -23,28 +23,28 @@ def test_a_log_keeps_its_newest_part_at_its_true_offsets(
     output = os.urandom(1 << 20)
     (tmp_path / "output").write_bytes(output)
     with (tmp_path / "output").open("rb") as source:
-        copy_to_log(source.fileno(), folder := tmp_path / "log")
+        copy_to_logs({0: source.fileno()}, folder := tmp_path / "log")
 
     kept, offset = b"", 0
-    while (chunk := read_log(folder, offset, 50_000))[1]:
+    while (chunk := Log(folder).read(offset, 50_000))[1]:
         kept, offset = kept + chunk[1], chunk[0] + len(chunk[1])
     assert kept == output[-logs.SEGMENTS << 16 :]
-    assert read_log(folder, -10, 100) == (len(output) - 10, output[-10:], len(output))
-    assert read_log(folder, 2**62, 100) == (2**62, b"", len(output))
-    assert read_log(tmp_path / "none", -10, 100) == (0, b"", 0)
+    assert Log(folder).read(-10, 100) == (len(output) - 10, output[-10:], len(output))
+    assert Log(folder).read(2**62, 100) == (2**62, b"", len(output))
+    assert Log(tmp_path / "none").read(-10, 100) == (0, b"", 0)
 
 
 def test_a_log_goes_on_after_its_folder_is_wiped(tmp_path: Path) -> None:
     source, sink = os.pipe()
-    copier = threading.Thread(target=copy_to_log, args=(source, folder := tmp_path / "log"))
+    copier = threading.Thread(target=copy_to_logs, args=({0: source}, folder := tmp_path / "log"))
     copier.start()
     os.write(sink, b"before")
-    eventually(lambda: read_log(folder, 0, 100)[1])
+    eventually(lambda: Log(folder).read(0, 100)[1])
     shutil.rmtree(folder)
     os.write(sink, b"after")
     os.close(sink)
     copier.join()
-    assert read_log(folder, 0, 100) == (6, b"after", 11)
+    assert Log(folder).read(0, 100) == (6, b"after", 11)
 
 
 def test_the_oldest_logs_are_pruned_unless_in_use(

@@ -37,7 +37,7 @@ from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, end_processes, make_exit, spawn_shim
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
-from hocket.agent.shim.logs import read_log
+from hocket.agent.shim.logs import Log
 from hocket.agent.shim.shim import SAVE, STOP
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
@@ -166,7 +166,7 @@ class ProcessRunner:
         limit_bytes = max(0, min(request.limit_bytes, MAX_LOG_CHUNK_BYTES))
 
         def read() -> LogChunk:
-            chunk = read_log(folder, request.offset, limit_bytes)
+            chunk = Log(folder, request.rank).read(request.offset, limit_bytes)
             return LogChunk(request.request, *chunk, not folder.exists())
 
         return await asyncio.wrap_future(self._log_readers.submit(read))

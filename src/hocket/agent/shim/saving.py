@@ -16,7 +16,7 @@ import signal
 from collections.abc import Iterable
 from pathlib import Path
 
-from hocket.agent.shim.logs import read_log
+from hocket.agent.shim.logs import Log
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
 
 OUTPUT_LINES = 5
@@ -171,7 +171,7 @@ def _describe(code: int | None) -> str:
 
 def log_end(folder: Path) -> int:
     try:
-        return read_log(folder, -1, 0)[2]
+        return Log(folder).read(-1, 0)[2]
     except OSError:
         return 0
 
@@ -182,8 +182,8 @@ def last_lines(folder: Path, signalled_at: int) -> str:
     Launchers and peers add their own errors after that one.
     """
     try:
-        after = _lines(read_log(folder, signalled_at, _OUTPUT_READ_BYTES)[1])
-        last = _lines(read_log(folder, -_OUTPUT_READ_BYTES, _OUTPUT_READ_BYTES)[1])
+        after = _lines(Log(folder).read(signalled_at, _OUTPUT_READ_BYTES)[1])
+        last = _lines(Log(folder).read(-_OUTPUT_READ_BYTES, _OUTPUT_READ_BYTES)[1])
     except OSError:
         return ""
     error = next((at for at, line in enumerate(after) if _ERROR.match(line)), None)

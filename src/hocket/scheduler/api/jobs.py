@@ -180,18 +180,16 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
 async def log(call: Call[api.LogQuery]) -> api.LogPage:
     job, query, state = await call.job(), call.input, call.replica.state
     attempt = job.attempt if query.attempt is None else query.attempt
-    if query.node_rank >= state.ledger.cluster.pool(job.spec.pool).servers_for(
-        job.spec.accelerators
-    ):
-        raise Refused("not_found", f"job {job.id} has no server of node rank {query.node_rank}")
+    pool = state.ledger.cluster.pool(job.spec.pool)
+    node_rank, rank = _log_of(job, query, pool.servers_for(job.spec.accelerators))
     if (placement := dict(job.placements).get(attempt)) is None:
         if query.attempt:
             raise Refused("not_found", f"no log is known of attempt {attempt} of job {job.id}")
         return api.LogPage(attempt, b"", 0, 0, 0, complete=job.is_finished)
 
-    number = placement.servers[query.node_rank]
+    number = placement.servers[node_rank]
     progress = _task_progress(state, job, attempt, number)
-    read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes)
+    read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes, rank)
     if (chunk := await call.replica.read_log(number, read)) is None:
         raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
     if chunk.missing and progress == "ran":
@@ -201,6 +199,20 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     complete = gone and end >= chunk.size_bytes
     missing = chunk.missing and progress in ("running", "may have run")
     return api.LogPage(attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing)
+
+
+def _log_of(job: Job, query: api.LogQuery, servers: int) -> tuple[int, int | None]:
+    """The node rank of the server that has the log, and a rank if it is one of several there."""
+    if query.rank is None:
+        if query.node_rank >= servers:
+            raise Refused("not_found", f"job {job.id} has no server of node rank {query.node_rank}")
+        return query.node_rank, None
+    if query.node_rank:
+        raise Refused("malformed", "give a rank or a node rank, but not both")
+    each = job.spec.processes_on_a_server(job.spec.accelerators // servers)
+    if query.rank >= each * servers:
+        raise Refused("not_found", f"job {job.id} has ranks 0 to {each * servers - 1}")
+    return query.rank // each, query.rank if each > 1 else None
 
 
 def _task_progress(
@@ -263,6 +275,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
         room=tuple(map(replica.state.server_name, job.room)),
         first_s=first_s and replica.state.ledger.date_of(first_s),
+        failed_rank=job.failed[0] if job.failed else None,
     )
 
 

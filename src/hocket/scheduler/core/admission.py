@@ -159,6 +159,7 @@ def _check_priority(state: State, spec: JobSpec) -> None:
 
 def _size_bytes(spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
+    strings += tuple(filter(None, (spec.output, spec.error)))
     text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
     text_bytes += len(spec.exclude or "")
     return JOB_BYTES + text_bytes + len(spec.mesh or "") + len(spec.checkpoint or "")

@@ -15,12 +15,17 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
     failure = _failure(task, state.server_name(number), end)
     job = replace(job, suspect=None) if end.cause == "lost" else job
     if end.cause == "time_limit" and _ends_for_time_limit(job):
-        return _stop_at_time_limit(state, replace(job, exit_code=end.code), failure)
+        return _stop_at_time_limit(state, replace(job, exit_code=end.code, failed=None), failure)
     if job.stop_cause == "withdrawal" and end.cause != "unstarted":
         return stop(state, job, "failure", f"{job.reason}, and task {task.node_rank} may have run")
     if end.cause == "lost" and _blames_a_healthy_peer(state, job, number):
-        job = backoff.avoiding(replace(job, exit_code=None, avoid=job.avoid[:-1]), number)
+        job = backoff.avoiding(replace(job, avoid=job.avoid[:-1]), number)
+        job = replace(job, exit_code=None, failed=None)
         return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
+    failed = None if end.rank is None else (end.rank, end.failed_s)
+    if job.stop_cause == "failure" and failed and job.failed and end.failed_s < job.failed[1]:
+        # A task is reported once all its processes are gone, so its peers' crashes may come first.
+        return stop(state, replace(job, exit_code=end.code, failed=failed), "failure", failure)
     if job.stop_cause or end.is_success:
         return job
     if end.cause == "unstarted" and len(job.placement.servers) == 1:
@@ -32,7 +37,8 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
         return stop(
             state, backoff.avoiding(replace(job, exit_code=end.code), silent), "failure", reason
         )
-    job = replace(job, exit_code=end.code, suspect=None if end.cause == "lost" else number)
+    suspect = None if end.cause == "lost" else number
+    job = replace(job, exit_code=end.code, failed=failed, suspect=suspect)
     return stop(state, backoff.avoiding(job, number), "failure", failure)
 
 

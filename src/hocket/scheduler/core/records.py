@@ -64,6 +64,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     stalled_tasks: int = 0  # that have stopped looping
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     exit_code: int | None = None  # of the first task to fail, or 0 on success
+    failed: tuple[int, float] | None = None  # the rank of the first process to fail, and when
     suspect: int | None = None  # the server of that task, unless another has been lost since
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     stopped_uptime_s: float = 0.0  # and when

@@ -110,6 +110,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         gone_tasks=0,
         stalled_tasks=0,
         exit_code=None,
+        failed=None,
         stop_cause=None,
         room=(),
         loss=0.0,
