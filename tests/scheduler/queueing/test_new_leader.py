@@ -40,7 +40,7 @@ def what_follows(seed: int, new_leader: bool) -> tuple[object, list[str]]:
     return first, starts
 
 
-@pytest.mark.parametrize("seed", [*range(20), 379])
+@pytest.mark.parametrize("seed", [*range(20), 379, 546, 688])
 def test_it_has_the_same_first_job_and_latest_start_and_starts_the_same_jobs(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:

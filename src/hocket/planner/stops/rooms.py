@@ -73,7 +73,8 @@ class Rooms:
         slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()
         for name, room in list(self._rooms.items()):
             request, leaving = queue.get(name), self.leaving.get(name)
-            room.since_s = now_s if room.since_s is None else room.since_s
+            if room.since_s is None:
+                room.since_s = max(self._stops_ordered_s(room), default=now_s)
             wanted = min(slots.width, request.accelerators) if request else slots.width
             if (
                 not (request or (leaving and leaving.saving))
@@ -98,6 +99,12 @@ class Rooms:
                 room.logged = True
                 news.append(RoomKept(name, room.servers))
         return news
+
+    def _stops_ordered_s(self, room: _Room) -> Iterator[float]:
+        """These date a room, so that a new planner does not wait for it all over again."""
+        for leaving in self.leaving.values():
+            if not set(room.servers).isdisjoint(leaving.job.placement.servers):
+                yield leaving.since_s
 
     def _drop(self, name: str) -> tuple[int, ...]:
         servers = self._rooms.pop(name).servers if name in self._rooms else ()
