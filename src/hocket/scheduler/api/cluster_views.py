@@ -12,6 +12,7 @@ from hocket.scheduler.api.shares import in_slices
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import RackFindings
+from hocket.scheduler.telemetry.trends import goodput
 from hocket.site.identity import Identity
 
 
@@ -65,7 +66,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         busy_accelerators=sum(rack.busy_slots for rack in racks),
         servers=dict(+state.counters.by_state),
         jobs={name: len(jobs) for name, jobs in state.by_state.items()},
-        goodput=_goodput(replica),
+        goodput=goodput(state, replica.telemetry),
         racks=racks,
         clock_errors_ms=_clock_errors_ms(replica),
         racks_confirmed=sum(found.agreeing for found in probed),
@@ -144,15 +145,6 @@ def _racks(state: State) -> list[api.RackView]:
     )
     racks = range(state.ledger.cluster.racks)
     return [api.RackView(rack, *(count[rack] for count in counts)) for rack in racks]
-
-
-def _goodput(replica: Replica) -> api.Goodput:
-    state = replica.state
-    busy, idle = state.counters.busy_slots_of_rack.total(), state.counters.free_slots
-    collisions = sum(replica.telemetry.colliding.values())
-    holds = sum(replica.telemetry.holding.values())
-    parts = busy - collisions - holds, collisions, holds, idle, state.accelerators - busy - idle
-    return api.Goodput(*(part / max(1, state.accelerators) for part in parts))
 
 
 def _rack_findings(replica: Replica) -> list[RackFindings]:

@@ -5,12 +5,13 @@ from typing import get_args
 
 from msgspec.structs import asdict
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from hocket.model.api import ServerState
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.calls import Services
+from hocket.scheduler.api.tenant_metrics import TenantMetrics
 from hocket.store import metrics as store_metrics
 
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 5.0)
@@ -19,6 +20,8 @@ _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 5.0)
 class Metrics(Collector):
     def __init__(self, services: Services) -> None:
         self._services = services
+        self._tenants = TenantMetrics(services.replica)
+        self._by_tenant: list[Metric] = []  # as of the latest scrape
         self._registry = CollectorRegistry()
         self._registry.register(self)
         self._registry.register(store_metrics.REGISTRY)
@@ -31,10 +34,11 @@ class Metrics(Collector):
             registry=self._registry,
         )
 
-    def render(self) -> bytes:
+    async def render(self) -> bytes:
+        self._by_tenant = await self._tenants.survey()
         return generate_latest(self._registry)
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         replica = self._services.replica
         view = cluster_views.cluster(replica, self._services.policy)
         worst_clock_ms = max(map(abs, view.clock_errors_ms.values()), default=0.0)
@@ -60,6 +64,7 @@ class Metrics(Collector):
         yield _by("state", "servers", "Servers", servers)
         yield _by("state", "jobs", "Jobs that are remembered", jobs)
         yield _by("use", "accelerator_time_ratio", "Goodput and the rest", asdict(view.goodput))
+        yield from self._by_tenant
 
 
 def _by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> GaugeMetricFamily:

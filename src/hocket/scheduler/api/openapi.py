@@ -8,18 +8,26 @@ from typing import Any
 from msgspec import json
 
 from hocket import __version__
-from hocket.model import api
-from hocket.model.routes import HTTP_STATUS, Route
+from hocket.model import api, routes
+from hocket.model.routes import HTTP_STATUS, KEY_HEADER, Route
 
 Schema = dict[str, Any]
 
+_NAMES = {route: name.lower() for name, route in vars(routes).items() if isinstance(route, Route)}
+_KEY = {
+    "name": KEY_HEADER,
+    "in": "header",
+    "description": "Tries of a change that share it take effect once.",
+    "schema": {"type": "string"},
+}
 
-def document(routes: Collection[Route[Any, Any]]) -> Schema:
-    types = list({api.Problem: None} | {t: None for r in routes for t in (r.takes, r.gives)})
+
+def document(served: Collection[Route[Any, Any]]) -> Schema:
+    types = list({api.Problem: None} | {t: None for r in served for t in (r.takes, r.gives)})
     references, schemas = json.schema_components(types, ref_template="#/components/schemas/{name}")
     reference_of = dict(zip(types, references, strict=True))
     paths: dict[str, Schema] = defaultdict(dict)
-    for route in routes:
+    for route in served:
         paths[route.path][route.method.lower()] = _operation(route, reference_of, schemas)
     return {
         "openapi": "3.1.0",
@@ -39,6 +47,7 @@ def document(routes: Collection[Route[Any, Any]]) -> Schema:
 def _operation(route: Route[Any, Any], reference_of: dict[type, Schema], schemas: Schema) -> Schema:
     statuses = ", ".join(f"{status} {code}" for code, status in HTTP_STATUS.items())
     operation: Schema = {
+        "operationId": _NAMES[route],
         "summary": route.summary + (" (operators only)" if route.operator else ""),
         "parameters": [
             {"name": name, "in": "path", "required": True, "schema": {"type": "string"}}
@@ -49,13 +58,17 @@ def _operation(route: Route[Any, Any], reference_of: dict[type, Schema], schemas
             "default": {"description": statuses, "content": _json(reference_of[api.Problem])},
         },
     }
-    fields = schemas[route.takes.__name__]["properties"]
+    takes = reference_of[route.takes]
+    given = schemas[takes["$ref"].rpartition("/")[2]]
     if route.method == "GET":
         operation["parameters"] += [
-            {"name": name, "in": "query", "schema": schema} for name, schema in fields.items()
+            {"name": name, "in": "query", "required": name in given["required"], "schema": schema}
+            for name, schema in given["properties"].items()
         ]
-    elif fields:
-        operation["requestBody"] = {"content": _json(reference_of[route.takes])}
+    elif given["properties"]:
+        operation["requestBody"] = {"required": bool(given["required"]), "content": _json(takes)}
+    if route.gives is api.Done:
+        operation["parameters"].append(_KEY)
     return operation
 
 

@@ -41,7 +41,7 @@ SURVEYS = {
         routes.CIRCLE,
         routes.USAGE,
     )
-}
+} | {"GET /metrics"}
 
 _BEGAN_S = web.RequestKey("began_s", float)
 _CREDENTIAL = web.RequestKey[Credential | None]("credential")
@@ -122,7 +122,7 @@ class _Server:
     async def metrics(self, request: web.Request) -> web.Response:
         self._authenticate(request)
         headers = {"Content-Type": CONTENT_TYPE_LATEST}
-        return web.Response(body=self._metrics.render(), headers=headers)
+        return web.Response(body=await self._metrics.render(), headers=headers)
 
     async def description(self, request: web.Request) -> web.Response:
         self._authenticate(request)
@@ -181,8 +181,13 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
         response = await handler(request)
     except Refused as refusal:
         response = _problem(refusal.problem)
-    except (web.HTTPNotFound, web.HTTPMethodNotAllowed) as error:
-        response = _json(Problem("not_found", _no_route(request)), error.status)
+    except web.HTTPNotFound:
+        response = _problem(Problem("not_found", _no_route(request)))
+    except web.HTTPMethodNotAllowed as error:
+        allowed = ", ".join(sorted(error.allowed_methods))
+        message = f"{_no_route(request)}; that path takes {allowed}"
+        response = _problem(Problem("wrong_method", message))
+        response.headers["Allow"] = allowed
     try:
         async with asyncio.timeout(SENDING_S):
             await response.prepare(request)
@@ -210,4 +215,6 @@ def _problem(problem: Problem) -> web.Response:
     response = _json(problem, HTTP_STATUS[problem.code])
     if problem.code in ("retry_later", "unavailable"):
         response.headers["Retry-After"] = "1"
+    elif problem.code == "unauthenticated":
+        response.headers["WWW-Authenticate"] = "Bearer"
     return response

@@ -336,6 +336,11 @@ class Ledger(Struct):
     # By role and request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
 
+    @property
+    def tenants(self) -> set[str]:
+        """Those that an operator has set up."""
+        return {*self.members, *self.quotas, *self.priority_limits}
+
     def date_of(self, uptime_s: float) -> float:
         return self.origin_s + uptime_s
 

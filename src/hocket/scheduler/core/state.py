@@ -25,6 +25,7 @@ class Changes:
     facts: list[Fact] = field(default_factory=list)
     new_requests: list[str] = field(default_factory=list)  # queued jobs whose request changed
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
+    waits_s: list[tuple[str, float]] = field(default_factory=list)  # of first placements; by tenant
     notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
 
 

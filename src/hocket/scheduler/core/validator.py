@@ -89,6 +89,8 @@ def _start(state: State, job: Job, start: Start) -> None:
     if backoff.steer_away(state, job, placement):
         _hand_back(state, state.jobs[job.id], "jobs keep failing on one of those servers")
         return
+    if not job.placements:
+        state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = checkpoints.resume(state, job)
     attempt = job.attempt + 1
     peers = []

@@ -51,6 +51,17 @@ class FlowsSeen(Struct, frozen=True, tag=True):
     flows: list[Flows]
 
 
+class Sums(Struct, frozen=True, array_like=True):
+    """Of the samples in one interval. See `telemetry.trends`."""
+
+    samples: int
+    totals: tuple[float, ...]
+
+
+class TrendsSeen(Struct, frozen=True, tag=True):
+    sums: dict[int, Sums]
+
+
 class Explain(Struct, frozen=True, tag=True):
     question: int
     job: str
@@ -72,6 +83,7 @@ PeerMessage = (
     | Committed
     | LoopsSeen
     | FlowsSeen
+    | TrendsSeen
     | Explain
     | Explained
     | FetchLog

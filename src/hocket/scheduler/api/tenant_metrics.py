@@ -1,0 +1,101 @@
+"""Waits and usage by tenant, for Prometheus.
+
+Only `default` and the tenants that an operator has set up get a label of their own. Users can make
+up any number of other names, and those count together.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from prometheus_client import Histogram
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from hocket.model.spec import DEFAULT_TENANT
+from hocket.scheduler.api import cluster_views
+from hocket.scheduler.api.shares import in_slices
+from hocket.scheduler.core.state import Changes
+from hocket.scheduler.replica import Replica
+
+OTHERS = "(others)"  # no tenant can have this name
+MOST_TENANTS = 200
+
+_WAITS_S = (1, 10, 60, 300, 900, 3600, 4 * 3600, 12 * 3600, 86_400, 3 * 86_400)
+
+
+class TenantMetrics:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._labelled = {DEFAULT_TENANT}  # it only grows, so no series moves to and fro
+        self._waits = Histogram(
+            "hocket_tenant_wait_seconds",
+            "Time from entering the queue to the first placement, counted by the leader",
+            ["tenant"],
+            buckets=_WAITS_S,
+            registry=None,
+        )
+        replica.listeners.append(self._changed)
+
+    async def survey(self) -> list[Metric]:
+        """Nothing while the replica is out of touch, since it may be replaying old usage."""
+        self._label_new_tenants()
+        for label in self._zeros():  # or Prometheus would miss a series' first rise
+            self._waits.labels(label)
+        usage = [*await self._usage(), *await self._queue()] if self._replica.ready else []
+        return [*self._waits.collect(), *usage]
+
+    def _changed(self, changes: Changes | None) -> None:
+        if changes and changes.waits_s and self._replica.leadership.leading:
+            self._label_new_tenants()
+            for tenant, wait_s in changes.waits_s:
+                self._waits.labels(self._label(tenant)).observe(wait_s)
+
+    async def _usage(self) -> list[Metric]:
+        usage = await cluster_views.usage(self._replica, only_user=None)
+        used_s, held = self._zeros(), self._zeros()
+        for row in usage.rows:
+            used_s[self._label(row.tenant)] += row.accelerator_hours * 3600
+            held[self._label(row.tenant)] += row.held_accelerators
+        quotas = {name: most for name, most in usage.quotas.items() if name in self._labelled}
+        return [
+            _family(CounterMetricFamily, "accelerator_seconds", "Accelerator time used", used_s),
+            _family(GaugeMetricFamily, "busy_accelerators", "Accelerators that jobs hold", held),
+            _family(GaugeMetricFamily, "quota_accelerators", "The most that it may hold", quotas),
+        ]
+
+    async def _queue(self) -> list[Metric]:
+        state = self._replica.state
+        jobs, wanted, longest_s = self._zeros(), self._zeros(), self._zeros()
+        async for some in in_slices(state.by_state["queued"].values()):
+            for job in some:
+                label = self._label(job.spec.tenant)
+                jobs[label] += 1
+                wanted[label] += job.spec.accelerators
+                waited_s = state.ledger.uptime_s - job.queued_uptime_s
+                longest_s[label] = max(longest_s[label], waited_s)
+        return [
+            _family(GaugeMetricFamily, "queued_jobs", "Jobs in the queue", jobs),
+            _family(GaugeMetricFamily, "queued_accelerators", "What they ask for", wanted),
+            _family(GaugeMetricFamily, "oldest_queued_seconds", "The oldest one's age", longest_s),
+        ]
+
+    def _label_new_tenants(self) -> None:
+        new = sorted(self._replica.state.ledger.tenants - self._labelled)
+        self._labelled.update(new[: MOST_TENANTS - len(self._labelled)])
+
+    def _label(self, tenant: str) -> str:
+        return tenant if tenant in self._labelled else OTHERS
+
+    def _zeros(self) -> defaultdict[str, float]:
+        return defaultdict(float, dict.fromkeys([*sorted(self._labelled), OTHERS], 0.0))
+
+
+def _family(
+    kind: type[CounterMetricFamily | GaugeMetricFamily],
+    name: str,
+    meaning: str,
+    values: Mapping[str, float],
+) -> Metric:
+    family = kind(f"hocket_tenant_{name}", meaning, labels=["tenant"])
+    for tenant, value in values.items():
+        family.add_metric([tenant], value)
+    return family

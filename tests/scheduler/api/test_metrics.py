@@ -1,0 +1,45 @@
+"""The metrics by tenant, as Prometheus's own parser reads them."""
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from hocket.model import api, routes
+from hocket.model.spec import JobSpec
+from hocket.site.identity import Identity
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+
+def by_tenant(served: Served, name: str, replica: int = 0) -> dict[str, float]:
+    served.client(replica=replica).cluster()  # so that it is up with the log
+    text = request(served.http(Identity("user", "bob"), replica), "GET", "/metrics")[1].decode()
+    samples = (each for family in text_string_to_metric_families(text) for each in family.samples)
+    return {s.labels["tenant"]: s.value for s in samples if s.name == f"hocket_tenant_{name}"}
+
+
+def test_waits_and_usage_are_told_by_tenant(served: Served) -> None:
+    admin, alice = served.client(), served.client("alice")
+    admin.call(routes.SET_QUOTA, api.Quota(24), tenant="speech")
+    first, _, _ = (alice.submit(JobSpec(("train",), 8, tenant="speech")).job for _ in range(3))
+    eventually(lambda: by_tenant(served, "oldest_queued_seconds")["speech"] > 0.5)
+    served.agent(0)
+    eventually(lambda: alice.status(first).attempt)
+
+    others = {"default": 0, "(others)": 0}
+    for replica in range(2):
+        assert by_tenant(served, "busy_accelerators", replica) == {"speech": 8, **others}
+        assert by_tenant(served, "queued_jobs", replica) == {"speech": 2, **others}
+        assert by_tenant(served, "queued_accelerators", replica) == {"speech": 16, **others}
+        assert by_tenant(served, "quota_accelerators", replica) == {"speech": 24}
+    counts = [by_tenant(served, "wait_seconds_count", replica)["speech"] for replica in range(2)]
+    assert sorted(counts) == [0, 1]
+    job = alice.status(first)
+    waited_s = by_tenant(served, "wait_seconds_sum", counts.index(1))["speech"]
+    assert job.started_s and abs(waited_s - (job.started_s - job.submitted_s)) < 0.25
+    eventually(lambda: by_tenant(served, "accelerator_seconds_total")["speech"] > 4)
+
+
+def test_tenants_that_users_make_up_share_one_label(served: Served) -> None:
+    alice = served.client("alice")
+    for number in range(20):
+        alice.submit(JobSpec(("train",), tenant=f"made-up-{number}"))
+    assert by_tenant(served, "queued_jobs") == {"default": 0, "(others)": 20}

@@ -1,0 +1,52 @@
+"""The last day's goodput and queue."""
+
+from contextlib import closing
+from unittest.mock import Mock
+
+import pytest
+
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from hocket.scheduler.telemetry.trends import INTERVAL_S, TrendRecorder
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.simulation.nodes import Node
+from tests.scheduler.simulation.world import CLUSTER, World
+
+DAY_S = 86_400
+
+
+def test_it_keeps_means_for_a_day_and_leaves_out_what_it_did_not_see() -> None:
+    site = Driver()
+    telemetry = Mock(colliding={"1": 4.0}, holding={})
+    recorder = TrendRecorder(Mock(state=site.state), Mock(), telemetry)
+    site.run(JobSpec(("train",), 16), 0, 1)
+    for _ in range(2):
+        recorder.sample()
+        site.submit(JobSpec(("train",)))
+    site.wait(10)
+    (first,) = recorder.view().intervals
+    assert (first.queued_jobs, first.goodput.training, first.goodput.idle) == (0.5, 12 / 32, 0.5)
+    assert (first.from_s, first.to_s) == (site.now_s - 10, site.now_s)
+
+    for _ in range(1000):
+        site.wait(2 * INTERVAL_S)
+        recorder.sample()
+    intervals = recorder.view().intervals
+    assert len(intervals) == DAY_S // (2 * INTERVAL_S)
+    assert intervals[-1].to_s - intervals[0].from_s == pytest.approx(DAY_S, abs=2 * INTERVAL_S)
+
+
+def test_it_outlasts_a_restart_of_each_replica_in_turn() -> None:
+    with closing(World(0)) as world:
+        nodes, timeline = world.network.nodes, world.timeline
+        submit = commands.Submit("alice", "key", JobSpec(("sleep", "1")))
+        nodes[0].deliver(2.0, lambda replica: replica.proposals.propose(submit, None))
+        timeline.run_until(INTERVAL_S + 10)
+        for number in range(len(nodes)):
+            nodes[number].crash()
+            nodes[number] = Node(number, CLUSTER, world.network, world.store)
+            timeline.run_until(timeline.now_s + 10)
+        for node in nodes:
+            assert node.replica
+            queued = [each.queued_jobs for each in node.replica.trends.view().intervals]
+            assert queued == pytest.approx([1, 1], abs=0.01)
