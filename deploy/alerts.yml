@@ -79,7 +79,7 @@ groups:
           summary: "{{ $value }} jobs hold their servers and have stopped looping."
           runbook: A job is hung
       - alert: HocketJobsAreHeld
-        expr: max(hocket_jobs{state="held"}) > 0
+        expr: max(hocket_restored_jobs) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -4,6 +4,9 @@ from collections import Counter
 from collections.abc import Iterable
 from copy import deepcopy
 
+from hocket.model.api import FINISHED
+from hocket.model.arrays import parse_array
+from hocket.scheduler.core import elements
 from hocket.scheduler.core.snapshot import Loader
 from hocket.scheduler.core.state import State
 
@@ -34,11 +37,12 @@ def validate(state: State) -> None:
     assert state.held_by == held
 
     jobs = list(state.jobs.values())
-    assert all(state.by_state[job.state][job.id] is job for job in jobs)
-    assert all(state.by_key[job.user][job.key] == job.id for job in jobs)
-    assert (
-        sum(map(len, state.by_state.values())) == sum(map(len, state.by_key.values())) == len(jobs)
-    )
+    runnable, submitted = [j for j in jobs if not j.array], [j for j in jobs if not j.is_element]
+    assert all(state.by_state[job.state][job.id] is job for job in runnable)
+    assert all(state.by_key[job.user][job.key] == job.id for job in submitted)
+    assert sum(map(len, state.by_state.values())) == len(runnable)
+    assert sum(map(len, state.by_key.values())) == len(submitted)
+    _validate_waits(state)
     assert state.hung == {job.id for job in jobs if job.is_hung}
     assert set(state.finished) == {job.id for job in jobs if job.is_finished}
     assert {(job.alarm_s, job.id) for job in jobs if job.alarm_s} <= set(state.alarms)
@@ -47,8 +51,31 @@ def validate(state: State) -> None:
     assert state.finished_bytes == state.finished_bytes_of.total()
     for user, finished in state.finished_of.items():
         assert list(finished) == [job for job in state.finished if state.jobs[job].user == user]
-    assert state.active_bytes == sum(job.size_bytes for job in jobs if not job.is_finished)
+    unmade_bytes = sum(job.size_bytes * job.array.unmade.count for job in jobs if job.array)
+    assert state.active_bytes - unmade_bytes == sum(j.size_bytes for j in jobs if not j.is_finished)
     assert state.active_bytes == state.active_bytes_of.total()
+
+
+def _validate_waits(state: State) -> None:
+    held = [job for job in state.jobs.values() if job.state == "held"]
+    due = {job for own in state.ledger.agenda.values() for job in own}
+    assert all(job.state == "held" for job in state.jobs.values() if job.holds or job.awaits)
+    assert all(job.is_ready or job.reason for job in held)
+    assert state.held_by_restore == {job.id for job in held if "restore" in job.holds}
+    awaited = {(one.job, job.id) for job in held for one in job.awaits}
+    assert awaited == {(other, job) for other, some in state.dependents.items() for job in some}
+    assert all(other in due or not state.jobs[other].is_finished for other in state.dependents)
+    arrays = [job for job in state.jobs.values() if job.array and not job.is_finished]
+    assert set(state.arrays) == {array.id for array in arrays}
+    assert state.unmade.total() == sum(array.progress.unmade.count for array in arrays)
+    for array in arrays:
+        indices, limit = parse_array(array.spec.array or "")
+        index, counts = state.arrays[array.id], elements.counts(state, array)
+        assert sum(counts.values()) == indices.count
+        assert index.admitted <= (limit or indices.count)
+        assert array.state == "queued" or not index.by_state["queued"]
+        is_stuck = array.state == "queued" and not index.admitted and counts.get("queued")
+        assert array.id in due or not (is_stuck or counts.keys() <= FINISHED)
 
 
 def contents(state: State) -> object:

@@ -1,22 +1,21 @@
 """The commands that follow a job through its life."""
 
-import math
 import shlex
 import textwrap
 import time
 from functools import partial
-from itertools import chain
-from typing import Annotated, Literal
+from itertools import chain, islice
+from typing import Annotated
 
 import typer
 from typer import Option
 
 from hocket.cli.log_pages import print_failure, print_log, read_tail
-from hocket.cli.options import JobId, JobIds, SiteFolder, duration_s
+from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobId, SiteFolder
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
 from hocket.client import Client
 from hocket.model import words
-from hocket.model.api import FINISHED, JobDetail, JobQuery, JobState, JobSummary
+from hocket.model.api import FINISHED, JobDetail, JobQuery, JobSummary
 from hocket.model.errors import HocketError
 from hocket.model.planning import Explanation, Waiting
 
@@ -30,26 +29,25 @@ class JobFailed(HocketError):
 
 
 def jobs(
-    every: Annotated[bool, Option("--all", "-a", help="Finished jobs too.")] = False,
-    state: Annotated[
-        Literal[JobState, "active", "finished"] | None, Option(help="Only jobs in this state.")
+    array: Annotated[
+        str | None, typer.Argument(metavar="[ARRAY]", help="List this array's elements.")
     ] = None,
-    user: Annotated[str | None, Option(help="Only this user's.")] = None,
-    tenant: Annotated[str | None, Option(help="Only this tenant's.")] = None,
+    every: Annotated[bool, Option("--all", "-a", help="Finished jobs too.")] = False,
+    state: ByState = None,
+    name: ByName = None,
+    user: ByUser = None,
+    tenant: ByTenant = None,
     key: Annotated[str | None, Option(help="Only the job that this key made.")] = None,
     limit: Annotated[int, Option(min=1, help="Show the newest so many.")] = 100,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
-    """List your queued and running jobs. An operator sees everyone's."""
-    state = state or (None if every or key else "active")
-    found: list[JobSummary] = []
-    more = True
+    """List your waiting and running jobs, an array on one line. An operator sees everyone's."""
+    state = state or (None if every or key or array else "active")
+    query = JobQuery(state, user, tenant, key, None, min(limit + 1, JOBS_A_PAGE), name, array)
     with Client.for_site(site) as client:
-        while more and len(found) < limit:
-            before, most = found[-1].job if found else None, min(limit - len(found), JOBS_A_PAGE)
-            page = client.jobs(JobQuery(state, user, tenant, key, before, most))
-            found, more = found + page.jobs, page.more
+        found = list(islice(client.all_jobs(query), limit + 1))
+    found, more = found[:limit], found[limit:]
     if as_json:
         print_json(found)
     elif found:
@@ -108,9 +106,10 @@ def logs(
     """Print what a job wrote on one of its servers, or what one of its processes wrote."""
     with Client.for_site(site) as client:
         detail = client.status(job)
-        if not detail.attempt and not follow:
+        if detail.array is None and not detail.attempt and not follow:
             note(f"Job {job} is {detail.state}, and has no log.")
             return
+        follow = follow and detail.array is None  # reading an array's log is refused, with advice
         read = partial(client.follow_log if follow else client.read_log, rank=rank)
         if tail and detail.attempt:
             offset, pages = read_tail(client, job, node_rank, attempt, tail, rank)
@@ -118,52 +117,6 @@ def logs(
             print_log(chain(pages, rest), as_json, offset)
         else:
             print_log(read(job, node_rank, attempt), as_json)
-
-
-def wait(
-    jobs: JobIds,
-    timeout: Annotated[
-        float | None,
-        Option(parser=duration_s, metavar="DURATION", help="Give up, with exit code 124."),
-    ] = None,
-    site: SiteFolder = None,
-    as_json: AsJson = False,
-) -> None:
-    """Wait for jobs to finish, and exit as the first of them that did not succeed."""
-    began_s, limit_s = time.monotonic(), math.inf if timeout is None else timeout
-    with Client.for_site(site) as client:
-        ended = [client.wait(job, began_s + limit_s - time.monotonic()) for job in jobs]
-        for job in ended:
-            if as_json:
-                print_json(job)
-            elif job.state == "succeeded":
-                typer.echo(f"Job {job.job} succeeded after {_time(job)}.")
-        for job in ended:
-            exit_as(client, job)
-
-
-def cancel(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Take jobs out of the queue, or stop them: first with a warning signal, then by force."""
-    with Client.for_site(site) as client:
-        for job in map(client.cancel, jobs):
-            if as_json:
-                print_json(job)
-            elif job.state == "cancelled":
-                typer.echo(f"Job {job.job} is cancelled.")
-            elif job.state in FINISHED:
-                typer.echo(f"Job {job.job} had already {job.state}.")
-            else:
-                typer.echo(f"Job {job.job} is cancelled, and its processes are being stopped.")
-
-
-def requeue(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Have stoppable jobs save a checkpoint now, and run again from the queue."""
-    with Client.for_site(site) as client:
-        for done in map(client.requeue, jobs):
-            if as_json:
-                print_json(done)
-            else:
-                typer.echo(done.message)
 
 
 def exit_as(client: Client, job: JobDetail) -> None:
@@ -177,7 +130,7 @@ def _printable(text: str) -> str:
     return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
 
 
-def _time(job: JobSummary) -> str:
+def time_taken(job: JobSummary) -> str:
     """How long it has waited, or else how long its latest attempt has run."""
     began_s = job.submitted_s if job.state == "queued" else job.started_s or job.submitted_s
     return words.duration((job.finished_s or time.time()) - began_s)
@@ -187,8 +140,22 @@ def _row(job: JobSummary) -> list[object]:
     remark = _printable(job.reason) or (
         "takes turns" if job.timed and job.state == "running" else ""
     )
+    remark = "; ".join(filter(None, [_elements(job), remark]))
     state = _state(job)
-    return [job.job, job.name, job.user, state, job.accelerators, job.priority, _time(job), remark]
+    return [
+        job.job,
+        job.name,
+        job.user,
+        state,
+        job.accelerators,
+        job.priority,
+        time_taken(job),
+        remark,
+    ]
+
+
+def _elements(job: JobSummary) -> str:
+    return ", ".join(f"{count:,} {state}" for state, count in (job.array or {}).items())
 
 
 def _state(job: JobSummary) -> str:
@@ -202,10 +169,12 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
     silent = [task.server_name for task in job.tasks if task.silent]
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
-        "State": f"{coloured(job.state)} {when} {_time(job)}",
+        "State": f"{coloured(job.state)} {when} {time_taken(job)}",
         "Hung": job.hung_since_s
         and f"no loop for {words.duration(time.time() - job.hung_since_s)}",
         "Reason": _printable(job.reason),
+        "Array": job.array and f"{spec.array}: {_elements(job)}",
+        "Dependency": spec.dependency,
         "Exit code": None if job.exit_code is None else str(job.exit_code),
         "Attempt": job.attempt > 1 and str(job.attempt),
         "Restarts": spec.restarts and f"{job.restarts_used} of {spec.restarts} used",

@@ -3,6 +3,7 @@
 import codecs
 import sys
 from collections.abc import Iterable
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +39,9 @@ def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
 
 def print_failure(client: Client, job: JobDetail) -> None:
     """Prints the last lines of the process that failed first, if one did, on standard error."""
+    if job.state == "failed" and job.first_failed:
+        with suppress(Refused):  # the element may have been forgotten
+            job = client.status(job.first_failed)
     if job.state != "failed" or (rank := job.failed_rank) is None:
         return
     try:

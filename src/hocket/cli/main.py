@@ -15,7 +15,8 @@ from hocket.model.errors import HocketError
 COMMANDS: dict[str, dict[str, list[str]]] = {
     "Run jobs": {
         "submit": ["submit"],
-        "jobs": ["jobs", "status", "why", "logs", "wait", "cancel", "requeue"],
+        "jobs": ["jobs", "status", "why", "logs"],
+        "job_control": ["wait", "cancel", "hold", "release", "update", "requeue"],
         "flows": ["flows"],
     },
     "Look at the cluster": {
@@ -35,7 +36,6 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "quota",
             "priority-limit",
             "members",
-            "release",
             "handover",
         ],
     },

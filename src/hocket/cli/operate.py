@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 import typer
 from typer import Argument, Option
 
-from hocket.cli.options import JobIds, SiteFolder, duration_s, host_names, link_name
+from hocket.cli.options import SiteFolder, duration_s, host_names, link_name
 from hocket.cli.output import AsJson, print_json
 from hocket.client import Client
 from hocket.model import api, routes, words
@@ -182,11 +182,6 @@ def members(
 ) -> None:
     """Name a tenant's users. They submit only under their tenants, and nobody else under this."""
     _change(site, as_json, routes.SET_MEMBERS, api.Members(tuple(users or ())), tenant=[tenant])
-
-
-def release(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Queue jobs that a restore is holding because they may already have run."""
-    _change(site, as_json, routes.RELEASE, api.Input(), job=jobs)
 
 
 def handover(

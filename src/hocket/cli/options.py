@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from hocket.model import hostlist
+from hocket.model.api import StateFilter
 from hocket.model.errors import HocketError
 
 SiteFolder = Annotated[
@@ -15,8 +16,18 @@ SiteFolder = Annotated[
         "--site", help="The site folder. By default $HOCKET_SITE, ~/.hocket or /etc/hocket."
     ),
 ]
-JobId = Annotated[str, typer.Argument(metavar="JOB", help="The number that `submit` printed.")]
+JobId = Annotated[
+    str,
+    typer.Argument(metavar="JOB", help="The number that `submit` printed, or 12_3 for an element."),
+]
 JobIds = Annotated[list[str], typer.Argument(metavar="JOB", help="One or more job numbers.")]
+
+ByState = Annotated[
+    StateFilter | None, typer.Option(help="Only jobs in this state. Pending is queued or held.")
+]
+ByName = Annotated[str | None, typer.Option(help="Only jobs of this name.")]
+ByUser = Annotated[str | None, typer.Option(help="Only this user's.")]
+ByTenant = Annotated[str | None, typer.Option(help="Only this tenant's.")]
 
 _UNIT_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 _AMOUNT = r"(\d+(?:\.\d+)?)([dhms])"

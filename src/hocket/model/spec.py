@@ -8,6 +8,8 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from hocket.model import file_patterns, parallelism
+from hocket.model.arrays import parse_array
+from hocket.model.dependencies import parse_dependencies
 from hocket.model.job import Pattern, Profile
 from hocket.model.launchers import find_launchers
 from hocket.model.mesh import Mesh, mesh_of
@@ -37,6 +39,9 @@ WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
 MOST_PRIORITY = 1000
 
+Priority = Annotated[int, Meta(ge=-MOST_PRIORITY, le=MOST_PRIORITY)]
+TimeLimit = Annotated[float, Meta(ge=0.1, le=366 * 86_400)]
+
 _PROFILE_BOUNDS = {
     "iteration_ms": (1.0, 3_600_000.0),
     "comm_fraction": (0.0, 1.0),
@@ -59,9 +64,9 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     stages: Count = 1  # the rows of a grid
     declared: Profile | None = None
     timing: bool = True
-    priority: Annotated[int, Meta(ge=-MOST_PRIORITY, le=MOST_PRIORITY)] = 0
+    priority: Priority = 0
     tenant: Name = DEFAULT_TENANT
-    time_limit_s: Annotated[float, Meta(ge=0.1, le=366 * 86_400)] | None = None  # of each attempt
+    time_limit_s: TimeLimit | None = None  # of each attempt
     restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure
     restart_if_hung: bool = False  # a hang counts as a failure, and is not just reported
     hung_after_s: Annotated[float, Meta(ge=1, le=366 * 86_400)] = 40.0  # with no loop, at least
@@ -77,6 +82,9 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     exclude: Hostlist | None = None  # servers on which it must never run, as in "gpu[01-03],gpu07"
     output: FilePath | None = None  # a file that gets a copy of its output, such as logs/%j.out
     error: FilePath | None = None  # another, for its standard error
+    array: Annotated[str, Meta(max_length=1024)] | None = None  # such as "0-99:2,200%10"
+    dependency: Annotated[str, Meta(max_length=8192)] | None = None  # such as "afterok:12:13_4"
+    hold: bool = False  # it is submitted on hold, and waits for its user to release it
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):
@@ -93,6 +101,10 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             parallelism.parse(self.mesh)
         for pattern in filter(None, (self.output, self.error)):
             file_patterns.check(pattern)
+        if self.array is not None:
+            parse_array(self.array)
+        if self.dependency is not None:
+            parse_dependencies(self.dependency)
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")

@@ -104,9 +104,10 @@ def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
     before = served.contents()
     stranger, server = served.http(None), served.http(Identity.server(0))
     bob = served.http(Identity("user", "bob"))
+    bodies = {routes.JOB_TIMING.path: b'{"on": false}', routes.UPDATE.path: b'{"name": "x"}'}
     for route in ROUTES:
         path = route.path.format(job=job, server=0, link=0, tenant="default", pool="default")
-        body = b'{"on": false}' if route is routes.JOB_TIMING else None
+        body = bodies.get(route.path)
         assert request(stranger, route.method, path, body)[0] == 401
         assert request(stranger, route.method, path, body, Authorization="Bearer ~~")[0] == 401
         assert request(server, route.method, path, body)[0] == 403

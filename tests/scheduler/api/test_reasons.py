@@ -46,6 +46,7 @@ def told(
         started_s=20.0,
         finished_s=None,
         hung_since_s=None,
+        array=None,
         spec=JobSpec(("true",), 16),
         tasks=list(tasks),
         slots=tuple(range(8)),

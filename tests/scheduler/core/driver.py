@@ -9,7 +9,7 @@ from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core import commands, elements
 from hocket.scheduler.core.commands import Command, Entry, Proposal, Result
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
@@ -106,7 +106,7 @@ class Driver:
         assert self.refusal(fence) is None
 
     def state_of(self, job: str) -> str:
-        return self.state.jobs[job].state
+        return elements.shown(self.state, job).state
 
     @property
     def busy_slots(self) -> list[int]:

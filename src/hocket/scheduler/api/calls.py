@@ -13,6 +13,7 @@ from hocket.model.api import Done
 from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
+from hocket.scheduler.core import elements
 from hocket.scheduler.core.commands import Command, Once, Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.replica import Replica
@@ -58,9 +59,9 @@ class Call(Generic[Takes]):
     def may_touch(self, job: Job) -> bool:
         return job.user == self.caller.name or self.is_operator
 
-    async def job(self) -> Job:
-        """The job that the path names, as of now, if the caller may touch it."""
-        job = (await self.replica.read()).job(self.path["job"])
+    async def job(self, job_id: str | None = None) -> Job:
+        """This job or the one that the path names, as of now, if the caller may touch it."""
+        job = elements.shown(await self.replica.read(), job_id or self.path["job"])
         if not self.may_touch(job):
             raise Refused("forbidden", f"job {job.id} is another user's")
         return job

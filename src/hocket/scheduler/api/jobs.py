@@ -1,20 +1,20 @@
 """The routes about jobs."""
 
 import asyncio
-from collections.abc import Callable, Iterable
-from functools import partial
 from typing import Literal
 
 from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
+from hocket.model.arrays import element_id, parse_array
 from hocket.model.flows import describe_outflows
+from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import ReadLog
 from hocket.model.planning import Running
 from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
-from hocket.scheduler.api.shares import in_slices
-from hocket.scheduler.core import commands
+from hocket.scheduler.core import commands, elements
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Job
@@ -34,16 +34,28 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
 
 
 @handlers.of(routes.CANCEL)
-async def cancel(call: Call[api.Input]) -> api.JobSummary:
+async def cancel(call: Call[Cancellation]) -> api.JobSummary:
     job = await call.job()
     if not (job.is_finished or job.cancelled):
-        await call.replica.write(commands.Cancel(job.id, call.caller.name))
-    return summary(call.replica.state, call.replica.state.job(job.id))
+        await call.replica.write(commands.Cancel(job.id, call.caller.name, call.input.state))
+    return summary(call.replica.state, elements.shown(call.replica.state, job.id))
+
+
+@handlers.of(routes.HOLD)
+async def hold(call: Call[api.Input]) -> api.Done:
+    return await call.change(commands.PutOnHold((await call.job()).id, call.caller.name))
 
 
 @handlers.of(routes.RELEASE)
 async def release(call: Call[api.Input]) -> api.Done:
-    return await call.change(commands.Release((await call.job()).id, call.caller.name))
+    job = await call.job()
+    return await call.change(commands.Release(job.id, call.caller.name, not call.is_operator))
+
+
+@handlers.of(routes.UPDATE)
+async def update(call: Call[JobUpdate]) -> api.Done:
+    job, limited = await call.job(), not call.is_operator
+    return await call.change(commands.Update(job.id, call.caller.name, call.input, limited))
 
 
 @handlers.of(routes.REQUEUE)
@@ -56,54 +68,6 @@ async def switch_timing(call: Call[api.Switch]) -> api.Done:
     return await call.change(commands.SwitchTiming((await call.job()).id, call.input.on))
 
 
-@handlers.of(routes.JOBS)
-async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
-    query = call.input
-    user = query.user if call.is_operator else call.caller.name
-    if query.user not in (None, user):
-        raise Refused("forbidden", "only an operator sees other users' jobs")
-    state = await call.replica.read()
-    jobs = _newest_first(state, user, query.key)
-    return await _page(state, jobs, partial(_matches, query), query.limit)
-
-
-@handlers.of(routes.QUEUE)
-async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
-    state = await call.replica.read()
-    return await _page(state, state.by_state["queued"].values(), call.may_touch, call.input.limit)
-
-
-async def _page(
-    state: State, jobs: Iterable[Job], wanted: Callable[[Job], bool], limit: int
-) -> api.JobList:
-    found: list[api.JobSummary] = []
-    async for some in in_slices(jobs):
-        found += (summary(state, job) for job in some if wanted(job))
-        if len(found) > limit:
-            break
-    return api.JobList(found[:limit], more=len(found) > limit)
-
-
-def _newest_first(state: State, user: str | None, key: str | None) -> Iterable[Job]:
-    if key:
-        users = state.by_key if user is None else [user]
-        found = (state.by_key.get(name, {}).get(key) for name in users)
-        return map(state.job, sorted(filter(None, found), key=int, reverse=True))
-    if user is None:
-        return reversed(state.jobs.values())
-    return map(state.jobs.__getitem__, reversed(state.by_key.get(user, {}).values()))
-
-
-def _matches(query: api.JobQuery, job: Job) -> bool:
-    stage = "finished" if job.is_finished else "active"
-    older = query.before is None or (len(job.id), job.id) < (len(query.before), query.before)
-    return (
-        older
-        and query.state in (None, stage, job.state)
-        and query.tenant in (None, job.spec.tenant)
-    )
-
-
 @handlers.of(routes.STATUS)
 async def status(call: Call[api.Input]) -> api.JobDetail:
     return detail(call.replica, await call.job())
@@ -112,10 +76,11 @@ async def status(call: Call[api.Input]) -> api.JobDetail:
 @handlers.of(routes.WHY)
 async def why(call: Call[api.Input]) -> api.Why:
     replica, job = call.replica, await call.job()
-    explanation = None if job.is_finished else await replica.explain(job.id)
+    is_planned = job.is_placed or job.id in replica.state.by_state["queued"]
+    explanation = await replica.explain(job.id) if is_planned else None
     seems_alone = isinstance(explanation, Running) and not explanation.neighbours
     overloaded = await _overloaded(call, job) if seems_alone else {}
-    job, cluster = replica.state.job(job.id), replica.state.ledger.cluster
+    job, cluster = elements.shown(replica.state, job.id), replica.state.ledger.cluster
     if isinstance(explanation, Running) != job.is_placed or job.is_finished:
         explanation, overloaded = None, {}
     neighbours = overloaded | (explanation.neighbours if isinstance(explanation, Running) else {})
@@ -179,6 +144,9 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
 @handlers.of(routes.LOG)
 async def log(call: Call[api.LogQuery]) -> api.LogPage:
     job, query, state = await call.job(), call.input, call.replica.state
+    if job.array:
+        example = element_id(job.id, parse_array(job.spec.array or "").indices.first)
+        raise Refused("conflict", f"job {job.id} is an array; name an element, such as {example}")
     attempt = job.attempt if query.attempt is None else query.attempt
     pool = state.ledger.cluster.pool(job.spec.pool)
     node_rank, rank = _log_of(job, query, pool.servers_for(job.spec.accelerators))
@@ -228,29 +196,6 @@ def _task_progress(
     return "may have run" if job.started_tasks else "never ran"
 
 
-def summary(state: State, job: Job) -> api.JobSummary:
-    return api.JobSummary(
-        job=job.id,
-        key=job.key,
-        name=job.spec.name,
-        user=job.user,
-        tenant=job.spec.tenant,
-        pool=state.ledger.cluster.pool(job.spec.pool).name,
-        accelerators=job.spec.accelerators,
-        priority=job.spec.priority,
-        state=job.state,
-        reason=job.reason,
-        cancelled=job.cancelled,
-        attempt=job.attempt,
-        exit_code=job.exit_code,
-        timed=job.plan.turns is not None,
-        submitted_s=job.submitted_s,
-        started_s=job.placed_s if job.placements else None,
-        finished_s=job.finished_s,
-        hung_since_s=job.last_loop_s if job.is_hung else None,
-    )
-
-
 def detail(replica: Replica, job: Job) -> api.JobDetail:
     servers = job.placement.servers if job.placements else ()
     track = replica.telemetry.tracks.get(job.id)
@@ -268,6 +213,9 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         history=[api.JobEvent(job.submitted_s, f"was submitted by {job.user}"), *job.history],
         restarts_used=job.restarts_used,
         recipe=job.recipe,
+        holds=job.holds,
+        first_failed=job.array.first_failed if job.array else "",
+        awaits=tuple(dict.fromkeys(one.job for one in job.awaits)),
         straggler=_straggler(replica, job),
         stops=job.stops,
         failed_save=replica.state.ledger.failed_save(job),

@@ -55,6 +55,7 @@ class Metrics(Collector):
             ("accelerators", "Accelerators in the cluster", view.accelerators),
             ("busy_accelerators", "Accelerators that jobs hold", view.busy_accelerators),
             ("hung_jobs", "Running jobs that have stopped looping", view.hung_jobs),
+            ("restored_jobs", "Jobs that a restore holds", len(replica.state.held_by_restore)),
             ("servers_set_aside", "Servers that keep failing jobs", len(replica.state.set_aside)),
             ("clock_error_seconds", "The worst clock error of any server", worst_clock_ms / 1000),
         ):

@@ -6,7 +6,9 @@ from typing import NamedTuple
 
 from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, ServerState, Why
+from hocket.model.arrays import id_order
 from hocket.model.planning import Policy, Running, Source, Waiting
+from hocket.scheduler.api import waits
 
 TOO_SMALL_TO_TELL = 0.0005
 LINKS_NAMED = 4
@@ -31,16 +33,15 @@ class Circumstances(NamedTuple):
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
-    if job.state == "queued":
+    if job.array is not None:
+        yield from waits.of_array(job)
+    elif job.state == "held" or (job.state == "queued" and job.reason):
+        yield from waits.of_job(job)
+    elif job.state == "queued":
         yield _backoff(job) if job.backoff_s else _waiting(job, why.explanation, cluster)
         yield from _promise(why.explanation, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
         yield from _servers_in_view(job)
-    elif job.state == "held" and job.cancelled:
-        yield f"Job {job.job} is cancelled, and ends once no server can be running it any more."
-    elif job.state == "held":
-        yield f"Job {job.job} is held: {job.reason}."
-        yield f"An operator decides, with `hocket release {job.job}` or `hocket cancel {job.job}`."
     elif job.state in FINISHED:
         yield f"Job {job.job} {job.outcome}."
     elif job.state == "stopping":
@@ -220,7 +221,7 @@ def _company(why: Why) -> str:
             return f"It overloads {words.listing(why.overloaded_alone, LINKS_NAMED)} by itself."
         return "It competes with no other job for a link."
     links = [link.name for link in why.shared_links]
-    jobs = sorted({job for link in why.shared_links for job in link.jobs}, key=int)
+    jobs = sorted({job for link in why.shared_links for job in link.jobs}, key=id_order)
     where = words.listing(links) if len(links) <= LINKS_NAMED else words.count(len(links), "link")
     return f"It shares {where} with job{'s' * (len(jobs) > 1)} {words.listing(jobs, most=12)}."
 

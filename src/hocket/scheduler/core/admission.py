@@ -11,12 +11,13 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Acknowledgement
+from hocket.model.arrays import parse_array
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
-from hocket.scheduler.core import pools
+from hocket.scheduler.core import dependencies, holds, pacing, pools
 from hocket.scheduler.core.commands import Refused, Submit
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.recipes import recipe_of
-from hocket.scheduler.core.records import Account, Job, Spent
+from hocket.scheduler.core.records import Account, Job, Progress, Spent
 from hocket.scheduler.core.state import State
 
 HISTORY_S = 7 * 86_400.0
@@ -24,6 +25,7 @@ HISTORY_BYTES = 150_000_000
 ACTIVE_BYTES = 300_000_000
 JOB_BYTES = 1_200
 STRING_BYTES = 60
+PART_BYTES = 300  # of each dependency, and each further range of an array
 
 KEY_AHEAD_S = 3600.0
 KEPT_KEYS = 300_000
@@ -41,7 +43,7 @@ def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
 def submit(state: State, command: Submit) -> Acknowledgement:
     user, key, spec, ledger = command.user, command.key, command.spec, state.ledger
     if known := state.by_key[user].get(key):
-        first = state.jobs[known].spec
+        first = state.jobs[known].submitted_spec
         if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
             raise Refused("conflict", f"the key {key} already made job {known}, which differs")
         return Acknowledgement(known, duplicate=True)
@@ -53,11 +55,13 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     pools.check_fit(state, spec)
     _check_time_to_leave(state, spec)
     if command.limited:
-        _check_priority(state, spec)
+        check_priority(state, spec.tenant, spec.priority)
     if spec.tenant not in account.spent and len(account.spent) >= TENANTS_OF_A_USER:
         raise Refused("conflict", f"{user} has already used {TENANTS_OF_A_USER} tenants")
-    if not has_room(state.active_bytes_of[user], size_bytes, state.active_bytes, ACTIVE_BYTES):
-        raise Refused("retry_later", f"{user} has as many jobs waiting as the queue has room for")
+    if spec.array or spec.dependency:
+        pacing.check(state, user)
+        dependencies.check(state, spec, user if command.limited else None)
+    _check_room(state, user, spec, size_bytes)
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
@@ -67,19 +71,33 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     ledger.next_job += 1
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
     recipe = command.recipe or recipe_of(spec)
-    job = state.put_job(replace(job, recipe=recipe, queued_uptime_s=ledger.uptime_s))
-    state.changes.facts += introduce(job, ledger)
+    job = replace(job, recipe=recipe, queued_uptime_s=ledger.uptime_s)
+    if spec.array or spec.dependency or spec.hold:
+        _begin_held(state, job)
+    else:
+        state.changes.facts += introduce(state.put_job(job), ledger)
     return Acknowledgement(job_id, duplicate=False)
 
 
+def _begin_held(state: State, job: Job) -> None:
+    spec = job.spec
+    job = replace(job, state="held", holds=("user",) * spec.hold, awaits=dependencies.of(spec))
+    if spec.array:
+        job = replace(job, array=Progress(parse_array(spec.array).indices))
+    holds.reconsider(state, state.put_job(job))
+    dependencies.begin(state, state.jobs[job.id])
+
+
 def forget_old_jobs(state: State) -> None:
-    while job := _next_to_forget(state):
+    while (job := _next_to_forget(state)) and job.id not in state.dependents:
+        state.forget(job)
+        if job.is_element:  # its array has the key
+            continue
         account = state.ledger.accounts[job.user]
         if (date_s := _credible_date_s(state, job.key)) is None:
             account.kept_keys.add(job.key)
         else:
             account.forgotten_until_s = max(account.forgotten_until_s, date_s)
-        state.forget(job)
 
 
 def _next_to_forget(state: State) -> Job | None:
@@ -117,6 +135,17 @@ def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
     raise Refused("forbidden", f"{user} is not a member of the tenant {spec.tenant}")
 
 
+def _check_room(state: State, user: str, spec: JobSpec, size_bytes: int) -> None:
+    """An array takes the room of all its elements, though few have records yet."""
+    if spec.array:
+        size_bytes *= 1 + parse_array(spec.array).indices.count
+        if size_bytes > ACTIVE_BYTES:
+            advice = "split it, or shorten its command and variables"
+            raise Refused("too_large", f"the queue could never hold this array; {advice}")
+    if not has_room(state.active_bytes_of[user], size_bytes, state.active_bytes, ACTIVE_BYTES):
+        raise Refused("retry_later", f"{user} has as many jobs waiting as the queue has room for")
+
+
 def _check_key(state: State, account: Account, key: str) -> None:
     if key in account.kept_keys:
         raise Refused("key_expired", f"the key {key} made a job that finished long ago")
@@ -148,11 +177,11 @@ def _check_time_to_leave(state: State, spec: JobSpec) -> None:
             raise Refused("forbidden", f"this site allows a {option} of {most}, and not {wanted}")
 
 
-def _check_priority(state: State, spec: JobSpec) -> None:
-    if spec.priority > (limit := state.ledger.priority_limits.get(spec.tenant, 0)):
+def check_priority(state: State, tenant: str, priority: int) -> None:
+    if priority > (limit := state.ledger.priority_limits.get(tenant, 0)):
         raise Refused(
             "forbidden",
-            f"the tenant {spec.tenant} allows priorities up to {limit}; "
+            f"the tenant {tenant} allows priorities up to {limit}; "
             "an operator can raise that with `hocket priority-limit`",
         )
 
@@ -162,4 +191,6 @@ def _size_bytes(spec: JobSpec) -> int:
     strings += tuple(filter(None, (spec.output, spec.error)))
     text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
     text_bytes += len(spec.exclude or "")
+    if spec.array or spec.dependency:
+        text_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
     return JOB_BYTES + text_bytes + len(spec.mesh or "") + len(spec.checkpoint or "")

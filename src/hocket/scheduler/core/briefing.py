@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from copy import copy
 
 from hocket.model import planning
+from hocket.model.arrays import id_order
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.lifecycle import lingering
 from hocket.scheduler.core.recipes import remembered
@@ -41,5 +42,5 @@ def _facts(
     )
     if not ledger.timing:
         yield planning.TimingSwitched(None, on=False)
-    for job in sorted(queued, key=lambda job: int(job.id)):
+    for job in sorted(queued, key=lambda job: id_order(job.id)):
         yield from introduce(job, ledger)

@@ -14,6 +14,7 @@ from typing import get_args
 from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobStop, StopOutcome
+from hocket.model.arrays import id_order
 from hocket.model.messages import Exit
 from hocket.model.planning import StoppableChanged
 from hocket.scheduler.core import recipes
@@ -114,7 +115,7 @@ def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:
         for other in (*state.placed(), *state.by_state["queued"].values())
         if other.recipe == job.recipe and other.user == job.user and other.id != job.id
     ]
-    for other in sorted(alike, key=lambda other: int(other.id)):
+    for other in sorted(alike, key=lambda other: id_order(other.id)):
         state.changes.facts.append(StoppableChanged(other.id, ledger.planner_may_stop(other)))
 
 

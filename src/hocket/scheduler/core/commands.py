@@ -13,9 +13,11 @@ from hocket.model.api import (
     PoolSettings,
     Problem,
     ProblemCode,
+    StateFilter,
     StopSettings,
 )
 from hocket.model.cluster import Cluster
+from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Status
 from hocket.model.planning import Decision
 from hocket.model.spec import JobSpec
@@ -49,11 +51,25 @@ class Submit(_Command, frozen=True):
 class Cancel(_Command, frozen=True):
     job: str
     by: str
+    only: StateFilter | None = None  # if it is in this state
+
+
+class PutOnHold(_Command, frozen=True):
+    job: str
+    by: str
 
 
 class Release(_Command, frozen=True):
     job: str
     by: str
+    by_user: bool = False  # and not by an operator
+
+
+class Update(_Command, frozen=True):
+    job: str
+    by: str
+    change: JobUpdate
+    limited: bool = False  # as in `Submit`
 
 
 class Requeue(_Command, frozen=True):
@@ -77,6 +93,7 @@ class SetMaxDelay(_Command, frozen=True):
 class Decided(_Command, frozen=True):
     generation: int  # of the planner that decided
     decision: Decision
+    seen: int | None = None  # the position in the log up to which it had been told the facts
 
 
 class AbortGang(_Command, frozen=True):
@@ -215,7 +232,9 @@ Command = (
     | Restored
     | Submit
     | Cancel
+    | PutOnHold
     | Release
+    | Update
     | Requeue
     | SwitchTiming
     | SetStops

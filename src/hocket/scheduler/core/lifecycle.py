@@ -9,20 +9,17 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.api import Done
-from hocket.model.messages import RELEASED_ATTEMPTS, Exit
+from hocket.model.messages import Exit
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, TaskLeft, TaskLingers
-from hocket.scheduler.core import backoff, bad_servers, checkpoints, exits, holds
+from hocket.scheduler.core import backoff, bad_servers, checkpoints, elements, exits, holds
 from hocket.scheduler.core.commands import (
     AbortGang,
-    Cancel,
     PartialRelease,
     Refused,
-    Release,
     Requeue,
 )
-from hocket.scheduler.core.job_facts import introduce
-from hocket.scheduler.core.plans import put_plan, without_plan
+from hocket.scheduler.core.plans import put_plan
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import Event, ending, move, stop, stop_to_save
@@ -30,37 +27,16 @@ from hocket.scheduler.core.transitions import Event, ending, move, stop, stop_to
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
 
-def cancel(state: State, command: Cancel) -> None:
-    job = state.job(command.job)
-    if job.is_finished or job.cancelled:
-        return
-    reason = f"{command.by} cancelled it"
+def cancel(state: State, job: Job, reason: str) -> None:
     job = replace(job, cancelled=True, reason=reason)
     state.changes.servers |= state.orphaned_on(job.id)
     if job.is_placed:
         stop(state, job, "cancellation", reason)
-    elif job.state == "held" and state.why_it_may_run(job.id):
+    elif "restore" in job.holds and state.why_it_may_run(job.id):
         holds.hold_cancelled(state, job)
     else:
         state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))
-        _finish(state, job, "cancel")
-
-
-def release(state: State, command: Release) -> Done:
-    job = state.job(command.job)
-    if job.state != "held":
-        raise Refused("conflict", f"job {job.id} is {job.state}, not held")
-    if job.released_to is not None:
-        advice = "cancel it, and submit it anew if it should run again"
-        raise Refused(
-            "conflict", f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
-        )
-    if doubt := state.why_it_may_run(job.id):
-        raise Refused("conflict", f"job {job.id} cannot be released yet, because {doubt}")
-    beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
-    job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
-    _queue(state, job, "release", f"was released by {command.by}")
-    return Done(f"Job {job.id} is queued.")
+        finish(state, job, "cancel")
 
 
 def finish_held(state: State, job_ids: Iterable[str]) -> None:
@@ -70,7 +46,7 @@ def finish_held(state: State, job_ids: Iterable[str]) -> None:
     """
     for job in filter(None, map(state.by_state["held"].get, sorted(job_ids))):
         if job.cancelled and not state.why_it_may_run(job.id):
-            _finish(state, job, "cancel")
+            finish(state, job, "cancel")
 
 
 def task_started(state: State, number: int, task: Task) -> None:
@@ -150,7 +126,7 @@ def put_task(state: State, number: int, old: Task, new: Task | None) -> None:
 
 
 def requeue(state: State, command: Requeue) -> Done:
-    job = state.job(command.job)
+    job = elements.shown(state, command.job)
     if not job.is_stoppable:
         why = (
             "it comes from a backup" if job.spec.stoppable else "it was not submitted as stoppable"
@@ -178,9 +154,9 @@ def _end_attempt(state: State, job: Job) -> None:
     state.changes.ended.append(job.id)
     match end:
         case "succeed" | "fail" | "cancel":
-            _finish(state, job, end)
+            finish(state, job, end)
         case "hold":
-            holds.hold(state, job)
+            holds.hold(state, job, "restore")
         case "hold_cancelled":
             holds.hold_cancelled(state, job)
         case "restart":
@@ -196,20 +172,17 @@ def _end_attempt(state: State, job: Job) -> None:
 
 def _requeue(state: State, job: Job, sentence: str) -> None:
     if job.restored:
-        holds.hold(state, job)
+        holds.hold(state, job, "restore")
+    elif job.is_element and elements.array_of(state, job).state == "held":
+        holds.hold(state, job, None)
     else:
-        _queue(state, backoff.renew_avoidance(state, job), "requeue", sentence)
+        holds.enqueue(state, backoff.renew_avoidance(state, job), "requeue", sentence)
 
 
-def _queue(state: State, job: Job, event: Event, sentence: str) -> None:
-    job = move(state, replace(without_plan(job), reason=""), event, sentence)
-    state.changes.facts += introduce(job, state.ledger)
-
-
-def _finish(state: State, job: Job, event: Event) -> None:
+def finish(state: State, job: Job, event: Event) -> None:
     job = replace(job, plan=Plan(job.plan.turns), room=(), standing=None, backoff_until_s=0.0)
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
-    move(state, job, event, _OUTCOMES[event])
+    move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
 
 
 def _stop_billing(state: State, job: Job, tasks: int) -> Job:

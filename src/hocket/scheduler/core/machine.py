@@ -6,16 +6,19 @@ from typing import Any
 from hocket.model.api import Done
 from hocket.scheduler.core import (
     admission,
+    agenda,
     backoff,
     bad_servers,
     commands,
     hangs,
+    job_control,
     lifecycle,
     operations,
     pools,
     power_orders,
     presence,
     restore,
+    updates,
     validator,
 )
 from hocket.scheduler.core.commands import Command, Entry, Refused, Result
@@ -41,8 +44,10 @@ def _once(state: State, once: commands.Once) -> Result:
 _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Submit: admission.submit,
     commands.Decided: validator.carry_out,
-    commands.Cancel: lifecycle.cancel,
-    commands.Release: lifecycle.release,
+    commands.Cancel: job_control.cancel,
+    commands.PutOnHold: job_control.hold,
+    commands.Release: job_control.release,
+    commands.Update: updates.update,
     commands.Requeue: lifecycle.requeue,
     commands.RestartHung: hangs.restart,
     commands.AbortGang: lifecycle.abort_gang,
@@ -84,6 +89,7 @@ def apply(state: State, entry: Entry) -> Changes:
         ledger.origin_s = entry.at_s - entry.uptime_s
     backoff.expire(state)
     bad_servers.try_again(state)
+    agenda.work(state)
     for proposal in entry.proposals:
         try:
             result = _HANDLERS[type(proposal.command)](state, proposal.command)
@@ -92,5 +98,7 @@ def apply(state: State, entry: Entry) -> Changes:
         if isinstance(result, Done):
             changes.notes.append(result.message)
         changes.results[proposal.ticket] = result
+        if ledger.agenda:
+            agenda.work(state)
     admission.forget_old_jobs(state)
     return changes

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import UNSAVED, Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
-from hocket.scheduler.core import bad_servers, commands, pools, transitions
+from hocket.scheduler.core import bad_servers, commands, elements, pools, transitions
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import Server
@@ -135,8 +135,10 @@ def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
     word = "on" if command.on else "off"
     if command.job is None:
         state.ledger.timing = command.on
-    elif (job := state.job(command.job)).is_finished:
+    elif (job := elements.find(state, command.job)).is_finished:
         raise Refused("conflict", f"job {job.id} has finished")
+    elif job.array:
+        raise Refused("conflict", f"job {job.id} is an array; name one of its elements")
     else:
         state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
     state.changes.facts.append(TimingSwitched(command.job, command.on))

@@ -7,11 +7,14 @@ written at leisure.
 from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from hocket.model.api import FINISHED, JobEvent, JobState, JobStop, ServerState
+from hocket.model.api import FINISHED, Hold, JobEvent, JobState, JobStop, ServerState
+from hocket.model.arrays import Indices, split_id
 from hocket.model.cluster import Cluster
+from hocket.model.dependencies import Dependency
 from hocket.model.job import Profile, RecipeStats, Request
+from hocket.model.job_control import JobUpdate
 from hocket.model.mesh import Mesh
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement, Plan
@@ -31,6 +34,27 @@ StopCause = Literal[
 ]
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
+
+
+class Dropped(Struct, frozen=True, array_like=True, gc=False):
+    """Elements of an array that were cancelled before they had records."""
+
+    indices: Indices
+    at_s: float
+    reason: str
+
+
+class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
+    """How far an array has come. See `elements`."""
+
+    unmade: Indices  # the elements that wait, and have no record yet
+    ended: dict[JobState, int] = {}
+    dropped: Dropped | None = None
+    first_failed: str = ""  # an element
+    started_s: float | None = None
+
+    def with_ended(self, state: JobState, count: int) -> "Progress":
+        return replace(self, ended=self.ended | {state: self.ended.get(state, 0) + count})
 
 
 class Job(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -53,6 +77,13 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     finished_uptime_s: float = 0.0
     history: tuple[JobEvent, ...] = ()
 
+    array: Progress | None = None  # if this is the record of an array, which itself never runs
+    holds: tuple[Hold, ...] = ()
+    awaits: tuple[Dependency, ...] = ()  # on jobs that have not ended
+    unmet: str = ""  # why one of its dependencies can never be met
+    as_submitted: JobUpdate | None = None  # what updates have replaced in its spec
+    revised: int = 0  # a position in the log; a planner that had not seen it may not start the job
+
     attempt: int = 0  # rises with every placement
     restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
     placements: tuple[tuple[int, Placement], ...] = ()  # of the last few attempts, numbered
@@ -74,7 +105,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
     checkpoint_changed: bool = False  # during its latest stop, as some task has seen
-    queued_uptime_s: float = 0.0  # its submission, or when its time limit sent it to the back
+    queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
@@ -93,6 +124,29 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def placement(self) -> Placement:
         return self.placements[-1][1]
+
+    @property
+    def submitted_spec(self) -> JobSpec:
+        return replace(self.spec, **asdict(self.as_submitted)) if self.as_submitted else self.spec
+
+    @property
+    def progress(self) -> Progress:
+        assert self.array
+        return self.array
+
+    @property
+    def is_element(self) -> bool:
+        return self.spec.array is not None and not self.array
+
+    @property
+    def index(self) -> int:
+        return int(self.id.partition("_")[2])
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether it is an element that is held only until its array lets it into the queue."""
+        is_free = not (self.holds or self.unmet or self.cancelled)
+        return self.state == "held" and self.is_element and is_free
 
     @property
     def is_placed(self) -> bool:
@@ -180,7 +234,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             avoid=self.avoid,
             grace_s=self.spec.grace_s,
             save_limit_s=self.spec.save_limit_s if self.spec.stoppable else 0.0,
-            number=int(self.id),
+            number=int(split_id(self.id)[0]),
             pool=self.spec.pool,
             exclude=self.spec.exclude,
         )
@@ -304,6 +358,7 @@ class Account(Struct):
     kept_keys: set[str] = set()  # keys with no usable date, which must be remembered for good
     spent: dict[str, Spent] = {}  # by tenant
     failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
+    busy_until_s: float = 0.0  # see `pacing`
 
 
 class Ledger(Struct):
@@ -333,6 +388,7 @@ class Ledger(Struct):
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
+    agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
     # By role and request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
 

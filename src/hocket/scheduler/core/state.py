@@ -9,7 +9,9 @@ from typing import get_args
 from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
+from hocket.model.arrays import split_id
 from hocket.model.planning import Fact, ServerChanged
+from hocket.scheduler.core.array_index import ArrayIndex
 from hocket.scheduler.core.commands import Refused, Result
 from hocket.scheduler.core.counters import ServerCounters
 from hocket.scheduler.core.interning import interned
@@ -27,6 +29,7 @@ class Changes:
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
     waits_s: list[tuple[str, float]] = field(default_factory=list)  # of first placements; by tenant
     notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
+    side_effects: int = 0  # about how many jobs it changed that no command named
 
 
 class State:
@@ -41,6 +44,12 @@ class State:
         self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
         self.finished_of: dict[str, OrderedDict[str, None]] = defaultdict(OrderedDict)  # by user
         self.server_numbers: dict[str, int] = {}  # by name: the latest server to have had it
+        # An array is in `jobs` and `by_key`. Its elements are in `jobs` and `by_state`.
+        self.arrays: dict[str, ArrayIndex] = {}  # that are unfinished
+        self.unmade: Counter[JobState] = Counter()  # elements, by the state of their array
+        self.dependents: dict[str, OrderedDict[str, None]] = {}  # by the job that they wait for
+        self.agenda_steps = 0, 0  # an entry's position, and how many were taken in it
+        self.held_by_restore: set[str] = set()  # jobs
         self.partly_gone: set[str] = set()  # jobs that could be partly released
         self.hung: set[str] = set()  # jobs
         self.alarms: list[tuple[float, str]] = []  # a heap of queued jobs' `alarm_s`, some outdated
@@ -91,17 +100,15 @@ class State:
             job = replace(job, history=history)
             self.changes.notes.append(f"Job {job.id} {event}.")
         old = self.jobs.get(job.id)
-        job = job if old else interned(job)
-        self.jobs[job.id] = self.by_state[job.state][job.id] = job
         if old is None:
-            self.by_key[job.user][job.key] = job.id
-            self._count_active(job, +1)
-        elif old.state != job.state:
-            del self.by_state[old.state][job.id]
-        if old and old.state == "queued":
-            self.queued_for[old.spec.pool] -= 1
-        if job.state == "queued":
-            self.queued_for[job.spec.pool] += 1
+            job = self._admit(job)
+        self.jobs[job.id] = job
+        if job.array:
+            self._index_array(old, job)
+        else:
+            self._index_by_state(old, job)
+        if job.state == "held" or (old and old.state == "held"):
+            self._index_waits(old, job)
         if job.is_finished:
             self._count_active(job, -1)
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
@@ -118,9 +125,16 @@ class State:
         return job
 
     def forget(self, job: Job) -> None:
-        del self.jobs[job.id], self.by_state[job.state][job.id], self.finished[job.id]
-        del self.by_key[job.user][job.key], self.finished_of[job.user][job.id]
+        del self.jobs[job.id], self.finished[job.id], self.finished_of[job.user][job.id]
+        if not job.array:
+            del self.by_state[job.state][job.id]
+        if not job.is_element:
+            del self.by_key[job.user][job.key]
         self._count_finished(job, -1)
+
+    def follow_up(self, job: Job) -> None:
+        """Puts an array, or a job that others wait for, on the `agenda`."""
+        self.ledger.agenda.setdefault(job.user, {})[job.id] = None
 
     def put_server(self, number: int, server: Server) -> None:
         if number == len(self.servers):
@@ -157,9 +171,52 @@ class State:
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)
 
-    def _count_active(self, job: Job, sign: int) -> None:
-        self.active_bytes += sign * job.size_bytes
-        self.active_bytes_of[job.user] += sign * job.size_bytes
+    def _admit(self, job: Job) -> Job:
+        self._count_active(job, +1)
+        if not job.is_element:
+            self.by_key[job.user][job.key] = job.id
+        elif (array := self.jobs.get(split_id(job.id)[0])) and array.spec == job.spec:
+            return replace(job, spec=array.spec)
+        return interned(job)
+
+    def _index_by_state(self, old: Job | None, job: Job) -> None:
+        self.by_state[job.state][job.id] = job
+        if old and old.state != job.state:
+            del self.by_state[old.state][job.id]
+        if old and old.state == "queued":
+            self.queued_for[old.spec.pool] -= 1
+        if job.state == "queued":
+            self.queued_for[job.spec.pool] += 1
+        if job.spec.array and (index := self.arrays.get(split_id(job.id)[0])) is not None:
+            index.note(job.index, old, job)
+
+    def _index_array(self, old: Job | None, array: Job) -> None:
+        for record, sign in (old, -1), (array, +1):
+            if record:
+                self.unmade[record.state] += (more := sign * record.progress.unmade.count)
+                self.queued_for[record.spec.pool] += more * (record.state == "queued")
+                self._count_active(record, more)
+        if array.is_finished:
+            self.arrays.pop(array.id, None)
+        elif old is None:
+            self.arrays[array.id] = ArrayIndex()
+
+    def _index_waits(self, old: Job | None, job: Job) -> None:
+        (self.held_by_restore.add if "restore" in job.holds else self.held_by_restore.discard)(
+            job.id
+        )
+        if old is None:
+            for one in job.awaits:
+                self.dependents.setdefault(one.job, OrderedDict())[job.id] = None
+        elif old.awaits is not job.awaits:
+            for other in {one.job for one in old.awaits} - {one.job for one in job.awaits}:
+                del self.dependents[other][job.id]
+                if not self.dependents[other]:
+                    del self.dependents[other]
+
+    def _count_active(self, job: Job, times: int) -> None:
+        self.active_bytes += times * job.size_bytes
+        self.active_bytes_of[job.user] += times * job.size_bytes
 
     def _count_finished(self, job: Job, sign: int) -> None:
         self.finished_bytes += sign * job.size_bytes

@@ -8,8 +8,8 @@
 cause may replace which, and `ENDINGS` says where the job goes once all its tasks are gone.
 
 Every placement begins a new numbered *attempt*. A *restart* is an attempt that follows a failure,
-and only those count against the number that the user allowed. The state `held` is reached only
-after the store has been restored from a backup: see `holds`.
+and only those count against the number that the user allowed. A job that waits for anything but
+room is `held`: see `holds`. An array's own record never runs, and has a table of its own.
 
 Only `move` changes a job's state, and only `stop` gives it a cause.
 These modules decide when an event happens:
@@ -17,8 +17,7 @@ These modules decide when an event happens:
     place                       `validator`, on the planner's decision
     run, and all of `ENDINGS`   `lifecycle`, on agents' reports
     stop                        `exits`, `hangs`, `validator`, `operations` (a drain), `lifecycle`
-    cancel, release             `lifecycle`, on a person's request
-    hold                        `restore` and `lifecycle`
+    cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `restore`
 """
 
 from collections.abc import Callable
@@ -28,7 +27,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
-from hocket.scheduler.core import checkpoints
+from hocket.scheduler.core import checkpoints, elements
 from hocket.scheduler.core.records import Job, StopCause
 from hocket.scheduler.core.state import State
 
@@ -50,6 +49,14 @@ TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "succeeded": {},
     "failed": {},
     "cancelled": {},
+}
+
+OF_AN_ARRAY: dict[Event, JobState] = {
+    "hold": "held",
+    "release": "queued",
+    "succeed": "succeeded",
+    "fail": "failed",
+    "cancel": "cancelled",
 }
 
 # For each cause, the earlier ones that it may replace while the job is stopping.
@@ -121,9 +128,15 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
 }
 
 
-def move(state: State, job: Job, event: Event, sentence: str) -> Job:
+def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
     """Changes a job's state and stores the job. The sentence goes into its history."""
-    return state.put_job(replace(job, state=TRANSITIONS[job.state][event]), sentence)
+    moves = OF_AN_ARRAY if job.array else TRANSITIONS[job.state]
+    job = state.put_job(replace(job, state=moves[event]), sentence)
+    if job.is_element:
+        elements.tell_array(state, job)
+    if job.id in state.dependents and job.is_finished:
+        state.follow_up(job)
+    return job
 
 
 def may_stop(job: Job, cause: StopCause) -> bool:

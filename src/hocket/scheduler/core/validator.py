@@ -36,7 +36,10 @@ def carry_out(state: State, command: Decided) -> None:
     if isinstance(command.decision, RecipeLearned):
         recipes.remember(state, command.decision)
         return
-    match command.decision, state.jobs.get(command.decision.job):
+    job = state.jobs.get(command.decision.job)
+    if job and command.seen is not None and command.seen < job.revised and job.state == "queued":
+        return  # the facts that take this job back from the planner are on their way
+    match command.decision, job:
         case Start() as start, Job(state="queued") as job:
             _start(state, job, start)
         case Replan() as replan, Job(is_placed=True, partly_released=False) as job:

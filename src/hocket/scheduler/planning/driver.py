@@ -128,11 +128,12 @@ class Planning:
             await self._play(Round(facts=some))
 
     async def _plan(self) -> None:
-        generation = self._log_follower.state.ledger.generation
+        ledger = self._log_follower.state.ledger
+        generation, seen = ledger.generation, ledger.position
         facts = [*self._facts, *self._take_new_requests(), *self._flows.take_news()]
         facts, self._facts = facts + self._take_measurements(), []
         outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
-        await self._commit(generation, outcome.decisions)
+        await self._commit(generation, seen, outcome.decisions)
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
 
     async def _explain_until(self, tick_s: float) -> None:
@@ -177,11 +178,12 @@ class Planning:
             if name in jobs and jobs[name].version == measurement.version
         ]
 
-    async def _commit(self, generation: int, decisions: list[Decision]) -> None:
+    async def _commit(self, generation: int, seen: int, decisions: list[Decision]) -> None:
         if decisions and self._is_current():
             propose = self._proposals.propose
             results = [
-                propose(Decided(generation, _bounded(decision)), None) for decision in decisions
+                propose(Decided(generation, _bounded(decision), seen), None)
+                for decision in decisions
             ]
             await results[-1]
 

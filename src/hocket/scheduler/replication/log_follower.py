@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 ENTRY_OVERHEAD_BYTES = 2_000
 MOST_ENTRIES_A_READ = 512
 EARLY_ENTRIES = 32
+SIDE_EFFECT_BYTES = 100  # so that a short log that takes long to apply is cut by a snapshot too
 BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps it from catching up
 
 
@@ -90,8 +91,11 @@ class LogFollower:
             return False
         entry = decoded or decode_entry(data)
         self.applied_s = self.advanced_s = now_s()
-        self.log_bytes += len(data) + ENTRY_OVERHEAD_BYTES
-        self._changed(apply(self.state, entry))
+        changes = apply(self.state, entry)
+        self.log_bytes += (
+            len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
+        )
+        self._changed(changes)
         return True
 
     async def _catch_up(self) -> bool:

@@ -1,0 +1,22 @@
+"""What the HTTP API takes to change a job, an array or one of its elements."""
+
+from hocket.model.api import Input, StateFilter
+from hocket.model.spec import Line, Priority, TimeLimit
+
+
+class Cancellation(Input, frozen=True):
+    """With a state, only a job that is then in it is cancelled, or such elements of an array."""
+
+    state: StateFilter | None = None
+
+
+class JobUpdate(Input, frozen=True):
+    """A change to a job that is queued or held. What is left out stays as it is."""
+
+    priority: Priority | None = None
+    time_limit_s: TimeLimit | None = None
+    name: Line | None = None
+
+    def __post_init__(self) -> None:
+        if self.priority is None and self.time_limit_s is None and self.name is None:
+            raise ValueError("give a priority, a time limit or a name")

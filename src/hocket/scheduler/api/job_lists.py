@@ -1,0 +1,127 @@
+"""The routes that list jobs, and the summary of one."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from hocket.model import api, routes
+from hocket.model.arrays import element_id, id_order, parse_array
+from hocket.scheduler.api.calls import Call, Handlers
+from hocket.scheduler.api.shares import Item, in_slices
+from hocket.scheduler.core import elements
+from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.records import PLACED, Job
+from hocket.scheduler.core.state import State
+
+handlers = Handlers()
+
+
+@handlers.of(routes.JOBS)
+async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
+    query = call.input
+    user = query.user if call.is_operator else call.caller.name
+    if query.user not in (None, user):
+        raise Refused("forbidden", "only an operator sees other users' jobs")
+    if query.array:
+        return await _list_elements(call, await call.job(query.array))
+    state = await call.replica.read()
+
+    def listed(job: Job) -> Job | None:
+        return job if not job.is_element and _matches(state, query, job) else None
+
+    return await _page(state, _newest_first(state, user, query.key), listed, query.limit)
+
+
+async def _list_elements(call: Call[api.JobQuery], array: Job) -> api.JobList:
+    state, query = call.replica.state, call.input
+    if not array.array:
+        raise Refused("conflict", f"job {array.id} is not an array")
+
+    def listed(index: int) -> Job | None:
+        job_id = element_id(array.id, index)
+        job = elements.known(state, job_id) if _is_older(query, job_id) else None
+        return job if job and _matches(state, query, job) else None
+
+    indices = list(parse_array(array.spec.array or "").indices)
+    return await _page(state, reversed(indices), listed, query.limit)
+
+
+@handlers.of(routes.QUEUE)
+async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
+    state = await call.replica.read()
+    queued = state.by_state["queued"].values()
+    return await _page(
+        state, queued, lambda job: job if call.may_touch(job) else None, call.input.limit
+    )
+
+
+async def _page(
+    state: State, items: Iterable[Item], listed: Callable[[Item], Job | None], limit: int
+) -> api.JobList:
+    found: list[api.JobSummary] = []
+    async for some in in_slices(items):
+        found += map(partial(summary, state), filter(None, map(listed, some)))
+        if len(found) > limit:
+            break
+    return api.JobList(found[:limit], more=len(found) > limit)
+
+
+def _newest_first(state: State, user: str | None, key: str | None) -> Iterable[Job]:
+    if key:
+        users = state.by_key if user is None else [user]
+        found = (state.by_key.get(name, {}).get(key) for name in users)
+        return map(state.job, sorted(filter(None, found), key=int, reverse=True))
+    if user is None:
+        return reversed(state.jobs.values())
+    return map(state.jobs.__getitem__, reversed(state.by_key.get(user, {}).values()))
+
+
+def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
+    return (
+        _is_in(state, query.state, job)
+        and query.tenant in (None, job.spec.tenant)
+        and query.name in (None, job.spec.name)
+        and _is_older(query, job.id)
+    )
+
+
+def _is_older(query: api.JobQuery, job_id: str) -> bool:
+    return query.before is None or id_order(job_id) < id_order(query.before)
+
+
+def _is_in(state: State, wanted: api.StateFilter | None, job: Job) -> bool:
+    if job.array and wanted not in ("active", "finished"):
+        array = summary(state, job)
+        return not api.STATES_NAMED[wanted].isdisjoint([array.state, *(array.array or ())])
+    return job.state in api.STATES_NAMED[wanted]
+
+
+def summary(state: State, job: Job) -> api.JobSummary:
+    shown, started_s, counts = job.state, job.placed_s if job.placements else None, None
+    if job.array:
+        job = state.jobs.get(job.id, job)  # a list may be older than the counts
+        shown, started_s, counts = job.state, job.progress.started_s, elements.counts(state, job)
+        if not counts.keys().isdisjoint(PLACED):
+            shown = "stopping" if job.cancelled else "running"
+        elif not job.is_finished and "queued" not in counts and "held" in counts:
+            shown = "held"
+    return api.JobSummary(
+        job=job.id,
+        key=job.key,
+        name=job.spec.name,
+        user=job.user,
+        tenant=job.spec.tenant,
+        pool=state.ledger.cluster.pool(job.spec.pool).name,
+        accelerators=job.spec.accelerators,
+        priority=job.spec.priority,
+        state=shown,
+        reason=job.reason,
+        cancelled=job.cancelled,
+        attempt=job.attempt,
+        exit_code=job.exit_code,
+        timed=job.plan.turns is not None,
+        submitted_s=job.submitted_s,
+        started_s=started_s,
+        finished_s=job.finished_s,
+        hung_since_s=job.last_loop_s if job.is_hung else None,
+        array=counts,
+    )

@@ -1,0 +1,46 @@
+"""Plain words for the waits that the planner knows nothing of: holds, dependencies and arrays."""
+
+from collections.abc import Iterator
+
+from hocket.model import words
+from hocket.model.api import FINISHED, JobDetail
+from hocket.model.arrays import parse_array, split_id
+
+
+def of_job(job: JobDetail) -> Iterator[str]:
+    if job.cancelled:
+        yield f"Job {job.job} is cancelled, and ends once no server can be running it any more."
+        return
+    yield f"Job {job.job} {'is held' if job.state == 'held' else 'waits'}: {job.reason}."
+    yield from _what_ends_it(job)
+    if not job.holds and (array := split_id(job.job)[0]) != job.job:
+        yield f"`hocket why {array}` tells of its array."
+
+
+def of_array(job: JobDetail) -> Iterator[str]:
+    counts, limit = job.array or {}, parse_array(job.spec.array or "").limit
+    size = words.count(sum(counts.values()), "element")
+    parts = words.listing([f"{count:,} {state}" for state, count in counts.items()], most=8)
+    yield f"Job {job.job} is an array of {size}: {parts}."
+    if job.state in FINISHED:
+        yield f"It {job.outcome}."
+    elif job.reason:
+        yield f"No further element starts, because {job.reason}."
+        yield from _what_ends_it(job)
+    elif limit:
+        yield f"At most {limit:,} of them run at once. The next joins the queue when one ends."
+    yield f"`hocket jobs {job.job}` lists the elements, and `hocket why` takes any of them."
+
+
+def _what_ends_it(job: JobDetail) -> Iterator[str]:
+    release = f"`hocket release {job.job}`"
+    if "restore" in job.holds:
+        yield f"An operator decides, with {release} or `hocket cancel {job.job}`."
+    elif job.holds:
+        who = "Only an operator can end the hold" if "operator" in job.holds else "The hold ends"
+        yield f"{who} with {release}. The job then joins the back of the queue."
+    if job.awaits:
+        yield (
+            "It joins the back of the queue when its dependencies are met. If one of them can "
+            "never be met, it is cancelled."
+        )

@@ -1,0 +1,70 @@
+"""Changes to the priority, time limit and name of a job that waits.
+
+A job that asks for more, a higher priority or a longer limit, is treated as if it had just been
+submitted: it goes to the back of the queue. Otherwise a user could park jobs to gather age, or keep
+the first place for ever. One that asks for less keeps its age.
+
+The planner may have just decided to start the job as it was. A longer limit or a lower priority
+could then break the promise to the first job, so the job is marked as `revised`, and the validator
+drops that decision.
+"""
+
+import math
+
+from msgspec.structs import asdict, replace
+
+from hocket.model import words
+from hocket.model.api import PENDING, Done
+from hocket.model.job_control import JobUpdate
+from hocket.scheduler.core import admission, elements, job_control, pacing
+from hocket.scheduler.core.commands import Refused, Update
+from hocket.scheduler.core.job_facts import reintroduce
+from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import State
+
+
+def update(state: State, command: Update) -> Done:
+    job, change = job_control.pending(state, command.job, "updated"), command.change
+    waiting = elements.made(state, job, PENDING) if job.array else []
+    if change.priority is not None and command.limited:
+        admission.check_priority(state, job.spec.tenant, change.priority)
+    for each in job, *waiting:
+        if change.time_limit_s is not None and change.time_limit_s <= each.limit_used_s:
+            used = words.duration(each.limit_used_s)
+            raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
+    event = f"was given {_in_words(change)} by {command.by}"
+    lost_place = _change(state, elements.find(state, job.id), change, event)
+    for element in pacing.charged(state, job.user, waiting):
+        _change(state, element, change, event)
+    sequel = " It asked for more, so it goes to the back of the queue." * lost_place
+    return Done(f"Job {job.id} has {_in_words(change)}.{sequel}")
+
+
+def _change(state: State, job: Job, change: JobUpdate, event: str) -> bool:
+    old, ledger = job.spec, state.ledger
+    new = replace(old, **{name: it for name, it in asdict(change).items() if it is not None})
+    if new == old:
+        return False
+    first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name)
+    job = replace(job, spec=new, as_submitted=first)
+    is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
+    if asks_more := is_longer or new.priority > old.priority:
+        job = replace(job, queued_uptime_s=ledger.uptime_s)
+    if is_revised := asks_more or new.priority < old.priority:
+        job = replace(job, standing=None, room=(), revised=ledger.position)
+    job = state.put_job(job, event)
+    if job.state == "queued" and not job.array:
+        if is_revised:
+            state.changes.facts += reintroduce(job, ledger)
+        elif new.time_limit_s != old.time_limit_s:
+            state.changes.new_requests.append(job.id)
+    return asks_more
+
+
+def _in_words(change: JobUpdate) -> str:
+    parts = (
+        change.priority is not None and f"priority {change.priority}",
+        change.time_limit_s and f"a time limit of {words.duration(change.time_limit_s)}",
+        change.name is not None and f"the name {change.name!r}",
+    )
+    return words.listing([part for part in parts if part])
