@@ -30,6 +30,7 @@ from hocket.site.authenticator import revoke
 from hocket.site.authority import issue
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
+from tests.scheduler.served import LEAST_BODIES
 from tests.waiting import DEADLINE_S, eventually
 
 ALICE, MALLORY, LEAVER = (Identity("user", name) for name in ("alice", "mallory", "leaver"))
@@ -88,15 +89,17 @@ def heard(connection: ssl.SSLSocket) -> Iterator[ToAgent]:
             yield from reader.feed(data)
 
 
-def every_route(job: str) -> Iterator[tuple[str, str, bool]]:
+def every_route(job: str) -> Iterator[tuple[str, str, bool, str]]:
     for route in HANDLERS:
-        path = route.path.format(job=job, server=0, link=0, tenant="default", pool="default")
-        yield route.method, path, route.operator
+        path = route.path.format(
+            job=job, server=0, link=0, tenant="default", pool="default", step="s"
+        )
+        yield route.method, path, route.operator, LEAST_BODIES.get(route.takes, b"{}").decode()
 
 
 def test_no_route_answers_a_stranger_or_a_machine(lab: Lab, job: str) -> None:
-    extra = [("GET", "/metrics", False), ("GET", "/openapi.json", False)]
-    for method, path, _ in [*every_route(job), *extra]:
+    extra = [("GET", "/metrics", False, ""), ("GET", "/openapi.json", False, "")]
+    for method, path, _, _ in [*every_route(job), *extra]:
         assert ask(lab, None, method, path)[0] == 401
         assert ask(lab, None, method, path, Authorization="Bearer operator-admin~1~9~0")[0] == 401
         assert ask(lab, Identity.server(0), method, path)[0] == 403
@@ -105,8 +108,7 @@ def test_no_route_answers_a_stranger_or_a_machine(lab: Lab, job: str) -> None:
 
 
 def test_a_user_reaches_no_other_s_job_and_no_operator_s_route(lab: Lab, job: str) -> None:
-    for method, path, for_operators in every_route(job):
-        body = '{"on": false}' if path.endswith("timing") else "{}"
+    for method, path, for_operators, body in every_route(job):
         status, answer = ask(lab, MALLORY, method, path, body)
         assert SECRET not in answer
         assert (status == 403) == (for_operators or path.startswith(f"/v1/jobs/{job}")), path

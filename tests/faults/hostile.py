@@ -66,7 +66,14 @@ def _submission(spec: JobSpec) -> bytes:
 
 def _every_route(job: str) -> list[bytes]:
     table = [route for route in vars(routes).values() if isinstance(route, routes.Route)]
-    parts = {"job": job, "server": 0, "link": 0, "tenant": TENANT}
+    parts = {
+        "job": job,
+        "server": 0,
+        "link": 0,
+        "tenant": TENANT,
+        "step": "step",
+        "pool": "default",
+    }
     others = "/metrics", "/openapi.json", "/healthz", "/readyz", "/", "/static/app.js", "/nowhere"
     return [
         *(_request(route.method, route.path.format_map(parts)) for route in table),

@@ -17,9 +17,11 @@ import uvloop
 from aiohttp import web
 
 from hocket.client import Client
+from hocket.model import api, steps
 from hocket.model.cluster import Cluster
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import FrameReader, frame
+from hocket.model.job_control import JobUpdate
 from hocket.model.messages import (
     MAX_TO_AGENT_BYTES,
     TO_AGENT,
@@ -69,6 +71,17 @@ class MemoryStore:
         if put.key.startswith(b"hocket/log/"):
             with self.lock:
                 apply(self.truth, decode_entry(put.value))
+
+
+# What a request about a job must say, before it is looked at whose job that is.
+LEAST_BODIES: dict[type, bytes] = {
+    api.Switch: b'{"on": false}',
+    JobUpdate: b'{"name": "x"}',
+    steps.StartStep: b'{"attempt": 1, "spec": {"command": ["env"]}}',
+    **dict.fromkeys(
+        (steps.ToStep, steps.ReadStep, steps.WriteStep, steps.SignalStep), b'{"attempt": 1}'
+    ),
+}
 
 
 class Served:

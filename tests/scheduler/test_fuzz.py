@@ -13,7 +13,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hocket.agent.core.state import AgentState
-from hocket.model import api, messages, routes
+from hocket.model import api, messages, routes, steps
 from hocket.model.formats import AGENT_PROTOCOL, STATE
 from hocket.model.frames import FrameError, FrameReader, frame
 from hocket.model.job import Profile, Report
@@ -42,6 +42,9 @@ VALID: dict[type, object] = {
     api.Reason: api.Reason("why"),
     api.JobQuery: api.JobQuery("active", "alice", "default", "key", "7", 5),
     api.LogQuery: api.LogQuery(1, 1, -5, 10),
+    steps.StartStep: steps.StartStep(steps.StepSpec(("ls",), {"A": "b"}, "/"), attempt=1),
+    steps.WriteStep: steps.WriteStep(3, b"input", attempt=1),
+    steps.SignalStep: steps.SignalStep("SIGINT", 0, "key", attempt=1),
     api.TokenRequest: api.TokenRequest(5.0),
 }
 REPORT = Report(3, 1.0, 0.1, 2.0, 1.5, 10.0)
@@ -52,6 +55,7 @@ MESSAGES = [
     ),
     messages.Telemetry((messages.Measurement("1", 1, 1, REPORT, 5.0),)),
     messages.LogChunk(0, 0, b"", 0),
+    messages.StepReply(0, b"{}"),
 ]
 
 EDGES = [0, 1, -1, 2**31, 2**63 - 1, -(2**63), 1e308, 5e-324, "", "1", "\x00", "a\n", "x" * 40_000]
@@ -87,7 +91,7 @@ def test_the_api(served: Served) -> None:
     @given(st.sampled_from(ROUTES), parts, st.data())
     def attack(route: routes.Route[Any, Any], part: str, data: st.DataObject) -> None:
         path = route.path.format_map(
-            dict.fromkeys(("job", "server", "link", "tenant", "pool"), quote(part))
+            dict.fromkeys(("job", "server", "link", "tenant", "pool", "step"), quote(part))
         )
         sent = msgspec.to_builtins(VALID.get(route.takes, {}))
         sent = mutate(data, sent) if data.draw(st.integers(0, 4)) else sent
@@ -176,6 +180,6 @@ def test_an_agent_takes_whatever_decodes(data: st.DataObject) -> None:
                 message, AGENT_PROTOCOL
             )
             for heard in reader.feed(sent):
-                if not isinstance(heard, messages.ReadLog | messages.CheckRack):
+                if not isinstance(heard, messages.ReadLog | messages.AskStep | messages.CheckRack):
                     agent.handle(heard)
                     agent.validate()

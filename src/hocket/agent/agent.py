@@ -34,9 +34,11 @@ from hocket.agent.core.state import AgentState
 from hocket.agent.telemetry.reporting import Reporting
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import AVOID_REPLICA_S, FIRST_RETRY_S, LONGEST_CONNECT_S, LONGEST_RETRY_S
+from hocket.model.api import Problem
 from hocket.model.messages import (
     PING_EVERY_S,
     REPLICA_SILENT_S,
+    AskStep,
     CheckRack,
     Desired,
     Flows,
@@ -48,11 +50,14 @@ from hocket.model.messages import (
     RackChecked,
     ReadLog,
     Status,
+    StepReply,
     Telemetry,
     ToAgent,
 )
+from hocket.model.steps import encode_problem
 
 MOST_LOG_READS = 64
+MOST_STEP_REQUESTS = 256
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +76,11 @@ class Runner(Protocol):
         """The task's loops since the last call, if it runs and has made any."""
 
     async def read_log(self, request: ReadLog) -> LogChunk: ...
+
+
+class StepRelay(Protocol):
+    async def ask_step(self, ask: AskStep) -> bytes:
+        """The answer of the task's shim."""
 
 
 class NetworkMonitor(Protocol):
@@ -94,6 +104,7 @@ class Agent:
         health_check: HealthCheck | None = None,
         stalls: Stalls | None = None,
         ramp_up_s: float = 0.0,
+        steps: StepRelay | None = None,
     ) -> None:
         self._replicas = random.sample(replicas, len(replicas))
         self._tls = tls
@@ -118,6 +129,8 @@ class Agent:
         self._clock_error = ClockError()
         self._connection: Connection | None = None
         self._log_reads: set[asyncio.Task[None]] = set()
+        self._steps = steps
+        self._step_requests: set[asyncio.Task[None]] = set()
         # When each replica was last unresponsive or stale.
         self._wasted_s: dict[tuple[str, int], float] = {}
         self._retry_s = FIRST_RETRY_S
@@ -203,6 +216,10 @@ class Agent:
                 task = asyncio.create_task(self._send_log(connection, message))
                 self._log_reads.add(task)
                 task.add_done_callback(self._log_reads.discard)
+            case AskStep() if len(self._step_requests) < MOST_STEP_REQUESTS:
+                task = asyncio.create_task(self._ask_step(connection, message))
+                self._step_requests.add(task)
+                task.add_done_callback(self._step_requests.discard)
             case CheckRack() if self._rack_check is None or self._rack_check.done():
                 self._rack_check = asyncio.create_task(self._check_rack(connection, message))
 
@@ -214,6 +231,20 @@ class Agent:
     async def _send_log(self, connection: Connection, request: ReadLog) -> None:
         with suppress(OSError):  # the replica tells its client that no answer came
             connection.send(await self._runner.read_log(request))
+
+    async def _ask_step(self, connection: Connection, ask: AskStep) -> None:
+        """A step starts only in a task that the latest accepted orders want to run."""
+        name = ask.job, ask.attempt
+        launch = next((it for it in self.state.launches if (it.job, it.attempt) == name), None)
+        if ask.verb == "start" and launch is None:
+            line = encode_problem(Problem("unavailable", "its agent has no order to run the job"))
+        elif ask.verb == "start" and launch and launch.stop:
+            line = encode_problem(Problem("conflict", "the job is ending"))
+        elif self._steps:
+            line = await self._steps.ask_step(ask)
+        else:
+            line = encode_problem(Problem("conflict", "its agent runs no steps"))
+        connection.send(StepReply(ask.request, line))
 
     def _handle(self, event: Event) -> None:
         if self._ending:  # nothing can be begun any more, and the next agent will find out

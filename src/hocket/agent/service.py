@@ -68,8 +68,8 @@ async def serve(settings: AgentSettings) -> None:
     async with asyncio.TaskGroup() as group:
         routes = Routes(settings.route_hook)
         group.create_task(routes.run())
-        processes = ProcessRunner(host, routes, audit_lines.written, group)
         network = Namespace(settings.enter_network)
+        processes = ProcessRunner(host, routes, audit_lines.written, group, network.open)
         runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, group)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
         agent = Agent(
@@ -84,6 +84,7 @@ async def serve(settings: AgentSettings) -> None:
             health_check=settings.health_check,
             ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
+            steps=processes,
         )
         agent.state.note_begun(await asyncio.to_thread(host.disk.logged_tasks))
         await agent.run()

@@ -17,6 +17,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "submit": ["submit"],
         "jobs": ["jobs", "status", "why", "logs"],
         "job_control": ["wait", "cancel", "hold", "release", "update", "requeue"],
+        "steps": ["shell", "exec"],
         "flows": ["flows"],
     },
     "Look at the cluster": {
@@ -53,7 +54,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "simulate": ["workload", "simulate", "compare", "score"],
     },
 }
-ENDS_WITH_A_COMMAND = {"submit"}  # whose options must not be mistaken for ours
+ENDS_WITH_A_COMMAND = {"submit", "shell"}  # whose options must not be mistaken for ours
 
 
 def _print_version(asked: bool) -> None:

@@ -36,6 +36,12 @@ class OutcomeUnknown(HocketError):
         self.key = key
 
 
+class StepLost(HocketError):
+    """The rest of a step's output, and how it ended, cannot be had. It does not outlive its job."""
+
+    exit_code = 255  # as ssh(1)
+
+
 class StillRunning(HocketError):
     """The job had not finished when the wait for it ran out."""
 

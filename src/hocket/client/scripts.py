@@ -39,7 +39,7 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
             "" if name.endswith(".py") or "\0" in text or _OTHER_INTERPRETER.match(text) else text
         )
 
-    if spec.process_per == "accelerator":
+    if spec.process_per == "accelerator" or spec.runs_once:
         return spec
     if launchers := find_launchers(spec.command, read_shell_script):
         _check_servers(spec, launchers, accelerators_per_server)

@@ -14,3 +14,8 @@ LONGEST_PAUSE_S = 0.8
 FIRST_POLL_S = 0.05
 LONGEST_POLL_S = 1.0
 OUTAGE_S = 600.0  # how long a wait outlasts a scheduler that cannot be reached
+
+# Steps
+STEP_RETRY_S = 10.0  # for one request, which is then made again until the step is abandoned
+STEP_END_S = 3.0  # for the request that ends a step
+STEP_FULL_S = 0.25  # the longest pause before input that was not taken is sent again

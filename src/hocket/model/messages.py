@@ -38,6 +38,7 @@ REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries an
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
 
 MAX_LOG_CHUNK_BYTES = 128 * 1024
+MAX_STEP_REPLY_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_TASKS = 256  # in one status
@@ -46,6 +47,7 @@ MAX_LOOPS = 128  # in one measurement
 
 RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempts above this
 
+StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
 LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(max_length=MAX_LOOPS)]
 
@@ -77,6 +79,7 @@ class Launch(Struct, frozen=True, gc=False):
     steered: bool = False  # the plan's pins are for the agent to carry out, by source ports
     save: bool = False  # with `stop`: give it the spec's `save_limit_s` to write a checkpoint
     flows_seen: bool = True  # false: the agent reads no sockets, and neither probes nor steers
+    step_secret: bytes = b""  # of this attempt, if its own processes may start steps
 
 
 class Desired(Struct, frozen=True, tag=True, gc=False):
@@ -113,6 +116,19 @@ class ReadLog(Struct, frozen=True, tag=True):
     offset: int  # negative: that many bytes before the end
     limit_bytes: int
     rank: int | None = None  # of one of the task's several processes; none: all of them
+
+
+class AskStep(Struct, frozen=True, tag=True):
+    """A request about a step, for the task's shim. See `steps`."""
+
+    request: int
+    job: str
+    attempt: int
+    user: str
+    key: str  # of the job's submission
+    verb: StepVerb
+    step: str
+    body: bytes  # in JSON
 
 
 class CheckRack(Struct, frozen=True, tag=True):
@@ -222,8 +238,13 @@ class LogChunk(Struct, frozen=True, tag=True):
     missing: bool = False  # the server has no such log, not even an empty one
 
 
-ToAgent = Desired | Pong | NewEpoch | ReadLog | CheckRack
-FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk
+class StepReply(Struct, frozen=True, tag=True):
+    request: Natural
+    line: Annotated[bytes, Meta(max_length=MAX_STEP_REPLY_BYTES)]  # for `steps.decode_reply`
+
+
+ToAgent = Desired | Pong | NewEpoch | ReadLog | AskStep | CheckRack
+FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk | StepReply
 
 TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)
 FROM_AGENT = Decoder[FromAgent](AGENT_PROTOCOL, "the agent's message", FromAgent)

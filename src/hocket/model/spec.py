@@ -33,11 +33,14 @@ Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
 Hostlist = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=4096)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
-ProcessPer = Literal["auto", "accelerator", "server"]
+AbandonedAfter = Annotated[float, Meta(ge=1, le=3600)]
+
+ProcessPer = Literal["auto", "accelerator", "server", "job"]
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 
 DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
 MOST_PRIORITY = 1000
+ABANDONED_AFTER_S = 120.0
 
 Priority = Annotated[int, Meta(ge=-MOST_PRIORITY, le=MOST_PRIORITY)]
 TimeLimit = Annotated[float, Meta(ge=0.1, le=366 * 86_400)]
@@ -49,6 +52,20 @@ _PROFILE_BOUNDS = {
     "jitter": (0.0, 1.0),
 }
 _DATED_KEY = re.compile(r"([0-9]{13})\.")
+
+
+class Window(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """The size of a terminal."""
+
+    rows: Annotated[int, Meta(ge=0, le=65_535)]
+    columns: Annotated[int, Meta(ge=0, le=65_535)]
+
+
+class Interactive(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
+    """The job's command runs once, as a step, with its input and output at a client."""
+
+    terminal: Window | None = None  # none: it gets pipes
+    abandoned_after_s: AbandonedAfter = ABANDONED_AFTER_S  # with no word from a client, it ends
 
 
 class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
@@ -85,10 +102,12 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     array: Annotated[str, Meta(max_length=1024)] | None = None  # such as "0-99:2,200%10"
     dependency: Annotated[str, Meta(max_length=8192)] | None = None  # such as "afterok:12:13_4"
     hold: bool = False  # it is submitted on hold, and waits for its user to release it
+    interactive: Interactive | None = None  # none: a batch job, whose output goes to its log
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):
             raise ValueError("the command is empty")
+        self._check_interactive()
         if self.restart_if_hung and not self.restarts:
             raise ValueError("to be restarted if it hangs, a job must allow some restarts")
         if (self.checkpoint or self.requeue_at_limit) and not self.stoppable:
@@ -108,6 +127,13 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
+
+    def _check_interactive(self) -> None:
+        for field in (
+            ("restarts", "stoppable", "output", "error", "array") if self.interactive else ()
+        ):
+            if getattr(self, field):
+                raise ValueError(f"an interactive job cannot set `{field}`")
 
     def mesh_between_servers(self, accelerators_per_server: int) -> Mesh:
         """The declared mesh, or an empty one. Raises `ValueError` if the job does not fit it."""
@@ -129,7 +155,14 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             )
         return mesh_of(self.pattern, servers, self.stages) if self.pattern and servers > 1 else ()
 
-    def one_process_for_each(self) -> Literal["accelerator", "server"]:
+    @property
+    def runs_once(self) -> bool:
+        """Whether the command runs on the first server alone, while the others wait for steps."""
+        return self.process_per == "job" or self.interactive is not None
+
+    def one_process_for_each(self) -> Literal["accelerator", "server", "job"]:
+        if self.runs_once:
+            return "job"
         if self.process_per == "auto":
             return "server" if find_launchers(self.command) else "accelerator"
         return self.process_per

@@ -46,6 +46,12 @@ class Authenticator:
         identity, issued_ms, expires_s = claim.split("~")
         return Credential(Identity.parse(identity), int(issued_ms), int(expires_s))
 
+    def secret_for(self, *names: object) -> bytes:
+        """32 bytes that every replica can work out from these names, and nobody else."""
+        return hmac.digest(
+            hmac.digest(self._key, b"secrets", "sha512"), ascii(names).encode(), "sha256"
+        )
+
     def _learn(self, revoked_ms: dict[str, int]) -> None:
         """Adds to the known revocations.
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hocket.site.config import Site
@@ -52,6 +53,14 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
         if hosts and not site.store_endpoints:
             credentials = _Authority(site.store_ca_file).sign(str(identity), hosts, days)
             write_secret(site.store_credentials_file(identity.number), credentials)
+
+
+def shared_credentials(secret: bytes) -> str:
+    """A private key and its own certificate, the same for all who have these 32 bytes."""
+    key, name = Ed25519PrivateKey.from_private_bytes(secret), _name("Hocket steps")
+    always = datetime(2000, 1, 1, tzinfo=UTC), datetime(9999, 1, 1, tzinfo=UTC)
+    certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, *always).sign(key, None)
+    return (_key_pem(key) + certificate.public_bytes(serialization.Encoding.PEM)).decode()
 
 
 def expires_s(file: Path) -> float:
@@ -127,7 +136,7 @@ def _key_file(certificate_file: Path) -> Path:
     return certificate_file.parent / "authority" / f"{certificate_file.stem}.key"
 
 
-def _key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
+def _key_pem(key: ec.EllipticCurvePrivateKey | Ed25519PrivateKey) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )

@@ -35,7 +35,7 @@ from hocket.scheduler.api import shares
 from hocket.scheduler.replication import compaction
 from hocket.site.identity import Identity
 from hocket.store.gateway import OutcomeUnknown, StoreFull
-from tests.scheduler.served import Served, request
+from tests.scheduler.served import LEAST_BODIES, Served, request
 from tests.waiting import DEADLINE_S, eventually
 
 ALICE = Identity("user", "alice")
@@ -104,10 +104,11 @@ def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
     before = served.contents()
     stranger, server = served.http(None), served.http(Identity.server(0))
     bob = served.http(Identity("user", "bob"))
-    bodies = {routes.JOB_TIMING.path: b'{"on": false}', routes.UPDATE.path: b'{"name": "x"}'}
     for route in ROUTES:
-        path = route.path.format(job=job, server=0, link=0, tenant="default", pool="default")
-        body = bodies.get(route.path)
+        path = route.path.format(
+            job=job, server=0, link=0, tenant="default", pool="default", step="s"
+        )
+        body = LEAST_BODIES.get(route.takes)
         assert request(stranger, route.method, path, body)[0] == 401
         assert request(stranger, route.method, path, body, Authorization="Bearer ~~")[0] == 401
         assert request(server, route.method, path, body)[0] == 403

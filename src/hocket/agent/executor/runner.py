@@ -9,9 +9,10 @@ import logging
 import os
 import secrets
 import signal
+import socket
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -35,6 +36,7 @@ from hocket.agent.executor.orders import Host
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, end_processes, make_exit, spawn_shim
+from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import Log
@@ -45,6 +47,7 @@ from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
 from hocket.model.errors import HocketError
 from hocket.model.messages import (
     MAX_LOG_CHUNK_BYTES,
+    AskStep,
     Exit,
     Launch,
     LogChunk,
@@ -77,6 +80,7 @@ class ProcessRunner:
         routes: Routes,
         audited: Callable[[], Awaitable[None]],
         group: asyncio.TaskGroup,
+        open_socket: OpenSocket,
     ) -> None:
         """`audited` waits until the audit file has all that was accepted so far."""
         self._audited = audited
@@ -85,6 +89,7 @@ class ProcessRunner:
         self.has_cgroups = host.cgroups is not None
         self._routes = routes
         self._group = group
+        self._open_socket = open_socket
         self._unaccounted = ""
         self._tasks: dict[TaskId, _Task] = {}
 
@@ -171,6 +176,10 @@ class ProcessRunner:
 
         return await asyncio.wrap_future(self._log_readers.submit(read))
 
+    async def ask_step(self, ask: AskStep) -> bytes:
+        task = self._tasks.get(TaskId(ask.job, ask.attempt))
+        return await ask_shim(task.shim if task else None, ask)
+
     async def _survivor(self, name: TaskId, exit: Exit | None) -> Survivor:
         task, note = self._tasks[name], self.stall_note(name)
         version = await task.channel.version() if task.channel else 0
@@ -222,7 +231,9 @@ class ProcessRunner:
         log.info("Starting %s of user %s on slots %s.", task.name, launch.user, list(launch.slots))
         await self._audited()
         try:
-            task.shim = await asyncio.to_thread(self._spawn, task, launch)
+            listener = await listen_for_steps(launch, self._open_socket)
+            with listener or nullcontext():
+                task.shim = await asyncio.to_thread(self._spawn, task, launch, listener)
         except OSError as error:
             await self._put_off(task, error)
             return
@@ -236,13 +247,13 @@ class ProcessRunner:
         self._tell(TaskStarted(task.name))
         await self._watch(task)
 
-    def _spawn(self, task: _Task, launch: Launch) -> ShimHandle:
+    def _spawn(self, task: _Task, launch: Launch, listener: socket.socket | None) -> ShimHandle:
         tag, table = task.entry.tag, self._host.table
         orders = self._host.orders_for(launch, tag)
         self._host.disk.prepare(task.name, orders)
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
-        return spawn_shim(tag, orders, timing_of(launch), errors_file, table.descriptor)
+        return spawn_shim(tag, orders, timing_of(launch), errors_file, table.descriptor, listener)
 
     async def _put_off(self, task: _Task, error: OSError) -> None:
         """Postpones a task that the server cannot start just now.

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import signal
+import socket
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
@@ -18,9 +19,26 @@ from hocket.agent.shim import shim
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry
 from hocket.agent.shim.process_tree import children_of
-from hocket.agent.shim.shim import BELL, CHANNEL, ERRORS, RECORD, TABLE, TMPFS, Orders
+from hocket.agent.shim.shim import (
+    BELL,
+    CHANNEL,
+    ERRORS,
+    LISTENER,
+    RECORD,
+    TABLE,
+    TMPFS,
+    Orders,
+    owner_of,
+)
 from hocket.agent.shim.shm import new_tmpfs
-from hocket.agent.shim.tags import SHARED_MEMORY, kill_tagged, name_of, process_ids, remove_channel
+from hocket.agent.shim.tags import (
+    SHARED_MEMORY,
+    key_path,
+    kill_tagged,
+    name_of,
+    process_ids,
+    remove_channel,
+)
 from hocket.agent.timeouts import KILL_AGAIN_S
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
@@ -84,7 +102,12 @@ def make_exit(cause: str, detail: str, code: int | None = None, **saved: object)
 
 
 def spawn_shim(
-    tag: int, orders: Orders, timing: Timing, errors_file: Path, table: int
+    tag: int,
+    orders: Orders,
+    timing: Timing,
+    errors_file: Path,
+    table: int,
+    listener: socket.socket | None = None,
 ) -> ShimHandle:
     """Starts a shim. An OSError means that no process was made."""
     with ExitStack() as on_failure, ExitStack() as always:
@@ -107,9 +130,20 @@ def spawn_shim(
         if account := orders["account"]:
             os.fchown(channel, account["uid"], account["gid"])
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
-        pid, process = _spawn(tag, files | {TABLE: table, TMPFS: tmpfs})
+        files |= {TABLE: table, TMPFS: tmpfs}
+        if listener:
+            _write_step_key(tag, orders, tmpfs)
+            files[LISTENER] = listener.fileno()
+        pid, process = _spawn(tag, files)
         on_failure.pop_all()
         return ShimHandle(tag, pid, process, record, bell, channel)
+
+
+def _write_step_key(tag: int, orders: Orders, tmpfs: int) -> None:
+    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+    with os.fdopen(os.open(key_path(tag).name, flags, 0o400, dir_fd=tmpfs), "w") as file:
+        file.write(orders["step_key"])
+        os.fchown(file.fileno(), *owner_of(orders) or (-1, -1))
 
 
 def _closed_by(stack: ExitStack, descriptor: int) -> int:

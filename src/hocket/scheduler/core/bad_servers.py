@@ -41,7 +41,7 @@ MOST_SET_ASIDE = 0.02  # of the servers, and always one
 
 def blame(state: State, job: Job, number: int) -> None:
     """Notes a failure against this server, whose task was the first of the job to fail."""
-    if job.lasted_s >= LASTING_S:
+    if job.lasted_s >= LASTING_S or job.spec.interactive:  # a shell exits as its last command did
         return
     now_s, server = state.ledger.uptime_s, state.servers[number]
     since_s = max([now_s - REMEMBERED_S, *_lasting_since_s(state, server)])

@@ -12,6 +12,8 @@ from hocket.scheduler.core.transitions import may_stop, stop, stop_to_save
 def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
     """Stops the job, or changes the cause of its stop, if this task's exit calls for that."""
     number = job.placement.servers[task.node_rank]
+    if task.node_rank and job.state == "running" and command_has_ended(state, job):
+        return job  # it has succeeded, whatever became of a server that only waited for steps
     failure = _failure(task, state.server_name(number), end)
     job = replace(job, suspect=None) if end.cause == "lost" else job
     if end.cause == "time_limit" and _ends_for_time_limit(job):
@@ -40,6 +42,11 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
     suspect = None if end.cause == "lost" else number
     job = replace(job, exit_code=end.code, failed=failed, suspect=suspect)
     return stop(state, backoff.avoiding(job, number), "failure", failure)
+
+
+def command_has_ended(state: State, job: Job) -> bool:
+    """Whether the job's command runs once and has ended, so that its other tasks are to end too."""
+    return job.spec.runs_once and not state.servers[job.placement.servers[0]].task_of(job.id)
 
 
 def _silent_peer(state: State, job: Job) -> int | None:

@@ -66,6 +66,8 @@ def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.
         state.changes.facts.append(TaskLeft(number))
         job = _stop_billing(state, job, tasks=1)
     job = replace(job, gone_tasks=job.gone_tasks + 1, loss=loss or job.loss)
+    if job.spec.runs_once and task.node_rank == 0:  # the others are told to end
+        state.changes.servers.update(job.placement.servers)
     job = exits.judge(state, job, task, end)
     if checkpoints.is_under_way(job):
         job = checkpoints.task_left(state, job, number, end)

@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 from msgspec import Raw, Struct
 
 from hocket.model.formats import STATE, Decoder
-from hocket.model.messages import Flows, LogChunk, Measurement, ReadLog
+from hocket.model.messages import AskStep, Flows, LogChunk, Measurement, ReadLog, StepReply
 from hocket.model.planning import Explanation
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
@@ -77,6 +77,11 @@ class FetchLog(Struct, frozen=True, tag=True):
     read: ReadLog
 
 
+class RelayStep(Struct, frozen=True, tag=True):
+    server: int
+    ask: AskStep
+
+
 PeerMessage = (
     Greeting
     | Forward
@@ -88,6 +93,8 @@ PeerMessage = (
     | Explained
     | FetchLog
     | LogChunk
+    | RelayStep
+    | StepReply
 )
 FROM_PEER = Decoder[PeerMessage](STATE, "the other replica's message", PeerMessage)
 

@@ -1,0 +1,87 @@
+"""The agent's part in steps: passing requests on to a shim, and opening a job's own way to it."""
+
+import asyncio
+import errno
+import os
+import select
+import socket
+from collections.abc import Awaitable, Callable
+from contextlib import ExitStack, suppress
+
+from msgspec import Raw, json
+
+from hocket.agent.executor.shims import ShimHandle
+from hocket.agent.shim.shim import STEPS
+from hocket.agent.timeouts import STEP_ANSWER_S
+from hocket.model.api import Problem
+from hocket.model.errors import HocketError
+from hocket.model.messages import MAX_STEP_REPLY_BYTES, AskStep, Launch
+from hocket.model.steps import PORT_OFFSET, ShimRequest, encode_problem
+
+OpenSocket = Callable[[int, int, int], Awaitable[socket.socket]]  # in the network that jobs use
+
+
+async def ask_shim(shim: ShimHandle | None, ask: AskStep) -> bytes:
+    request = ShimRequest(ask.verb, ask.step, Raw(ask.body), ask.job, ask.key, ask.user)
+    try:
+        connection = _connect(shim)
+    except OSError:
+        return encode_problem(Problem("unavailable", "the job is not running on that server"))
+    with suppress(OSError, ValueError):
+        reader, writer = await asyncio.open_unix_connection(
+            sock=connection, limit=MAX_STEP_REPLY_BYTES - 1
+        )
+        try:
+            async with asyncio.timeout(STEP_ANSWER_S):
+                writer.write(json.encode(request) + b"\n")
+                return await reader.readline()
+        finally:
+            writer.transport.abort()
+    return encode_problem(Problem("unknown", "the job's shim does not answer"))
+
+
+def _connect(shim: ShimHandle | None) -> socket.socket:
+    if shim is None:
+        raise ProcessLookupError
+    with ExitStack() as always, ExitStack() as on_failure:
+        always.callback(os.close, file := os.open(f"/proc/{shim.pid}/fd/{STEPS}", os.O_PATH))
+        if _has_ended(shim.process):  # and so its id may be another's
+            raise ProcessLookupError
+        connection = on_failure.enter_context(socket.socket(socket.AF_UNIX))
+        connection.setblocking(False)
+        connection.connect(f"/proc/self/fd/{file}")
+        on_failure.pop_all()
+        return connection
+
+
+def _has_ended(process: int) -> bool:
+    poll = select.poll()
+    poll.register(process, select.POLLIN)
+    return bool(poll.poll(0))
+
+
+async def listen_for_steps(launch: Launch, open_socket: OpenSocket) -> socket.socket | None:
+    """The socket at which a job's own processes reach this task's shim, if they may."""
+    if not launch.step_secret:
+        return None
+    peer = launch.peers[launch.node_rank]
+    port, listener = peer.port + PORT_OFFSET, None
+    try:
+        found = await asyncio.to_thread(
+            socket.getaddrinfo, peer.address, port, 0, socket.SOCK_STREAM
+        )
+        listener = await open_socket(*found[0][:3])
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            listener.bind(found[0][4])
+        except OSError as error:
+            if error.errno != errno.EADDRNOTAVAIL:
+                raise
+            listener.bind(("", port))  # the address is translated on the way here
+        listener.listen(socket.SOMAXCONN)
+        listener.setblocking(True)
+        return listener
+    except (OSError, OverflowError) as error:
+        if listener:
+            listener.close()
+        raise HocketError(f"cannot listen for steps at {peer.address}:{port}: {error}") from None

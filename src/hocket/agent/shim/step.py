@@ -1,0 +1,266 @@
+"""One step: its processes' streams, and the events that its client has yet to take.
+
+A thread for each process turns its output into events. It stops reading while the step holds
+`MOST_HELD_BYTES`, so a slow client slows the process down and nothing is dropped.
+
+The shim's main thread takes the steps' one lock whenever it reaps. A job can keep the reader or
+writer of a pipe waiting in the kernel, so no pipe is touched under that lock, or by that thread.
+Standard library only, for the shim.
+"""
+
+import binascii
+import os
+import select
+import signal
+import termios
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from typing import Any
+
+from hocket.agent.shim.process_tree import MOST_DEPTH, Process, read_process
+from hocket.agent.timeouts import STEP_DRAIN_S, STEP_READ_S
+
+MOST_HELD_BYTES = 256 * 1024
+PAGE_BYTES = 64 * 1024
+EVENT_BYTES = 64  # what an event counts for, besides its data
+MOST_IN_A_PIPE_BYTES = 1 << 20
+SIGNAL_KEYS_KEPT = 256
+
+Json = dict[str, Any]
+Stdio = tuple[int, int, int]
+
+
+@dataclass
+class StepProcess:
+    number: int
+    pid: int
+    code: int | None = None  # once it has been reaped, after which its id may be another's
+    reaped_s: float = 0.0
+
+
+class Step:
+    def __init__(self, lock: threading.RLock, is_own: bool, abandoned_after_s: float) -> None:
+        """`is_own`: the job itself started it, so its processes are part of the job's work."""
+        self.is_own = is_own
+        self.abandoned_after_s = abandoned_after_s
+        self.heard_s = time.monotonic()
+        self.hung_up_s: float | None = None
+        self.has_terminal = self.was_cut_short = False
+        self.processes: list[StepProcess] = []
+        self._changed = threading.Condition(lock)
+        self._events: deque[tuple[int, Json]] = deque()  # each with its size
+        self._first = self._held_bytes = self._copying = 0
+        self._signal_keys: deque[str] = deque(maxlen=SIGNAL_KEYS_KEPT)
+        self._writing = threading.Lock()
+        self._input: int | None = None
+        self._written_bytes = 0
+
+    @property
+    def running(self) -> list[StepProcess]:
+        return [process for process in self.processes if process.code is None]
+
+    @property
+    def is_complete(self) -> bool:
+        return not self._copying
+
+    def add_process(
+        self, fork: Callable[[Stdio], int], spec: Json, owner: tuple[int, int] | None
+    ) -> None:
+        """Starts its next process. Raises OSError if none was made."""
+        with ExitStack() as on_failure:
+            if window := spec.get("terminal"):
+                theirs, streams, writer = _open_terminal(on_failure, window)
+            else:
+                has_input = spec.get("input", False) and not self.processes
+                theirs, streams, writer = _open_pipes(on_failure, has_input)
+            for descriptor in theirs if owner else ():  # so that it can open /dev/stdout
+                os.fchown(descriptor, *owner or ())
+            process = StepProcess(len(self.processes), fork(theirs))
+            on_failure.pop_all()
+        with self._changed:
+            self.processes.append(process)
+            self.has_terminal = bool(window)
+            self._input = self._input if process.number else writer
+            self._copying += 1
+        threading.Thread(target=self._copy, args=(process, theirs, streams), daemon=True).start()
+
+    def collected(self, pid: int, code: int) -> None:
+        for process in self.running:
+            if process.pid == pid:
+                process.code, process.reaped_s = code if code >= 0 else 128 - code, time.monotonic()
+                self._changed.notify_all()
+
+    def read(self, first: int) -> Json:
+        with self._changed:
+            if not self._first <= first <= self._first + len(self._events):
+                raise ValueError(f"the next event is number {self._first}")
+            for _ in range(first - self._first):
+                self._held_bytes -= self._events.popleft()[0]
+            self._first = first
+            self._changed.notify_all()
+            self._changed.wait_for(lambda: self._events or self.is_complete, STEP_READ_S)
+            if self._first != first:  # this request is old, and its repeat has overtaken it
+                return {"events": []}
+            page: list[Json] = []
+            room_bytes = PAGE_BYTES
+            for size_bytes, event in self._events:
+                if (room_bytes := room_bytes - size_bytes) < 0:
+                    break
+                page.append(event)
+            return {"events": page, "complete": self.is_complete and room_bytes >= 0}
+
+    def write(self, offset: int, data: bytes, close: bool) -> Json:
+        """Gives the first process as much as it takes at once."""
+        with self._writing:
+            if self._input is not None and offset > self._written_bytes:
+                raise ValueError(f"the input has only reached offset {self._written_bytes}")
+            try:
+                if self._input is not None and (news := data[self._written_bytes - offset :]):
+                    self._written_bytes += os.write(self._input, news)
+            except BlockingIOError:
+                pass
+            except OSError:  # nothing reads it any more
+                self._close_input()
+            if close and self._written_bytes == offset + len(data):
+                self._close_input()
+            return {"offset": self._written_bytes, "closed": self._input is None}
+
+    def resize(self, window: Json) -> None:
+        with self._writing:
+            if self.has_terminal and self._input is not None:
+                termios.tcsetwinsize(self._input, (window["rows"], window["columns"]))
+
+    def signal(self, number: int, only: int | None = None, key: str | None = None) -> None:
+        """Signals the groups of those not yet reaped, whose ids cannot have been used again."""
+        with self._changed:
+            if key and key in self._signal_keys:
+                return
+            self._signal_keys += [key] if key else []
+            for process in self.running:
+                if only in (None, process.number):
+                    leads_group = os.getpgid(process.pid) == process.pid
+                    with suppress(ProcessLookupError, PermissionError):
+                        os.kill(-process.pid if leads_group else process.pid, number)
+
+    def other_groups(self) -> list[Process]:
+        """Its processes' descendants outside their groups, such as the commands of a shell."""
+        found = []
+        for leader in filter(None, (read_process(process.pid) for process in self.running)):
+            for descendant in _below(leader, MOST_DEPTH):
+                with suppress(ProcessLookupError):
+                    found += [descendant] * (os.getpgid(descendant.pid) != leader.pid)
+        return found
+
+    def hang_up(self) -> None:
+        """Sends SIGHUP, and from now on drops its output."""
+        with self._changed:
+            self.hung_up_s, self.was_cut_short = time.monotonic(), bool(self.running)
+            self.signal(signal.SIGHUP)
+            self.signal(signal.SIGCONT)
+            self._events.clear()
+            self._held_bytes = 0
+            self._changed.notify_all()
+
+    def _copy(self, process: StepProcess, theirs: Stdio, streams: dict[int, str]) -> None:
+        for descriptor in set(theirs):
+            os.close(descriptor)
+        for descriptor, data in _drain(streams, process):
+            event = {"type": "output", "process": process.number, "stream": streams[descriptor]}
+            self._add(
+                event | {"data": binascii.b2a_base64(data, newline=False).decode()}, len(data)
+            )
+        with self._changed:
+            self._changed.wait_for(lambda: process.code is not None)
+        if not process.number:
+            with self._writing:
+                self._close_input()
+        for descriptor in streams:
+            os.close(descriptor)
+        with self._changed:
+            self._add({"type": "ended", "process": process.number, "code": process.code}, 0)
+            self._copying -= 1
+
+    def _add(self, event: Json, data_bytes: int) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._held_bytes < MOST_HELD_BYTES)
+            if self.hung_up_s is None:
+                self._events.append((EVENT_BYTES + data_bytes, event))
+                self._held_bytes += EVENT_BYTES + data_bytes
+                self._changed.notify_all()
+
+    def _close_input(self) -> None:
+        if self._input is not None:
+            os.close(self._input)
+        self._input = None
+
+
+Opened = tuple[Stdio, dict[int, str], int | None]  # the process's ends, then our readers and writer
+
+
+def _open_terminal(stack: ExitStack, window: Json) -> Opened:
+    master, slave = _closed_by(stack, *os.openpty())
+    (writer,) = _closed_by(stack, os.dup(master))
+    os.fchmod(slave, 0o600)
+    os.set_blocking(master, False)
+    termios.tcsetwinsize(master, (window["rows"], window["columns"]))
+    return (slave, slave, slave), {master: "stdout"}, writer
+
+
+def _open_pipes(stack: ExitStack, has_input: bool) -> Opened:
+    stdout, their_stdout = _closed_by(stack, *os.pipe())
+    stderr, their_stderr = _closed_by(stack, *os.pipe())
+    stdin, writer = os.pipe()
+    if has_input:
+        os.set_blocking(writer, False)
+        _closed_by(stack, writer)
+    else:
+        os.close(writer)
+    _closed_by(stack, stdin)
+    os.set_blocking(stdout, False)
+    os.set_blocking(stderr, False)
+    streams = {stdout: "stdout", stderr: "stderr"}
+    return (stdin, their_stdout, their_stderr), streams, writer if has_input else None
+
+
+def _closed_by(stack: ExitStack, *descriptors: int) -> tuple[int, ...]:
+    for descriptor in descriptors:
+        stack.callback(os.close, descriptor)
+    return descriptors
+
+
+def _drain(streams: dict[int, str], process: StepProcess) -> Iterator[tuple[int, bytes]]:
+    """A process's output until its streams close.
+
+    What it leaves running may hold them open. So shortly after its exit, only what they may have
+    held at that time is still read.
+    """
+    poll, still_open, left_bytes = select.poll(), len(streams), MOST_IN_A_PIPE_BYTES * len(streams)
+    for descriptor in streams:
+        poll.register(descriptor, select.POLLIN)
+    while still_open and left_bytes > 0:
+        is_late = process.code is not None and time.monotonic() > process.reaped_s + STEP_DRAIN_S
+        if not (ready := poll.poll(0 if is_late else 1000 * STEP_DRAIN_S)) and is_late:
+            return
+        for descriptor, _ in ready:
+            try:
+                data = os.read(descriptor, PAGE_BYTES - EVENT_BYTES)
+            except BlockingIOError:
+                continue
+            except OSError:  # as a terminal ends
+                data = b""
+            if data:
+                left_bytes -= len(data) * is_late
+                yield descriptor, data
+            else:
+                poll.unregister(descriptor)
+                still_open -= 1
+
+
+def _below(process: Process, depth: int) -> Iterator[Process]:
+    for child in process.children() if depth else ():
+        yield child
+        yield from _below(child, depth - 1)

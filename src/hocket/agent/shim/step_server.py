@@ -1,0 +1,123 @@
+"""The two ways in which requests about steps reach a shim. Each is answered in a line of JSON.
+
+The agent uses a Unix socket that has no name. It opens that through the shim's files in /proc,
+which only the agent's account can do.
+
+A job whose command runs once may start steps on all its servers, with no scheduler in between. It
+uses TCP and TLS, where both ends must hold a key that was made for this attempt alone.
+
+Standard library only, for the shim.
+"""
+
+import json
+import os
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+from hocket.agent.shim.step import Json
+from hocket.agent.shim.steps import Refusal
+from hocket.agent.timeouts import SHIM_POLL_S, STEP_CONNECTION_S
+
+MOST_REQUEST_BYTES = 256 * 1024
+MOST_CONNECTIONS = 256  # of each kind
+MOST_HANDSHAKES = 32
+
+Answer = Callable[[Json], Json]
+
+
+def listen_unnamed(folder: int) -> socket.socket:
+    """Makes a socket in a folder, unlinks it, and puts its file in the place of that descriptor."""
+    listener, name = socket.socket(socket.AF_UNIX), f"hocket.{os.urandom(8).hex()}"
+    os.fchmod(listener.fileno(), 0o600)
+    listener.bind(f"/proc/self/fd/{folder}/{name}")
+    file = os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=folder)
+    os.unlink(name, dir_fd=folder)
+    listener.listen(MOST_CONNECTIONS)
+    os.dup2(file, folder, inheritable=False)
+    os.close(file)
+    return listener
+
+
+class StepServer:
+    def __init__(self, listener: socket.socket, answer: Answer, key: str = "") -> None:
+        """With a `key`, which is a certificate and its private key, callers must have it too."""
+        self._listener = listener
+        self._answer = answer
+        self._tls = _tls_wrapper(key) if key else None
+        self._room = threading.Semaphore(MOST_CONNECTIONS)
+        self._handshakes: deque[socket.socket] = deque()
+        self._lock = threading.Lock()
+        self._is_closed = False
+
+    def start(self) -> None:
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def close(self) -> None:
+        """Frees its port."""
+        self._is_closed = True
+        self._listener.shutdown(socket.SHUT_RDWR)
+
+    def _accept(self) -> None:
+        while not self._is_closed:
+            try:
+                connection = self._listener.accept()[0]
+                connection.settimeout(STEP_CONNECTION_S)
+                threading.Thread(target=self._serve, args=[connection], daemon=True).start()
+            except (OSError, RuntimeError):  # it is out of files or threads
+                time.sleep(SHIM_POLL_S)
+        self._listener.close()
+
+    def _serve(self, plain: socket.socket) -> None:
+        with suppress(OSError), plain, self._shake_hands(plain) as connection:
+            if not self._room.acquire(blocking=False):
+                return
+            try:
+                with connection.makefile("rb") as lines:
+                    while (line := lines.readline(MOST_REQUEST_BYTES)).endswith(b"\n"):
+                        connection.sendall(json.dumps(self._reply(line)).encode() + b"\n")
+            finally:
+                self._room.release()
+
+    def _shake_hands(self, plain: socket.socket) -> socket.socket:
+        """Strangers cannot keep the job out by waiting here, since the oldest has to go."""
+        if not self._tls:
+            return plain
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with plain.dup() as handle:
+            with self._lock:
+                self._handshakes.append(handle)
+                if len(self._handshakes) > MOST_HANDSHAKES:
+                    with suppress(OSError):
+                        self._handshakes.popleft().shutdown(socket.SHUT_RDWR)
+            try:
+                return self._tls(plain)
+            finally:
+                with self._lock, suppress(ValueError):
+                    self._handshakes.remove(handle)
+
+    def _reply(self, line: bytes) -> Json:
+        try:
+            return {"answer": self._answer(json.loads(line))}
+        except Refusal as refusal:
+            code, message = refusal.args
+        except Exception as error:  # the job itself may send anything
+            code, message = "malformed", str(error)[:200]
+        return {"problem": {"code": code, "message": message}}
+
+
+def _tls_wrapper(key: str) -> Callable[[socket.socket], socket.socket]:
+    import ssl  # most jobs have no use for its time and memory
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.num_tickets = 0
+    with os.fdopen(os.memfd_create("hocket-step-key"), "wb", buffering=0) as file:
+        file.write(key.encode())
+        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+        context.load_verify_locations(f"/proc/self/fd/{file.fileno()}")
+    return lambda plain: context.wrap_socket(plain, server_side=True)

@@ -1,0 +1,222 @@
+"""A task's steps: the requests about them, their start and their end. See `model.steps`.
+
+Requests come on threads of their own. Only the shim's main thread forks, and only from the loop in
+which it waits for an order to stop. So no step starts once the task has been told to end, and a
+step's processes are the shim's children, to be warned, killed and proven gone like any other.
+
+A request from the job itself has been checked by nobody. Whatever is wrong with one must end as a
+refusal, or in the forked process. Standard library only, for the shim.
+"""
+
+import binascii
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+from queue import SimpleQueue
+
+from hocket.agent.shim.process_tree import read_process
+from hocket.agent.shim.step import Json, Stdio, Step
+from hocket.agent.timeouts import SHIM_POLL_S, STEP_FLUSH_S, STEP_HANG_UP_S, STEP_IDLE_SHELL_S
+
+SHELL = "shell"
+MOST_STEPS = 64  # at once
+MOST_PROCESSES = 256  # of those
+MOST_STEPS_EVER = 40_000  # since each name is remembered
+MOST_NAME_LETTERS = 32
+
+_SIGNALS = "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"
+_ABANDONED_AFTER_S, _MOST_ABANDONED_AFTER_S = 120.0, 3600.0
+
+Fork = Callable[[Json, dict[str, str], Stdio], int]  # given a spec, and one process's variables
+
+
+class Refusal(Exception):
+    """Its arguments are the code and the message of a `model.api.Problem`."""
+
+
+class Steps:
+    def __init__(self, fork: Fork, owner: tuple[int, int] | None) -> None:
+        self.lock = threading.RLock()
+        self._fork = fork
+        self._owner = owner
+        self._steps: dict[str, Step] = {}
+        self._over: dict[str, str] = {}  # by name, why the step is no more
+        self._to_start: list[tuple[Callable[[], object], SimpleQueue[Exception | None]]] = []
+        self._is_closed = False
+        self._warned_s: float | None = None
+
+    def __len__(self) -> int:
+        return len(self._steps)
+
+    def pids(self, own: bool) -> set[int]:
+        """The running processes of the job's own steps, or else of those from outside."""
+        steps = (step for step in self._steps.values() if step.is_own == own)
+        return {process.pid for step in steps for process in step.running}
+
+    def answer(self, verb: str, name: str, body: Json, is_own: bool) -> Json:
+        """Carries out a request, on its own thread."""
+        if verb == "start" and name == SHELL:
+            raise Refusal("conflict", "that name is kept for an interactive job's command")
+        if verb == "start":
+            return self._ask_to_start(partial(self.start, name, body["spec"], is_own))
+        with self.lock:
+            self._refuse_if_over(name)
+            if (step := self._steps.get(name)) is None:
+                raise Refusal("not_found", "there is no such step")
+            step.heard_s = time.monotonic()
+            if verb == "end":
+                self._end(name, "its client ended it")
+                return {}
+        if verb == "read":
+            return step.read(body.get("first", 0))
+        if verb == "write":
+            data = binascii.a2b_base64(body.get("data", ""))
+            return step.write(body.get("offset", 0), data, body.get("close", False))
+        if window := body.get("window"):
+            step.resize(window)
+        if number := body.get("signal"):
+            key = (body.get("key") or "")[:MOST_NAME_LETTERS]
+            step.signal(signal.Signals[_SIGNALS[_SIGNALS.index(number)]], body.get("process"), key)
+        return {}
+
+    def start(self, name: str, spec: Json, is_own: bool) -> Step:
+        """On the main thread, as all that follows."""
+        self._refuse_if_over(name)
+        if name in self._steps:
+            return self._steps[name]
+        processes = list(spec.get("processes", [{}]))
+        patience_s = float(spec.get("abandoned_after_s", _ABANDONED_AFTER_S))
+        if not (0 < len(name) <= MOST_NAME_LETTERS and 0 < patience_s <= _MOST_ABANDONED_AFTER_S):
+            raise ValueError("its name is too long, or its client's patience")
+        self._check_room(len(processes))
+        step = Step(self.lock, is_own, patience_s)
+        try:
+            for variables in processes:
+                step.add_process(partial(self._fork, spec, variables), spec, self._owner)
+        except (OSError, RuntimeError) as error:  # the second: there is no room for a thread
+            raise Refusal("conflict", f"its processes cannot be started: {error}") from None
+        finally:
+            with self.lock:
+                self._steps[name] = step
+                if len(step.processes) < len(processes):
+                    self._end(name, "its processes could not be started")
+        return step
+
+    def tend(self) -> None:
+        """Starts one step that waits, and ends those whose clients have gone."""
+        with self.lock:
+            waiting = self._to_start.pop(0) if self._to_start else None
+            if self._to_start:
+                _wake_main_thread()
+        if waiting:
+            start, outcome = waiting
+            try:
+                start()
+                outcome.put(None)
+            except Exception as error:  # for the thread that asked
+                outcome.put(error)
+        with self.lock:
+            for name, step in list(self._steps.items()):
+                self._tend(name, step, time.monotonic())
+
+    def end_of(self, name: str) -> tuple[int, str] | None:
+        """Once its client is done with a step of one process, an exit code and the reason."""
+        with self.lock:
+            if name not in self._over:
+                return None
+            if (step := self._steps[name]).was_cut_short:
+                return 128 + signal.SIGHUP, f"it was hung up, since {self._over[name]}"
+            return (code := step.processes[0].code or 0), f"its command exited with {code}"
+
+    def collected(self, pid: int, code: int) -> None:
+        for step in self._steps.values():
+            step.collected(pid, code)
+
+    def close(self) -> None:
+        """Refuses any further start."""
+        with self.lock:
+            self._is_closed = True
+            while self._to_start:
+                self._to_start.pop()[1].put(Refusal("conflict", "the job is ending"))
+
+    def warn_terminals(self, number: int) -> None:
+        """Call it often, once the steps' own process groups have been warned.
+
+        A shell on a terminal runs its commands in other groups, and disregards SIGTERM. So those
+        are warned too, and the shell is hung up when it has none left.
+        """
+        is_first = self._warned_s is None
+        self._warned_s = self._warned_s or time.monotonic()
+        is_due = time.monotonic() > self._warned_s + STEP_IDLE_SHELL_S
+        for step in self._steps.values():
+            for process in step.other_groups() if is_first and step.has_terminal else ():
+                process.send(number)
+                process.send(signal.SIGCONT)
+            if is_due and step.has_terminal and _is_idle_shell(step):
+                step.signal(signal.SIGHUP)
+
+    def signal_outsiders(self, number: int) -> None:
+        """Signals all the processes of the steps that the job did not start itself."""
+        for step in self._steps.values():
+            if not step.is_own:
+                for process in step.other_groups():
+                    process.send(number)
+                step.signal(number)
+
+    def flush(self) -> None:
+        """Gives clients a moment to take their steps' last output and exit codes."""
+        began_s = time.monotonic()
+        steps = [step for step in self._steps.values() if step.heard_s > began_s - STEP_FLUSH_S]
+        while time.monotonic() < began_s + STEP_FLUSH_S and any(not s.hung_up_s for s in steps):
+            signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
+
+    def _ask_to_start(self, start: Callable[[], object]) -> Json:
+        outcome: SimpleQueue[Exception | None] = SimpleQueue()
+        with self.lock:
+            if self._is_closed:
+                raise Refusal("conflict", "the job is ending")
+            self._to_start.append((start, outcome))
+        _wake_main_thread()
+        if error := outcome.get():
+            raise error
+        return {}
+
+    def _refuse_if_over(self, name: str) -> None:
+        if name in self._over:
+            raise Refusal("conflict", f"the step is over, since {self._over[name]}")
+
+    def _check_room(self, processes: int) -> None:
+        if len(self._over) >= MOST_STEPS_EVER:
+            raise Refusal("conflict", f"it has already run {MOST_STEPS_EVER} steps on that server")
+        processes += sum(len(step.processes) for step in self._steps.values())
+        if len(self._steps) >= MOST_STEPS or processes > MOST_PROCESSES:
+            most = f"{MOST_STEPS} steps, with {MOST_PROCESSES} processes in all"
+            raise Refusal("conflict", f"on one server a job can have at most {most}")
+
+    def _tend(self, name: str, step: Step, now_s: float) -> None:
+        if step.hung_up_s is None:
+            if now_s > step.heard_s + step.abandoned_after_s:
+                self._end(
+                    name, f"nothing was heard from its client for {step.abandoned_after_s:g} s"
+                )
+        elif step.is_complete and name != SHELL:
+            del self._steps[name]
+        elif now_s > step.hung_up_s + STEP_HANG_UP_S:
+            step.signal(signal.SIGKILL)
+
+    def _end(self, name: str, why: str) -> None:
+        self._over[name] = why
+        self._steps[name].hang_up()
+        _wake_main_thread()
+
+
+def _wake_main_thread() -> None:
+    os.kill(os.getpid(), signal.SIGCHLD)
+
+
+def _is_idle_shell(step: Step) -> bool:
+    leaders = filter(None, (read_process(process.pid) for process in step.running))
+    return any(each.role == "shell" and not any(each.children()) for each in leaders)

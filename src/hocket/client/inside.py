@@ -1,0 +1,158 @@
+"""Steps that a job starts on its own servers, as `srun` does, if it has `process_per="job"`.
+
+They need no user's credentials and no scheduler: each server's shim is reached directly, with a key
+that opens this attempt and nothing else.
+"""
+
+import os
+import signal
+import socket
+import ssl
+import threading
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import cache
+from typing import Any, cast
+
+from msgspec import Raw, json
+
+from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
+from hocket.client.steps import Step, merged
+from hocket.model import routes, steps
+from hocket.model.api import Problem
+from hocket.model.errors import HocketError
+from hocket.model.messages import MAX_STEP_REPLY_BYTES, StepVerb
+from hocket.model.routes import Gives, Route, Takes
+
+__all__ = ["forward_signals", "merged", "start_step"]
+
+MOST_REQUEST_BYTES = 256 * 1024
+FORWARDED = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM} | {
+    signal.SIGUSR1,
+    signal.SIGUSR2,
+}
+
+_VERBS: dict[Route[Any, Any], StepVerb] = {
+    routes.START_STEP: "start",
+    routes.READ_STEP: "read",
+    routes.WRITE_STEP: "write",
+    routes.SIGNAL_STEP: "signal",
+    routes.END_STEP: "end",
+}
+
+
+def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
+    """Starts a step on one of this job's servers. It waits for one that is still starting."""
+    if steps.KEY_VARIABLE not in os.environ:
+        raise HocketError("steps can be started only inside a job with `--process-per job`")
+    hosts, ports = (os.environ[f"HOCKET_{name}"].split(",") for name in ("ADDRESSES", "PORTS"))
+    if not 0 <= node_rank < len(hosts):
+        raise HocketError(f"this job has no server of node rank {node_rank}")
+    shim = _Shim(hosts[node_rank], int(ports[node_rank]) + steps.PORT_OFFSET)
+    attempt = int(os.environ["HOCKET_ATTEMPT"])
+    return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
+
+
+@contextmanager
+def forward_signals() -> Iterator[list[Step]]:
+    """Passes this process's signals on to the steps that are put in the list, and closes those.
+
+    The job's own warning is not passed on, since every shim gives that to its steps by itself.
+    Enter it in the main thread before making others, which must inherit its mask of signals.
+    """
+    started: list[Step] = []
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, FORWARDED)
+    # A job that is told to save signals only those of its processes that have a handler.
+    handlers = {number: signal.signal(number, lambda *_: None) for number in FORWARDED}
+    is_over = threading.Event()
+    forwarder = threading.Thread(target=_forward, args=(started, is_over), daemon=True)
+    forwarder.start()
+    try:
+        yield started
+    finally:
+        is_over.set()
+        signal.pthread_kill(forwarder.ident or 0, signal.SIGHUP)
+        _with_each(started, Step.close)
+        forwarder.join()
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+
+
+def _forward(started: list[Step], is_over: threading.Event) -> None:
+    shims = 0, int(os.environ.get(steps.SHIM_VARIABLE, 0))  # 0 if this is in a PID namespace
+    while (caught := signal.sigwaitinfo(FORWARDED)) and not is_over.is_set():
+        name = cast(steps.StepSignal, signal.Signals(caught.si_signo).name)
+        is_warning = name == os.environ.get("HOCKET_SIGNAL") and caught.si_code <= 0
+        if not (is_warning and caught.si_pid in shims):
+            _with_each(started, lambda step, name=name: step.signal(name), wait=False)
+
+
+def _with_each(started: list[Step], action: Any, wait: bool = True) -> None:
+    """All at once, so that a server that is away delays no other."""
+
+    def act(step: Step) -> None:
+        with suppress(StepLost):  # its reader is told
+            action(step)
+
+    threads = [threading.Thread(target=act, args=[step], daemon=True) for step in started]
+    for thread in threads:
+        thread.start()
+    for thread in threads if wait else ():
+        thread.join()
+
+
+class _Shim:
+    """The connections to one shim, kept open between requests. It is thread-safe."""
+
+    def __init__(self, host: str, port: int) -> None:
+        self._address = host, port
+        self._idle: deque[ssl.SSLSocket] = deque()
+        self._has_answered = False
+
+    def ask(self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str) -> Gives:
+        job, key = os.environ["HOCKET_JOB"], os.environ["HOCKET_KEY"]
+        request = steps.ShimRequest(_VERBS[route], step, Raw(json.encode(given)), job, key)
+        if len(line := json.encode(request) + b"\n") > MOST_REQUEST_BYTES:
+            raise Refused("too_large", f"the step is over the limit of {MOST_REQUEST_BYTES} bytes")
+        connection = self._connect(within_s)
+        try:
+            connection.sendall(line)
+            with connection.makefile("rb") as lines:
+                answer = steps.decode_reply(lines.readline(MAX_STEP_REPLY_BYTES), route.gives)
+        except OSError as error:
+            answer = Problem("unknown", str(error))
+        if isinstance(answer, Problem):
+            connection.close()
+            if answer.code == "unknown":
+                raise OutcomeUnknown(f"{self._address[0]} does not answer ({answer.message})")
+            raise Refused(answer.code, answer.message)
+        self._has_answered = True
+        self._idle.append(connection)
+        while route is routes.END_STEP and self._idle:
+            self._idle.pop().close()
+        return answer
+
+    def _connect(self, within_s: float) -> ssl.SSLSocket:
+        with suppress(IndexError):
+            return self._idle.pop()
+        host, tls = self._address[0], _tls(os.environ[steps.KEY_VARIABLE])
+        try:
+            with socket.create_connection(self._address, within_s) as plain:
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                return tls.wrap_socket(plain)
+        except OSError as error:
+            is_not_there = isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError)
+            if is_not_there and self._has_answered:
+                raise Refused("conflict", f"the job has ended on {host}") from None
+            raise Unavailable("unavailable", f"{host} cannot be reached ({error})") from None
+
+
+@cache
+def _tls(key_file: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.load_cert_chain(key_file)
+    context.load_verify_locations(key_file)
+    return context

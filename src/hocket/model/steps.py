@@ -1,0 +1,138 @@
+"""Steps: further commands that are run inside a running attempt, on one of its servers.
+
+The task's shim starts a step's processes and keeps their streams. Nothing else holds any state, so
+a client may go on through another replica or a new agent. For that, every request is safe to
+repeat: the client names the step, input has offsets, events are numbered and signals have keys.
+"""
+
+from typing import Annotated, Generic, Literal, TypeVar
+
+from msgspec import DecodeError, Meta, Raw, Struct, json
+
+from hocket.model.api import Input, Problem
+from hocket.model.messages import StepVerb
+from hocket.model.spec import ABANDONED_AFTER_S, AbandonedAfter, Name, Text, Variable, Window
+
+KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes start steps
+SHIM_VARIABLE = "HOCKET_SHIM_PID"
+PORT_OFFSET = 500  # they reach a task's shim at this much above the task's own port
+SHELL = "shell"  # the name of the step that an interactive job's command runs as
+
+MAX_WRITE_BYTES = 64 * 1024
+
+StepName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,32}$(?!\n)")]
+Variables = Annotated[dict[Variable, Text], Meta(max_length=2048)]
+Position = Annotated[int, Meta(ge=0, le=2**62)]
+StepSignal = Literal[
+    "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"
+]
+Answer = TypeVar("Answer")
+Where = TypeVar("Where", bound="ToStep")
+
+
+class StepSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A command to be run as the job's user, within the job's limits."""
+
+    command: Annotated[tuple[Text, ...], Meta(min_length=1, max_length=1024)]
+    env: Variables = {}  # laid over the job's
+    workdir: Text | None = None  # none: the job's
+    # One entry for each process: what it adds to `env`.
+    processes: Annotated[tuple[Variables, ...], Meta(min_length=1, max_length=256)] = ({},)
+    input: bool = False  # the first process reads what is written to the step, and not /dev/null
+    terminal: Window | None = None  # its one process gets a terminal of this size
+    abandoned_after_s: AbandonedAfter = ABANDONED_AFTER_S  # with no request, it is hung up
+
+    def __post_init__(self) -> None:
+        if not (self.command and self.command[0]):
+            raise ValueError("the command is empty")
+        if self.terminal and len(self.processes) > 1:
+            raise ValueError("a step with a terminal has one process")
+
+
+class ToStep(Input, frozen=True, kw_only=True):
+    """Where a step runs. It never moves to another attempt."""
+
+    attempt: Position
+    node_rank: Position = 0
+
+
+class StartStep(ToStep, frozen=True):
+    """One name starts one step, however often it is sent."""
+
+    spec: StepSpec
+
+
+class ReadStep(ToStep, frozen=True):
+    """Waits up to a second for events. Those before `first` are dropped, to make room for more."""
+
+    first: Position = 0
+
+
+class WriteStep(ToStep, frozen=True):
+    offset: Position = 0  # of `data`, in all of the step's input
+    data: Annotated[bytes, Meta(max_length=MAX_WRITE_BYTES)] = b""
+    close: bool = False  # the input ends after `data`
+
+
+class SignalStep(ToStep, frozen=True):
+    """A signal, a new size for the terminal, or neither, which only keeps the step alive."""
+
+    signal: StepSignal | None = None
+    process: Position | None = None  # none: all
+    key: StepName | None = None  # requests that share one send one signal
+    window: Window | None = None
+
+
+class Output(Struct, frozen=True, tag="output"):
+    process: int
+    stream: Literal["stdout", "stderr"]  # a terminal has only the first
+    data: bytes
+
+
+class Ended(Struct, frozen=True, tag="ended"):
+    """A process's last event."""
+
+    process: int
+    code: int  # 128 + N for signal N
+
+
+class StepEvents(Struct, frozen=True):
+    events: list[Output | Ended]  # numbered from the `first` that was asked for
+    complete: bool = False  # no more will follow
+
+
+class Written(Struct, frozen=True):
+    offset: int  # up to which the input has been taken; the rest must be sent again
+    closed: bool = False  # it takes no more
+
+
+class Accepted(Struct, frozen=True):
+    """The request has been carried out."""
+
+
+class ShimRequest(Struct, frozen=True):
+    """What a shim is sent, as a line of JSON. It refuses one that is meant for another job."""
+
+    verb: StepVerb
+    step: StepName
+    body: Raw  # the `ToStep`
+    job: Name
+    key: str  # of the job's submission, since a restored backup may use a job's number again
+    user: str = ""  # empty from the job's own processes
+
+
+class _ShimReply(Struct, Generic[Answer], frozen=True):
+    answer: Answer | None = None
+    problem: Problem | None = None
+
+
+def encode_problem(problem: Problem) -> bytes:
+    return json.encode(_ShimReply[None](problem=problem))
+
+
+def decode_reply(line: bytes, gives: type[Answer]) -> Answer | Problem:
+    try:
+        reply = json.decode(line, type=_ShimReply[gives])  # type: ignore[valid-type]
+    except (DecodeError, UnicodeError, RecursionError):
+        reply = _ShimReply()
+    return reply.answer or reply.problem or Problem("unknown", "the shim's answer was cut short")
