@@ -26,10 +26,17 @@ def validate(state: State) -> None:
         assert (number in state.with_power_orders) == bool(server.power_orders)
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
     present = [server for server in state.servers if not server.removed]
-    width, counters = state.ledger.cluster.accelerators_per_server, state.counters
+    cluster, counters = state.ledger.cluster, state.counters
     assert +counters.by_state == Counter(server.state for server in present)
     assert counters.busy_slots_of_rack.total() == sum(server.busy_slots for server in present)
-    assert counters.free_slots == sum(width - s.busy_slots for s in present if s.usable)
+    for pool in cluster.pools:
+        own = [s for n, s in enumerate(state.servers) if cluster.pool_of(n) == pool and s.usable]
+        free_slots = sum(pool.accelerators_per_server - server.busy_slots for server in own)
+        assert counters.of_pool[pool.name].free_slots == free_slots
+    queued = (job for job in state.jobs.values() if job.state == "queued")
+    assert state.queued_for == Counter(
+        job.spec.pool for job in queued for _ in range(job.array.unmade.count if job.array else 1)
+    )
     assert tasks_of == {job.id: len(job.peers) - job.gone_tasks for job in state.placed()}
     assert all(tasks_of[job.id] for job in state.placed())
     for job in state.placed():

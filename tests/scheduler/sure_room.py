@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable
 
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
@@ -29,11 +30,33 @@ def claims_in(state: State) -> Claims:
     return claims
 
 
+def pool_of(state: State, job: Job) -> str:
+    return state.ledger.cluster.pool(job.spec.pool).name
+
+
+def may_use(state: State, spec: JobSpec, server: int) -> bool:
+    """Tests write out each name that a job excludes, so that no parser is needed here."""
+    cluster = state.ledger.cluster
+    in_pool = cluster.pool_of(server).name == (spec.pool or cluster.pools[0].name)
+    return in_pool and cluster.server_name(server) not in (spec.exclude or "").split(",")
+
+
+def excludes_most(state: State, job: Job) -> bool:
+    cluster, pool = state.ledger.cluster, pool_of(state, job)
+    own = [number for number in range(cluster.servers) if cluster.pool_of(number).name == pool]
+    return 2 * sum(may_use(state, job.spec, number) for number in own) < len(own)
+
+
+def open_to(state: State, job: Job) -> list[int]:
+    usable = (number for number, server in enumerate(state.servers) if server.usable)
+    return [number for number in usable if may_use(state, job.spec, number)]
+
+
 def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     """By trying each moment at which a task is killed."""
     cluster, now_s = state.ledger.cluster, state.ledger.uptime_s
-    width, needed = cluster.accelerators_per_server, cluster.servers_for(job.spec.accelerators)
-    usable = [number for number, server in enumerate(state.servers) if server.usable]
+    pool, usable = cluster.pool(job.spec.pool), open_to(state, job)
+    width, needed = pool.accelerators_per_server, pool.servers_for(job.spec.accelerators)
     if len(usable) - len(job.avoid) >= needed:
         usable = [number for number in usable if number not in job.avoid]
 

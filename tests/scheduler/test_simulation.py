@@ -10,12 +10,14 @@ from hocket.model.messages import Exit, Status
 from hocket.model.plan import Plan
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
+from hocket.planner import slots
 from hocket.scheduler.core import (
     backoff,
     checkpoints,
     commands,
     lifecycle,
     machine,
+    pools,
     presence,
     transitions,
     validator,
@@ -30,7 +32,14 @@ from hocket.scheduler.replication.leadership import Leadership
 from hocket.store.client import Absent
 from tests.scheduler.queueing.test_hostile_streams import forget_standings, let_any_job_start
 from tests.scheduler.simulation.nodes import START_S, Node
-from tests.scheduler.simulation.world import CLUSTER, LimitedWorld, World, simulate, simulate_limits
+from tests.scheduler.simulation.world import (
+    CLUSTER,
+    LimitedWorld,
+    World,
+    simulate,
+    simulate_limits,
+    simulate_pools,
+)
 
 
 @pytest.mark.parametrize("seed", [*range(30), 136])
@@ -46,6 +55,18 @@ def test_promises_hold_while_jobs_are_stopped(seed: int) -> None:
 @pytest.mark.parametrize("seed", [*range(4), 81123, 81186])
 def test_the_first_job_starts_by_its_latest_start(seed: int) -> None:
     assert simulate_limits(seed).counts["latest starts"] > 0
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_promises_hold_with_pools_and_exclusions(seed: int) -> None:
+    assert simulate_pools(seed).counts["tasks with exclusions"] > 0
+
+
+def test_a_job_on_a_server_that_it_excludes_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(slots, "_excluded", lambda numbers, exclude: frozenset())
+    monkeypatch.setattr(pools, "may_use", lambda cluster, spec, server: True)
+    with pytest.raises(AssertionError, match="P15"):
+        simulate_pools(0)
 
 
 def go_by_the_wall_clock(patch: pytest.MonkeyPatch) -> None:

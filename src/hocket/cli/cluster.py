@@ -10,9 +10,11 @@ from typer import Option
 
 from hocket.cli.options import SiteFolder, duration_s
 from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
+from hocket.cli.pools import print_pools
 from hocket.client import Client
 from hocket.model import routes, words
 from hocket.model.api import ClusterView, ReplicaView, ServerState, ServerView, TokenRequest
+from hocket.model.pool import DEFAULT_POOL
 from hocket.site.config import find_site
 
 
@@ -24,6 +26,9 @@ def cluster(site: SiteFolder = None, as_json: AsJson = False) -> None:
         print_json(view)
         return
     print_fields(_summary(view))
+    if len(view.pools) > 1:
+        typer.echo()
+        print_pools(view.pools)
     typer.echo()
     print_table(
         ["replica", "role", "position", "agents"],
@@ -34,6 +39,7 @@ def cluster(site: SiteFolder = None, as_json: AsJson = False) -> None:
 def servers(
     state: Annotated[ServerState | None, Option(help="Only servers in this state.")] = None,
     rack: Annotated[int | None, Option(help="Only this rack's.")] = None,
+    pool: Annotated[str | None, Option(help="Only this pool's.")] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
@@ -43,11 +49,13 @@ def servers(
             server
             for server in client.servers()
             if state in (None, server.state) and rack in (None, server.rack)
+            if pool in (None, server.pool)
         ]
     if as_json:
         print_json(found)
     else:
-        print_table(["server", "rack", "state", "busy", "jobs", "note"], map(_server_row, found))
+        header = ["server", "pool", "rack", "state", "busy", "jobs", "note"]
+        print_table(header, map(_server_row, found), usual={"pool": DEFAULT_POOL})
 
 
 def usage(site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -160,4 +168,5 @@ def _role(replica: ReplicaView) -> str:
 def _server_row(server: ServerView) -> list[object]:
     orphans = "takes no jobs while a forgotten one runs" if server.orphans else ""
     state, jobs = coloured(server.state), ",".join(server.jobs)
-    return [server.name, server.rack, state, server.busy_slots, jobs, server.reason or orphans]
+    remark = server.reason or orphans
+    return [server.name, server.pool, server.rack, state, server.busy_slots, jobs, remark]

@@ -4,6 +4,7 @@ import asyncio
 import random
 import resource
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal
@@ -14,8 +15,9 @@ from msgspec import Struct
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, print_json, print_table
 from hocket.model import words
-from hocket.model.api import ClusterView, ServerState
+from hocket.model.api import ClusterView, ServerState, ServerView
 from hocket.model.errors import HocketError
+from hocket.model.pool import PoolView
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site, find_site
 
@@ -163,11 +165,13 @@ def _cluster(site: Site) -> Iterator[Finding]:
         return
     with Client.for_site(site.folder, within_s=5.0) as client:
         view = client.cluster()
+        servers = client.servers() if len(view.pools) > 1 else []
     yield Finding("ok", f"{view.leader} leads, in epoch {view.epoch}")
     for replica in view.replicas:
         if not replica.reachable:
             yield Finding("problem", f"{replica.name} is out of reach; start `hocket scheduler`")
     yield from _servers(view.servers)
+    yield from _pools(site, view.pools, servers)
     bad = {name: ms for name, ms in view.clock_errors_ms.items() if abs(ms) > MOST_CLOCK_ERROR_MS}
     yield from map(_bad_clock, bad, bad.values())
     if view.clock_errors_ms and not bad:
@@ -185,6 +189,24 @@ def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:
         yield Finding("warning", f"{silent} servers are silent; {advice}")
     if unregistered := counts.get("unregistered"):
         yield Finding("warning", f"{unregistered} servers have never connected; start their agents")
+
+
+def _pools(site: Site, pools: list[PoolView], servers: list[ServerView]) -> Iterator[Finding]:
+    listed = load_cluster(site.cluster_file).named_pools if site.cluster_file.exists() else ()
+    for name in sorted({pool.name for pool in listed} - {pool.name for pool in pools}):
+        advice = "the file is read only at the first start, so add it with `hocket pool`"
+        yield Finding("warning", f"{name} is only in {site.cluster_file}; {advice}", "pools")
+    for pool in pools if len(pools) > 1 else ():
+        if pool.servers_up:
+            up = f"{pool.servers_up:,} of {words.count(pool.servers, 'server')} up"
+            yield Finding("ok", f"{pool.name} has {up}, each with {pool.description}", "pools")
+        else:
+            advice = f"see `hocket servers --pool {pool.name}`"
+            yield Finding("warning", f"no server of {pool.name} takes jobs; {advice}", "pools")
+    kinds = Counter(rack for rack, _ in {(server.rack, server.pool) for server in servers})
+    if mixed := [f"rack{rack}" for rack, count in sorted(kinds.items()) if count > 1]:
+        what = f"pools share the links of {words.listing(mixed)}, and take no turns with each other"
+        yield Finding("ok", what, "pools")
 
 
 def _racks(view: ClusterView) -> Iterator[Finding]:

@@ -76,7 +76,7 @@ def import_(
     from hocket.sim.importing.importer import import_log
     from hocket.sim.importing.logged_wait import save_logged_wait
     from hocket.sim.workload import ASSUMPTIONS_FILE, save_workload
-    from hocket.site.cluster_file import load_cluster
+    from hocket.site.cluster_file import load_one_pool
 
     columns = dict(pair.partition("=")[::2] for pair in column or ())
     if unknown := set(columns).difference(CSV_COLUMNS):
@@ -86,7 +86,7 @@ def import_(
         days=days,
         scale=scale,
         time_limits=time_limits,
-        cluster=load_cluster(cluster) if cluster else None,
+        cluster=load_one_pool(cluster) if cluster else None,
         load=load,
         servers_per_rack=servers_per_rack,
         spines=spines,

@@ -18,6 +18,7 @@ from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, JobQuery, JobSummary
 from hocket.model.errors import HocketError
 from hocket.model.planning import Explanation, Waiting
+from hocket.model.pool import DEFAULT_POOL
 
 JOBS_A_PAGE = 1000
 
@@ -37,6 +38,7 @@ def jobs(
     name: ByName = None,
     user: ByUser = None,
     tenant: ByTenant = None,
+    pool: Annotated[str | None, Option(help="Only this pool's.")] = None,
     key: Annotated[str | None, Option(help="Only the job that this key made.")] = None,
     limit: Annotated[int, Option(min=1, help="Show the newest so many.")] = 100,
     site: SiteFolder = None,
@@ -44,15 +46,25 @@ def jobs(
 ) -> None:
     """List your waiting and running jobs, an array on one line. An operator sees everyone's."""
     state = state or (None if every or key or array else "active")
-    query = JobQuery(state, user, tenant, key, None, min(limit + 1, JOBS_A_PAGE), name, array)
+    query = JobQuery(state, user, tenant, key, None, min(limit + 1, JOBS_A_PAGE), name, array, pool)
     with Client.for_site(site) as client:
         found = list(islice(client.all_jobs(query), limit + 1))
     found, more = found[:limit], found[limit:]
     if as_json:
         print_json(found)
     elif found:
-        header = ["job", "name", "user", "state", "accelerators", "priority", "time", "note"]
-        print_table(header, map(_row, reversed(found)))
+        header = [
+            "job",
+            "name",
+            "user",
+            "state",
+            "pool",
+            "accelerators",
+            "priority",
+            "time",
+            "note",
+        ]
+        print_table(header, map(_row, reversed(found)), usual={"pool": DEFAULT_POOL})
     elif state == "active":
         note("No jobs are queued or running. --all shows finished ones too.")
     else:
@@ -141,17 +153,8 @@ def _row(job: JobSummary) -> list[object]:
         "takes turns" if job.timed and job.state == "running" else ""
     )
     remark = "; ".join(filter(None, [_elements(job), remark]))
-    state = _state(job)
-    return [
-        job.job,
-        job.name,
-        job.user,
-        state,
-        job.accelerators,
-        job.priority,
-        time_taken(job),
-        remark,
-    ]
+    asks_for = job.pool, job.accelerators, job.priority
+    return [job.job, job.name, job.user, _state(job), *asks_for, time_taken(job), remark]
 
 
 def _elements(job: JobSummary) -> str:
@@ -184,6 +187,8 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Output": spec.output,
         "Errors": spec.error,
         "Recipe": job.recipe,
+        "Pool": job.pool != DEFAULT_POOL and job.pool,
+        "Excludes": spec.exclude,
         "Accelerators": f"{job.accelerators}, one process for each {spec.one_process_for_each()}",
         "Time limit": spec.time_limit_s
         and words.duration(spec.time_limit_s) + ", then requeued" * spec.requeue_at_limit,

@@ -128,10 +128,12 @@ def _welcome(lab: "Lab", first_step: str) -> str:
     cluster = lab.cluster
     gbps = max(cluster.link_gbps)
     network = f"{gbps * 1000:g} Mbit/s links" if lab.fabric else "loopback, with no rate limits"
-    accelerators = cluster.accelerators_per_server * min(cluster.servers, 3)
+    in_default_pool = cluster.pool_numbers.count(0) if cluster.pool_numbers else cluster.servers
+    accelerators = cluster.accelerators_per_server * min(in_default_pool, 3)
     steps = [
         first_step,
         f"hocket submit --accelerators {accelerators} -- hocket-emulate --gbps {gbps:g}",
+        "hocket pools" if len(cluster.pools) > 1 else "",
         "hocket jobs",
         "hocket down",
     ]

@@ -22,6 +22,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
     },
     "Look at the cluster": {
         "cluster": ["cluster", "servers", "usage", "dashboard", "token"],
+        "pools": ["pools"],
         "links": ["links"],
     },
     "Operate the cluster": {
@@ -39,6 +40,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "members",
             "handover",
         ],
+        "pools": ["pool"],
     },
     "Set up a site": {
         "site": ["import-topology", "init", "issue", "revoke"],

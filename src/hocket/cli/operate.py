@@ -66,12 +66,14 @@ def add_server(
     link_gbps: Annotated[
         float | None, Option(help="Of a new rack's links. By default as the last rack's.")
     ] = None,
+    pool: Annotated[str | None, Option(help="Which it joins. By default the default pool.")] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
     """Add a server. It takes jobs once its agent has registered."""
+    new = api.NewServer(name, rack, link_gbps, pool)
     with Client.for_site(site) as client:
-        _report(client.call(routes.ADD_SERVER, api.NewServer(name, rack, link_gbps)), as_json)
+        _report(client.call(routes.ADD_SERVER, new), as_json)
 
 
 @server.command("remove")

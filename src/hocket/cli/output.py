@@ -29,9 +29,17 @@ def print_json(value: object) -> None:
     typer.echo(msgspec.json.format(msgspec.json.encode(value), indent=2 * sys.stdout.isatty()))
 
 
-def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+def print_table(
+    header: Sequence[str], rows: Iterable[Sequence[object]], usual: Mapping[str, str] | None = None
+) -> None:
+    """A column is left out if every row has the `usual` value there."""
+    cells = [[_cell(value) for value in row] for row in rows]
+    dull = {header.index(title): value for title, value in (usual or {}).items()}
+    hidden = {at for at, value in dull.items() if all(row[at] == value for row in cells)}
     titles = [typer.style(title.upper(), bold=True) for title in header]
-    _print_columns([titles, *([_cell(value) for value in row] for row in rows)])
+    _print_columns(
+        [[c for at, c in enumerate(row) if at not in hidden] for row in (titles, *cells)]
+    )
 
 
 def print_fields(fields: Mapping[str, object]) -> None:

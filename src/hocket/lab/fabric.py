@@ -81,7 +81,7 @@ class Fabric:
     def limit_servers(self) -> None:
         """Hold what each server sends to its own rate. Emulated jobs pace themselves without."""
         for server in range(self._cluster.servers):
-            self._batch(f"server{server}", "tc", [wiring.server_queue(self._cluster)])
+            self._batch(f"server{server}", "tc", [wiring.server_queue(self._cluster, server)])
 
     def rehash(self, rack: int, spines: Iterable[int]) -> None:
         """Spread a rack's flows over these spines, in this order, as when a link comes or goes."""

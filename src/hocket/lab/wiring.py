@@ -109,8 +109,8 @@ def pin_script(source: int) -> str:
     return f"{unpin}; t; {pin}; s/,/ {_NEXT_HOP} nexthop dev spine/g"
 
 
-def server_queue(cluster: Cluster) -> str:
-    limits = f"rate {_rate(cluster.server_gbps)} burst 32000 limit {_QUEUE_BYTES}"
+def server_queue(cluster: Cluster, server: int) -> str:
+    limits = f"rate {_rate(cluster.pool_of(server).server_gbps)} burst 32000 limit {_QUEUE_BYTES}"
     return f"qdisc add dev {SERVER_INTERFACE} root tbf {limits}"
 
 

@@ -59,7 +59,7 @@ class Planner(ABC):
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
         self._quotas: dict[str, int] = {}
-        self._held: Counter[str] = Counter()
+        self.held: Counter[str] = Counter()  # accelerators, by tenant
         self._lingering: dict[int, str] = {}  # the tenant, by server
 
     @abstractmethod
@@ -76,14 +76,14 @@ class Planner(ABC):
                 self.queue.discard(name)
                 if job := self.running.pop(name, None):
                     self.slots.release(job.placement)
-                    self._held[job.request.tenant] -= job.request.accelerators
+                    self.held[job.request.tenant] -= job.request.accelerators
             case TaskLingers(server, tenant):
                 self._lingering[server] = tenant
                 self.slots.take(self.slots.whole(server))
-                self._held[tenant] += self.slots.width
+                self.held[tenant] += self.slots.width
             case TaskLeft(server):
                 self.slots.release(self.slots.whole(server))
-                self._held[self._lingering.pop(server)] -= self.slots.width
+                self.held[self._lingering.pop(server)] -= self.slots.width
             case _:
                 self._change_site(fact)
 
@@ -97,8 +97,9 @@ class Planner(ABC):
                 self._quotas.pop(tenant, None)
                 self.queue.set_apart(set(self._quotas))
             case QuotaSet(tenant, int(accelerators)):
+                if tenant not in self._quotas:
+                    self.queue.set_apart({*self._quotas, tenant})
                 self._quotas[tenant] = accelerators
-                self.queue.set_apart(set(self._quotas))
             case TimingSwitched(None, on):
                 self.timing_on = on
             case TimingSwitched(str(name), on):
@@ -111,20 +112,26 @@ class Planner(ABC):
             return self._why_running(self.running[name]) if name in self.running else None
         if not self.within_quota(request):
             return Waiting("quota")
-        if not self.slots.fits(request.accelerators):
+        if not self.slots.has_room_for(request):
             return self._why_no_room(request)
         return self._why_waiting(request)
+
+    def in_order(self, now_s: float) -> Iterable[Request]:
+        """The foremost waiting jobs that could fit, in the order in which they claim quotas."""
+        return filter(self._could_fit, self.queue.front(1))
 
     def within_quota(self, request: Request, claimed: int = 0) -> bool:
         """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
         quota = self._quotas.get(request.tenant)
-        return quota is None or self._held[request.tenant] + claimed + request.accelerators <= quota
+        return quota is None or self.held[request.tenant] + claimed + request.accelerators <= quota
 
     def _may_start(self, request: Request) -> bool:
         """Once there is room. One that could not must hold up nobody."""
         return self._could_fit(request) and self.within_quota(request)
 
     def _could_fit(self, request: Request) -> bool:
+        if request.exclude:
+            return self.slots.could_hold(request)
         return request.accelerators <= self.slots.largest * self.slots.width
 
     def _amend(self, name: str, **fields: bool) -> None:
@@ -160,4 +167,4 @@ class Planner(ABC):
         self.queue.discard(job.request.name)
         self.slots.take(job.placement)
         self.running[job.request.name] = job
-        self._held[job.request.tenant] += job.request.accelerators
+        self.held[job.request.tenant] += job.request.accelerators

@@ -1,26 +1,35 @@
-"""Holds a site to P14, with the fine print in docs/promises.md as its only excuses."""
+"""Holds one pool of a site to P14, with the fine print in docs/promises.md as its only excuses."""
 
 import math
 from collections import Counter
 
 from hocket.model.planning import Decision, Standing, Start
+from hocket.model.pool import DEFAULT_POOL
 from hocket.scheduler.core.records import Job
 from tests.scheduler.queueing.site import TICK_S, Site
-from tests.scheduler.sure_room import Claims, claims_in, killed_s, sure_room_s
+from tests.scheduler.sure_room import (
+    Claims,
+    claims_in,
+    excludes_most,
+    killed_s,
+    open_to,
+    pool_of,
+    sure_room_s,
+)
 
 SLACK_S = TICK_S + 1  # the planner is asked only that often
 
 
 class Referee:
-    def __init__(self, site: Site) -> None:
-        self._site = site
+    def __init__(self, site: Site, pool: str = DEFAULT_POOL) -> None:
+        self._site, self._pool = site, pool
         self._first: Job | None = None
         self._due_s = math.inf
         self._first_s: dict[str, float] = {}  # by job, as the log had it after the last round
         self._starts: list[tuple[Job, Claims]] = []  # in this round, each with what it found
         self._claims: Claims = []  # as the planner has them, if some start was handed back
         self.counts = Counter[str]()
-        site.before_commit, site.after_round = self.decided, self._judge
+        site.before_commit, site.after_round = self.decided, self.judge
 
     def excuse(self) -> None:
         """A server failed, or a higher priority started. The first job keeps its place."""
@@ -29,7 +38,9 @@ class Referee:
     def decided(self, decision: Decision) -> None:
         state = self._site.state
         job = state.jobs.get(getattr(decision, "job", ""))
-        if job and isinstance(decision, Start):
+        if job is None or pool_of(state, job) != self._pool:
+            return
+        if isinstance(decision, Start):
             found = self._claims if self._starts else claims_in(state)
             self._starts.append((job, found))
             claim, at = killed_s(job, state.ledger.uptime_s), decision.placement
@@ -37,7 +48,7 @@ class Referee:
             self._claims = [tasks + own * (n in at.servers) for n, tasks in enumerate(found)]
             if self._first and job.spec.priority > self._first.spec.priority:
                 self.excuse()
-        elif job and isinstance(decision, Standing) and decision.latest_start_s is not None:
+        elif isinstance(decision, Standing) and decision.latest_start_s is not None:
             self._judge_promise(job, decision.latest_start_s)
 
     def _judge_promise(self, job: Job, latest_start_s: float) -> None:
@@ -54,12 +65,12 @@ class Referee:
         assert latest_start_s <= bound_s + 1e-3, "P14: a latest start is later than limits give"
         self.counts["promises"] += 1
 
-    def _judge(self) -> None:
+    def judge(self) -> None:
         site, starts, self._starts = self._site, self._starts, []
         queued = site.state.by_state["queued"]
         if site.planner.busy or any(job.id in queued for job, _ in starts):
             return  # another round follows at once
-        name, latest_s = site.first() or (None, None)
+        name, latest_s = site.first(self._pool) or (None, None)
         if self._first is None or name != self._first.id:
             if self._first and self._first.id in queued:
                 is_fair = self._must_yield(self._first, queued.get(name or ""))
@@ -84,7 +95,7 @@ class Referee:
     def _must_yield(self, job: Job, successor: Job | None) -> bool:
         """It is outranked, too few servers are left, or its tenant's quota holds it back."""
         state, spec = self._site.state, job.spec
-        needed = state.ledger.cluster.servers_for(spec.accelerators)
+        needed = state.ledger.cluster.pool(spec.pool).servers_for(spec.accelerators)
         quota = state.ledger.quotas.get(spec.tenant, math.inf)
         claimed = sum(
             other.spec.accelerators
@@ -92,9 +103,16 @@ class Referee:
             if other.spec.tenant == spec.tenant and other.spec.accelerators <= quota
             if self._rank(other) < self._rank(job)
         )
+
+        def outranks_and_excludes_most(other: Job) -> bool:
+            """Such a job goes ahead, though it is never called first."""
+            is_rival = pool_of(state, other) == self._pool and other.spec.priority > spec.priority
+            return is_rival and excludes_most(state, other)
+
         return (
             (successor is not None and self._rank(successor) < self._rank(job))
-            or sum(server.usable for server in state.servers) < needed
+            or any(map(outranks_and_excludes_most, state.by_state["queued"].values()))
+            or len(open_to(state, job)) < needed
             or state.held_by[spec.tenant] + claimed + spec.accelerators > quota
         )
 

@@ -8,9 +8,8 @@ from typing import NamedTuple
 from hocket.model.api import Acknowledgement
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Launch, Status, TaskStatus
-from hocket.model.planning import Decision, Fact, Waiting
+from hocket.model.planning import Decision, Fact, Policy, Waiting
 from hocket.model.spec import JobSpec
-from hocket.planner.policies import make_planner
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.job_facts import reintroduce
@@ -18,6 +17,7 @@ from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.planning.pools import planner_for
 from tests.scheduler.invariants import loaded
 
 START_S = 1_800_000_000.0
@@ -36,7 +36,8 @@ class Conduct(NamedTuple):
 
 
 class Site:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, policy: Policy = "hocket") -> None:
+        self._policy: Policy = policy
         self.state, self.now_s, self._epoch = State(), START_S, 1
         self.before_commit: Callable[[Decision], object] = lambda decision: None
         self.after_round: Callable[[], object] = lambda: None
@@ -86,9 +87,11 @@ class Site:
         self.silent.discard(server)
         self._to_report.add(server)
 
-    def first(self) -> tuple[str, float | None] | None:
-        """The job that `why` calls first, and its latest start."""
-        whys = ((job, self.planner.explain(job)) for job in self.state.by_state["queued"])
+    def first(self, pool: str | None = None) -> tuple[str, float | None] | None:
+        """The job that `why` calls first in a pool, and its latest start."""
+        named, queued = self.state.ledger.cluster.pool, self.state.by_state["queued"].values()
+        own = (job.id for job in queued if named(job.spec.pool) == named(pool))
+        whys = ((job, self.planner.explain(job)) for job in own)
         firsts = [
             (j, why.latest_start_s) for j, why in whys if isinstance(why, Waiting) and why.first
         ]
@@ -127,7 +130,7 @@ class Site:
             facts += reintroduce(job, state.ledger)
         if self._generation != state.ledger.generation:
             self._generation, facts = state.ledger.generation, list(briefing(state))
-            self.planner = make_planner("hocket", state.ledger.cluster)
+            self.planner = planner_for(self._policy, state.ledger.cluster)
         self._facts, self._new_requests = [], []
         for fact in facts:
             self.planner.tell(fact)

@@ -23,10 +23,11 @@ class Adversary:
     """Users who lie and linger, and an operator who keeps changing things."""
 
     def __init__(self, random: Random, max_delay_s: float) -> None:
-        cluster = Cluster.regular(random.choice([1, 2, 3]), 3, spines=2, oversubscription=6)
-        self.site = Site(replace(cluster, min_run_s=60.0, max_delay_s=max_delay_s))
-        self.referee, self._random = Referee(self.site), random
-        self.site.before_commit = self._before_commit
+        self._random = random
+        cluster = replace(self._cluster(), min_run_s=60.0, max_delay_s=max_delay_s)
+        self.site = Site(cluster)
+        self.referees = {pool.name: Referee(self.site, pool.name) for pool in cluster.pools}
+        self.site.before_commit, self.site.after_round = self._before_commit, self._after_round
         self._unlimited = random.choice([0.0, 0.0, 0.2])
         self._stoppable = random.choice([0.0, 0.5, 1.0])
         self._urgent = random.choice([0.0, 0.0, 0.1])
@@ -48,11 +49,14 @@ class Adversary:
             event()
             self.site.run(self._random.choice([0.1, 0.1, 10, 100, 600]))
 
-    def _submit(self) -> None:
+    def _cluster(self) -> Cluster:
+        return Cluster.regular(self._random.choice([1, 2, 3]), 3, spines=2, oversubscription=6)
+
+    def _spec(self) -> JobSpec:
         random, cluster = self._random, self.site.state.ledger.cluster
         servers = random.choice([1, 1, 2, 3, random.randint(1, cluster.servers)])
         limit_s = random.choice([60, 300, 300, 1000, 3000, 30 * DAY_S])
-        spec = JobSpec(
+        return JobSpec(
             ("train",),
             random.choice([1, 3, 4, 8 * servers, 8 * servers, 8 * servers]),
             pattern=random.choice([None, "all_to_all"]),
@@ -64,6 +68,9 @@ class Adversary:
             stoppable=random.random() < self._stoppable,
             save_limit_s=random.choice([60, 3600]),
         )
+
+    def _submit(self) -> None:
+        random, spec = self._random, self._spec()
         run_s = random.choice([5, 200, 200, 900, 4000])
         conduct = Conduct(run_s, stubborn=random.random() < 0.2, uneven=random.random() < 0.2)
         self.site.submit(spec, conduct, user=random.choice(["alice", "bob", "mallory"]))
@@ -99,10 +106,15 @@ class Adversary:
         reason = "repair" if self.site.state.servers[server].usable else None
         self.site.do(commands.Drain(server, reason))
         if reason:
-            self.referee.excuse()
+            self.referees[self.site.state.ledger.cluster.pool_of(server).name].excuse()
+
+    def _after_round(self) -> None:
+        for referee in self.referees.values():
+            referee.judge()
 
     def _before_commit(self, decision: Decision) -> None:
-        self.referee.decided(decision)
+        for referee in self.referees.values():
+            referee.decided(decision)
         if isinstance(decision, Start) and self._random.random() < self._handed_back:
             self.site.blink(decision.placement.servers[0])
 

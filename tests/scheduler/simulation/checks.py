@@ -1,4 +1,4 @@
-"""The promises, checked as things happen. P1 to P14 are in docs/promises.md."""
+"""The promises, checked as things happen. P1 to P15 are in docs/promises.md."""
 
 from collections import Counter, defaultdict
 
@@ -17,6 +17,7 @@ from hocket.store.client import Put
 from tests.scheduler.invariants import contents, loaded, validate
 from tests.scheduler.simulation.latest_starts import LatestStarts
 from tests.scheduler.simulation.loops import Timeline
+from tests.scheduler.sure_room import may_use
 
 ORDER = {"queued": 0, "starting": 1, "running": 2, "stopping": 3}
 
@@ -98,12 +99,21 @@ class Checks:
         placement = launch.slots, [peer.server for peer in launch.peers]
         assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
         assert key not in self.refused, "P8: a refused job ran"
+        self._check_pool(server, launch)
         for where, launches in self._alive.items():
             for other in launches.values():
                 assert other.key != key or other.attempt == attempt, "P2: attempts overlap"
                 shared = where == server and set(other.slots) & set(launch.slots)
                 assert not shared, "P3: a slot holds two jobs"
         self._alive[server][launch.job, attempt] = launch
+
+    def _check_pool(self, server: int, launch: Launch) -> None:
+        spec, width = launch.spec, self.truth.ledger.cluster.pool_of(server).accelerators_per_server
+        assert may_use(self.truth, spec, server), "P15: a job is on a server that it may not use"
+        assert max(launch.slots) < width, "P15: a job has a slot that its server lacks"
+        assert len(launch.slots) * len(launch.peers) == spec.accelerators, "P15: its size is wrong"
+        if spec.exclude:
+            self.counts["tasks with exclusions"] += 1
 
     def exited(self, server: int, launch: Launch, failed: bool) -> None:
         del self._alive[server][launch.job, launch.attempt]
@@ -150,7 +160,7 @@ class Checks:
         assert all(server.usable for server in self.truth.servers), "P11: a server stays unusable"
         for key, job_id in self.acknowledged.items():
             job = self.truth.jobs[job_id]
-            tasks = self.truth.ledger.cluster.servers_for(job.spec.accelerators)
+            tasks = self.truth.ledger.cluster.pool(job.spec.pool).servers_for(job.spec.accelerators)
             ran = all((key, job.attempt, node_rank) in self._started for node_rank in range(tasks))
             assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
             done = all(

@@ -14,7 +14,7 @@ from collections import Counter
 from hocket.model.planning import Standing
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
-from tests.scheduler.sure_room import Claims, claims_in, killed_s, sure_room_s
+from tests.scheduler.sure_room import Claims, claims_in, killed_s, pool_of, sure_room_s
 
 LAUNCH_S = 2.0  # from a placement to its processes, and from their end to the next placement
 
@@ -28,7 +28,7 @@ class LatestStarts:
         self._calm_lag_s = math.inf
         self._avoided: dict[str, set[int]] = {}
         self._promised: dict[str, Standing] = {}
-        self._due_s: dict[str, float] = {}  # of the first job, if the site has been calm
+        self._due_s: dict[str, float] = {}  # of each pool's first job, if the site has been calm
 
     def faults_are_over(self) -> None:
         self._calm = True
@@ -55,11 +55,14 @@ class LatestStarts:
             old, new = before[name], self._promised.get(name, Standing(name))
             kept = (old.first_s, old.latest_start_s) == (new.first_s, new.latest_start_s)
             assert kept, "P14: a promise was changed"
-        if self._is_calm(state) and self._promised:
-            first = min(self._promised.values(), key=lambda each: (each.first_s, int(each.job)))
+        firsts: dict[str, Standing] = {}  # by pool
+        promised = self._promised.values() if self._is_calm(state) else ()
+        for standing in sorted(promised, key=lambda each: (each.first_s, int(each.job))):
+            firsts.setdefault(pool_of(state, queued[standing.job]), standing)
+        names = {first.job for first in firsts.values()}
+        self._due_s = {name: due_s for name, due_s in self._due_s.items() if name in names}
+        for first in firsts.values():
             self._check_first(state, queued[first.job], first, is_new=first.job not in before)
-        else:
-            self._due_s = {}
 
     def _is_calm(self, state: State) -> bool:
         """A server that a job must newly avoid, after it became first, counts as failed."""
@@ -89,7 +92,7 @@ class LatestStarts:
             as_planned_s = sure_room_s(state, job, self._recent_claims(state))
             bound_s = as_planned_s + state.ledger.cluster.max_delay_s + LAUNCH_S
             assert latest_s <= bound_s or not is_new, "P14: a promise is later than limits give"
-            self._due_s = {job.id: latest_s if is_new else max(latest_s, sure_s)}
+            self._due_s[job.id] = latest_s if is_new else max(latest_s, sure_s)
             self._counts["latest starts"] += 1
         late_s = sure_s - self._due_s[job.id]
         assert late_s <= LAUNCH_S, "P14: a job waits past its latest start, or may have to"

@@ -17,6 +17,7 @@ from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until
+from tests.scheduler.pooled_jobs import POOLS, in_any_pool
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.hosts import Host
 from tests.scheduler.simulation.loops import Loop, Timeline
@@ -43,6 +44,13 @@ def simulate_limits(seed: int) -> Checks:
     return world.checks
 
 
+def simulate_pools(seed: int) -> Checks:
+    """Seeds take turns: best-fit with stops, and Hocket's own planner with time limits."""
+    with closing(LimitedPools(seed) if seed % 2 else PooledWorld(seed, stops=True)) as world:
+        world.run()
+    return world.checks
+
+
 class World:
     cluster = CLUSTER
     policy: Policy = "best-fit"
@@ -59,7 +67,7 @@ class World:
         self.network = network = Network(timeline)
         network.policy = self.policy
         network.nodes = [Node(n, self._cluster, network, self.store) for n in range(REPLICAS)]
-        self.hosts = [Host(n, network, self.checks) for n in range(CLUSTER.servers)]
+        self.hosts = [Host(n, network, self.checks) for n in range(self.cluster.servers)]
         self._tasks: list[asyncio.Task[None]] = []
 
     def run(self) -> None:
@@ -276,3 +284,16 @@ class LimitedWorld(World):
         command, grace_s = ("sleep", str(run_s)), self.random.choice([0, 8])
         size = self.random.choice([2, 4, 8, 8, 8, 16, 32, 48])
         return JobSpec(command, size, time_limit_s=limit_s, grace_s=grace_s)
+
+
+class PooledWorld(World):
+    """Two kinds of server, which share the middle rack, and jobs that exclude some of them."""
+
+    cluster = Cluster.regular(3, 3).with_pools(POOLS, [1, 1, 1, 0, 1, 0, 0, 0, 0])
+
+    def _spec(self) -> JobSpec:
+        return in_any_pool(super()._spec(), self.cluster, self.random)
+
+
+class LimitedPools(PooledWorld, LimitedWorld):
+    cluster = replace(PooledWorld.cluster, max_delay_s=LimitedWorld.cluster.max_delay_s)

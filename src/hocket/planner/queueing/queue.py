@@ -78,4 +78,6 @@ class Queue:
 
     def _line_of(self, request: Request) -> _Line:
         tenant = request.tenant if request.tenant in self._apart else ""
+        if request.exclude:  # it may wait while there is room, so it must hide only its user's like
+            return 0, request.accelerators.bit_length(), f"{tenant} {request.owner}"
         return request.priority, request.accelerators, tenant

@@ -79,6 +79,7 @@ def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
     return (
         _is_in(state, query.state, job)
         and query.tenant in (None, job.spec.tenant)
+        and (not query.pool or query.pool == state.ledger.cluster.pool(job.spec.pool).name)
         and query.name in (None, job.spec.name)
         and _is_older(query, job.id)
     )

@@ -97,7 +97,8 @@ async def why(call: Call[api.Input]) -> api.Why:
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
         overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
     )
-    counters, ledger, policy = replica.state.counters, replica.state.ledger, call.services.policy
+    ledger, policy = replica.state.ledger, call.services.policy
+    counters = replica.state.counters.of_pool[answer.job.pool]
     now = Circumstances(
         replica.clock(),
         counters.free_slots,
@@ -105,6 +106,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         ledger.timing,
         ledger.quotas,
         counters.by_state,
+        has_pools=len(cluster.pools) > 1,
     )
     return replace(answer, words=tuple(explain(answer, now)))
 

@@ -15,6 +15,14 @@ from hocket.scheduler.api.tenant_metrics import TenantMetrics
 from hocket.store import metrics as store_metrics
 
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 5.0)
+_OF_A_POOL = {
+    "servers": "Servers in the pool",
+    "servers_up": "Those that are up",
+    "accelerators": "Accelerators in the pool",
+    "busy_accelerators": "Those that jobs hold",
+    "free_accelerators": "Those that are free, on servers that take jobs",
+    "queued_jobs": "Jobs that wait for the pool",
+}
 
 
 class Metrics(Collector):
@@ -66,6 +74,9 @@ class Metrics(Collector):
         yield _by("state", "jobs", "Jobs that are remembered", jobs)
         yield _by("use", "accelerator_time_ratio", "Goodput and the rest", asdict(view.goodput))
         yield from self._by_tenant
+        for name, meaning in _OF_A_POOL.items():
+            by_pool = {pool.name: getattr(pool, name) for pool in view.pools}
+            yield _by("pool", f"pool_{name}", meaning, by_pool)
 
 
 def _by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> GaugeMetricFamily:

@@ -24,11 +24,12 @@ _SOURCES: dict[Source, str] = {
 
 class Circumstances(NamedTuple):
     now_s: float
-    free_accelerators: int
+    free_accelerators: int  # in the job's pool
     policy: Policy
     timing: bool
     quotas: Mapping[str, int]
-    servers: Mapping[ServerState, int]  # how many are in each state
+    servers: Mapping[ServerState, int]  # how many of that pool are in each state
+    has_pools: bool = False
 
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
@@ -39,6 +40,8 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield from waits.of_job(job)
     elif job.state == "queued":
         yield _backoff(job) if job.backoff_s else _waiting(job, why.explanation, cluster)
+        if cluster.has_pools:
+            yield f"It asks for the pool {job.pool}, which has its own queue and servers."
         yield from _promise(why.explanation, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
         yield from _servers_in_view(job)
@@ -98,6 +101,8 @@ def _out_of_service(
 
 
 def _servers_in_view(job: JobDetail) -> Iterator[str]:
+    if job.spec.exclude:
+        yield f"It excludes {job.spec.exclude}, and waits even if those are idle."
     if job.room:
         yield f"Room is kept for it on {words.listing(job.room)}, once the jobs there have left."
     if job.avoids:
@@ -124,10 +129,10 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
     match explanation:
         case Waiting("slots"):
             free = cluster.free_accelerators
-            spread = ", but in pieces that it cannot use" if free >= job.accelerators else ""
-            return (
-                f"{opening} for room. It needs {needs}, and the cluster has {free:,} free{spread}."
-            )
+            how = "on servers" if job.spec.exclude else "in pieces"
+            spread = f", but {how} that it cannot use" if free >= job.accelerators else ""
+            where = "its pool" if cluster.has_pools else "the cluster"
+            return f"{opening} for room. It needs {needs}, and {where} has {free:,} free{spread}."
         case Waiting("stops"):
             return f"{opening} for other jobs to save checkpoints and leave it their servers."
         case Waiting("behind", behind):

@@ -20,6 +20,12 @@ def named(cluster: Cluster, name: str | None) -> Pool:
         raise Refused("impossible", f"there is no pool {name}, only {known}") from None
 
 
+def may_use(cluster: Cluster, spec: JobSpec, server: int) -> bool:
+    if not 0 <= server < cluster.servers or cluster.pool_of(server) != cluster.pool(spec.pool):
+        return False
+    return not spec.exclude or cluster.server_name(server) not in hostlist.excluded(spec.exclude)
+
+
 def check_fit(state: State, spec: JobSpec) -> None:
     """Refuses a job that its pool could not hold with every server up and idle."""
     cluster = state.ledger.cluster

@@ -7,12 +7,11 @@ import math
 
 from msgspec.structs import replace
 
-from hocket.model import hostlist
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
 from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start, Stop, StopReason
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import backoff, checkpoints, recipes, transitions
+from hocket.scheduler.core import backoff, checkpoints, pools, recipes, transitions
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.plans import describe, put_plan
@@ -47,7 +46,7 @@ def carry_out(state: State, command: Decided) -> None:
         case Stop() as stop, Job(state="starting" | "running", partly_released=False) as job:
             _stop(state, job, stop)
         case RoomKept(_, servers), Job(state="queued") | Job(state="stopping") as job:
-            state.put_job(replace(job, room=servers))
+            _keep_room(state, job, servers)
         case Standing() as standing, Job(state="queued") as job:
             state.put_job(replace(job, standing=standing))
 
@@ -66,10 +65,8 @@ def objection(state: State, spec: JobSpec, placement: Placement) -> str | None:
     for number in placement.servers:
         if not (0 <= number < cluster.servers and state.servers[number].usable):
             return f"server {number} is not usable"
-        if cluster.pool_of(number) != pool:
-            return f"server {number} is not in the pool {pool.name}"
-        if spec.exclude and cluster.server_name(number) in hostlist.excluded(spec.exclude):
-            return f"it excludes server {number}"
+        if not pools.may_use(cluster, spec, number):
+            return f"server {number} is of another pool, or the job excludes it"
         for task in state.servers[number].tasks:
             if not slots.isdisjoint(task.slots):
                 return f"job {task.job} holds those slots on server {number}"
@@ -136,6 +133,13 @@ def _stop(state: State, job: Job, stop: Stop) -> None:
     else:
         other = f"job {stop.for_job}" if stop.for_job else "another job"
         transitions.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
+
+
+def _keep_room(state: State, job: Job, servers: tuple[int, ...]) -> None:
+    if not all(pools.may_use(state.ledger.cluster, job.spec, number) for number in servers):
+        servers = ()
+        state.changes.facts.append(RoomKept(job.id, ()))
+    state.put_job(replace(job, room=servers))
 
 
 def _give_up_room(state: State, name: str | None) -> None:

@@ -11,21 +11,21 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
 from hocket.model.planning import JobAdopted, JobQueued, Policy
-from hocket.planner.policies import make_planner
 from hocket.planner.warm import warm_up
 from hocket.scheduler.core.interning import interned_request
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
+from hocket.scheduler.planning.pools import planner_for
 
 
 class PlannerHost:
     def __init__(self, policy: Policy) -> None:
         self._policy: Policy = policy
-        self._planner = make_planner(policy, Cluster.regular(1, 1))
+        self._planner = planner_for(policy, Cluster.regular(1, 1))
 
     def play(self, round_: Round) -> PlannerReply:
         if round_.cluster:
             policy = "best-fit" if round_.plainly else self._policy
-            self._planner = make_planner(policy, _as_steered(round_.cluster))
+            self._planner = planner_for(policy, _as_steered(round_.cluster))
         planner = self._planner
         for fact in round_.facts:
             if isinstance(fact, JobQueued | JobAdopted):

@@ -23,11 +23,16 @@ export function jobTable(jobs, moreColumns = {}) {
     Name: (job) => job.name || null,
     User: (job) => job.user,
     State: (job) => jobBadge(job),
+    ...poolColumn(jobs),
     "Accelerators#": (job) => format.number(job.accelerators),
     "Priority#": (job) => job.priority,
     "Time#": jobTime,
     ...moreColumns,
   }, jobs);
+}
+
+function poolColumn(rows) {
+  return rows.some((row) => row.pool !== "default") ? { Pool: (row) => row.pool } : {};
 }
 
 function note(job) {
@@ -44,6 +49,7 @@ export async function serversPage({ rack, show = "all", from = 0 }) {
     choices({ all: "All", out: "Out of service" }, show, hrefOf),
     found.length === 0 ? empty("There are no such servers.") : table({
       Server: (server) => server.name,
+      ...poolColumn(servers),
       Rack: (server) => h("a", { href: `#/servers?rack=${server.rack}` }, `rack${server.rack}`),
       State: (server) => badge(server.state),
       "Busy slots#": (server) => server.busy_slots,

@@ -1,0 +1,76 @@
+"""The commands that show and change pools."""
+
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+import typer
+from typer import Argument, Option
+
+from hocket.cli.options import SiteFolder
+from hocket.cli.output import AsJson, print_json, print_table
+from hocket.client import Client
+from hocket.model import routes
+from hocket.model.api import PoolSettings
+from hocket.model.errors import HocketError
+from hocket.model.pool import PoolView
+from hocket.model.spec import in_words
+
+
+def pools(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """List the kinds of server that a job can ask for with --pool. A * marks the default."""
+    with Client.for_site(site) as client:
+        found = client.pools()
+    if as_json:
+        print_json(found)
+    else:
+        print_pools(found)
+
+
+def print_pools(found: Sequence[PoolView]) -> None:
+    print_table(
+        ["pool", "servers", "up", "accelerators", "busy", "free", "queued-jobs", "each-server"],
+        [
+            [
+                each.name + "*" * (each is found[0]),
+                each.servers,
+                each.servers_up,
+                each.accelerators,
+                each.busy_accelerators,
+                each.free_accelerators,
+                each.queued_jobs,
+                each.description,
+            ]
+            for each in found
+        ],
+    )
+
+
+def pool(
+    name: Annotated[str, Argument(help="What jobs give as --pool.")],
+    accelerators_per_server: Annotated[
+        int | None, Option(help="A new pool needs this, and it cannot change.")
+    ] = None,
+    accelerator: Annotated[str | None, Option(help="Their type, such as H100.")] = None,
+    cores_per_server: Annotated[int | None, Option(help="That jobs may use.")] = None,
+    memory_gib: Annotated[float | None, Option(help="That jobs may use, on each server.")] = None,
+    server_gbps: Annotated[
+        float | None, Option(help="What a server can send. By default as in the default pool.")
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Add a pool, or change what its servers have. `hocket server add --pool` then fills it."""
+    given = {
+        field: value for field, value in locals().items() if field in PoolSettings.__struct_fields__
+    }
+    try:
+        settings = msgspec.convert(given, PoolSettings)
+    except msgspec.ValidationError as error:
+        raise HocketError(in_words(error)) from None
+    with Client.for_site(site) as client:
+        done = client.call(routes.SET_POOL, settings, pool=name)
+    if as_json:
+        print_json(done)
+    else:
+        typer.echo(done.message)

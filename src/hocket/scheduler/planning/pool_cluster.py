@@ -1,0 +1,112 @@
+"""A pool as a cluster of its own, and the translation of what goes to and from its planner.
+
+Its servers, racks and links are numbered anew from 0. Where pools share a rack, each is given the
+rack's links in full. To one pool's planner the other's traffic there is then like that of storage:
+it is not planned around, and jobs of different pools take no turns with each other.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Outflows
+from hocket.model.plan import Pin, Placement, Plan
+from hocket.model.planning import (
+    Decision,
+    Explanation,
+    Fact,
+    FlowsMeasured,
+    JobAdopted,
+    JobQueued,
+    LinkChanged,
+    RecipeLearned,
+    Replan,
+    RoomKept,
+    Running,
+    ServerChanged,
+    Start,
+    TaskLeft,
+    TaskLingers,
+)
+
+_Number = Callable[[int], int]
+
+
+class PoolCluster:
+    def __init__(self, whole: Cluster, name: str) -> None:
+        pool, per_rack = whole.pool(name), 2 * whole.spines
+        self._servers = [n for n in range(whole.servers) if whole.pool_of(n) == pool]
+        racks = {rack: own for own, rack in enumerate(sorted(whole.racks_of(self._servers)))}
+        self._links = [rack * per_rack + link for rack in racks for link in range(per_rack)]
+        self._own_server = {server: own for own, server in enumerate(self._servers)}
+        self._own_link = {link: own for own, link in enumerate(self._links)}
+        # A recipe runs at another speed on other hardware, so each pool learns its own.
+        self._recipe_prefix = "" if pool == whole.pools[0] else f"{name}/"
+        self.cluster = replace(
+            whole.with_pools([pool], ()),
+            rack_of=tuple(racks[whole.rack_of[server]] for server in self._servers),
+            link_gbps=tuple(whole.link_gbps[link] for link in self._links),
+            server_names=tuple(map(whole.server_name, self._servers)),
+            hash_known=False,  # the simulated hash goes by the servers' numbers
+        )
+
+    def fact_within(self, fact: Fact) -> Fact | None:
+        """None if it is of another pool."""
+        own = self._own_server.__getitem__
+        match fact:
+            case ServerChanged(server) | TaskLingers(server) | TaskLeft(server):
+                return replace(fact, server=own(server)) if server in self._own_server else None
+            case LinkChanged(link, gbps):
+                return LinkChanged(self._own_link[link], gbps) if link in self._own_link else None
+            case RecipeLearned(_, recipe):
+                pool, slash, name = recipe.rpartition("/")
+                return replace(fact, recipe=name) if pool + slash == self._recipe_prefix else None
+            case FlowsMeasured(job, outflows):
+                return FlowsMeasured(job, tuple(filter(None, map(self._outflows, outflows))))
+            case RoomKept(job, servers):
+                return RoomKept(job, tuple(map(own, servers)))
+            case JobAdopted(_, placement, _, plan):
+                fact = replace(fact, placement=_placement(placement, own), plan=_plan(plan, own))
+        if isinstance(fact, JobQueued | JobAdopted) and fact.request.avoid:
+            return replace(
+                fact, request=replace(fact.request, avoid=tuple(map(own, fact.request.avoid)))
+            )
+        return fact
+
+    def decision_outside(self, decision: Decision) -> Decision:
+        outer = self._servers.__getitem__
+        match decision:
+            case Start(_, placement, plan):
+                return replace(
+                    decision, placement=_placement(placement, outer), plan=_plan(plan, outer)
+                )
+            case Replan(_, plan):
+                return replace(decision, plan=_plan(plan, outer))
+            case RoomKept(job, servers):
+                return RoomKept(job, tuple(map(outer, servers)))
+            case RecipeLearned(_, recipe):
+                return replace(decision, recipe=self._recipe_prefix + recipe)
+        return decision
+
+    def explanation_outside(self, why: Explanation | None) -> Explanation | None:
+        if not isinstance(why, Running):
+            return why
+        return replace(why, neighbours={self._links[n]: jobs for n, jobs in why.neighbours.items()})
+
+    def _outflows(self, outflows: Outflows) -> Outflows | None:
+        """They come from agents, and so may name any server."""
+        own = self._own_server
+        if not all(server in own for server in (outflows.source, *outflows.destinations)):
+            return None
+        destinations = tuple(own[server] for server in outflows.destinations)
+        return replace(outflows, source=own[outflows.source], destinations=destinations)
+
+
+def _placement(placement: Placement, number: _Number) -> Placement:
+    return replace(placement, servers=tuple(map(number, placement.servers)))
+
+
+def _plan(plan: Plan, number: _Number) -> Plan:
+    pins = (Pin(number(pin.source), number(pin.destination), pin.spines) for pin in plan.pins)
+    return replace(plan, pins=tuple(pins))
