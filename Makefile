@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo browser network-tools fence-agents test test-slow lint format lock stored-backup
+.PHONY: setup demo browser network-tools fence-agents podman test test-slow lint format lock stored-backup
 
 setup: .venv/ready .venv/compiled
 
@@ -51,11 +51,18 @@ fence-agents:
 		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends fence-agents; } >/dev/null; \
 	} || echo "There is no fence_dummy, so its test is skipped: sudo apt-get install fence-agents"
 
-test: lint .venv/torch browser network-tools fence-agents
+# The tests of --image need root, and are skipped without these.
+CONTAINER_PACKAGES := podman runc uidmap busybox-static
+podman:
+	@{ command -v podman && command -v runc && command -v newuidmap && command -v busybox; } >/dev/null || { \
+		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends $(CONTAINER_PACKAGES); } >/dev/null; \
+	} || echo "There is no Podman, so the tests of --image are skipped: sudo apt-get install $(CONTAINER_PACKAGES)"
+
+test: lint .venv/torch browser network-tools fence-agents podman
 	$(BIN)/pytest -m 'not slow' --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
 
 # Each of these starts a cluster or a training framework, so it gets two cores.
-test-slow: setup .venv/torch browser network-tools fence-agents
+test-slow: setup .venv/torch browser network-tools fence-agents podman
 	$(BIN)/pytest -m slow --numprocesses $$((($$(nproc) + 1) / 2)) --maxprocesses 4
 
 lint: setup

@@ -38,6 +38,7 @@ from hocket.model.messages import (
     Telemetry,
     ToAgent,
 )
+from hocket.model.resources import UNMEASURED
 from hocket.site.config import Site
 from hocket.site.create import create_site, local_replicas
 from hocket.site.tls import server_context
@@ -66,6 +67,7 @@ class Scheduler:
     def __init__(self, site: Site, server: int = 0) -> None:
         self.desired = Desired(epoch=1, position=1, server=server, incarnation="")
         self.status: Status | None = None
+        self.machine = UNMEASURED  # as of the latest registration
         self.ping: Ping | None = None
         self.measurements: list[Measurement] = []
         self.flows: Flows | None = None
@@ -145,6 +147,7 @@ class Scheduler:
             case Status():
                 is_new = message.replaces == self.desired.incarnation != message.incarnation
                 if is_new and not message.incomplete:
+                    self.machine = message.machine
                     listed = {task.job for task in message.tasks}
                     adopted = (each for each in self.desired.launches if each.job in listed)
                     self._commit(message.incarnation, tuple(adopted))

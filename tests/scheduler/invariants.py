@@ -40,7 +40,7 @@ def validate(state: State) -> None:
     assert tasks_of == {job.id: len(job.peers) - job.gone_tasks for job in state.placed()}
     assert all(tasks_of[job.id] for job in state.placed())
     for job in state.placed():
-        held[job.spec.tenant] += 0 if job.partly_released else job.spec.accelerators
+        held[job.spec.tenant] += 0 if job.partly_released else job.accelerators
     assert state.held_by == held
 
     jobs = list(state.jobs.values())

@@ -55,6 +55,7 @@ from hocket.model.messages import (
     ToAgent,
 )
 from hocket.model.steps import encode_problem
+from hocket.model.resources import UNMEASURED, Machine
 
 MOST_LOG_READS = 64
 MOST_STEP_REQUESTS = 256
@@ -105,6 +106,7 @@ class Agent:
         stalls: Stalls | None = None,
         ramp_up_s: float = 0.0,
         steps: StepRelay | None = None,
+        machine: Machine = UNMEASURED,
     ) -> None:
         self._replicas = random.sample(replicas, len(replicas))
         self._tls = tls
@@ -120,6 +122,7 @@ class Agent:
             launch_table,
             health_check is not None,
             ramp_up_s > 0,
+            machine,
         )
         self._health_check = health_check
         self._group = asyncio.TaskGroup()

@@ -11,24 +11,29 @@ import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import get_args
 
 from hocket.agent.agent import Agent
 from hocket.agent.background import BackgroundHandler
 from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.executor.accounts import Accounts
+from hocket.agent.executor.containers import ContainerRuntime
+from hocket.agent.executor.devices import Devices
 from hocket.agent.executor.disk import AgentDisk, AuditFile, check_format, mark_format
 from hocket.agent.executor.launcher import find_launcher
+from hocket.agent.executor.limits import Limits, find_limits, vacate
 from hocket.agent.executor.orders import Host, agent_tags
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.runner import NetworkRunner
-from hocket.agent.shim.cgroups import Cgroup, own_cgroup
+from hocket.agent.shim.cgroups import Cgroup, folder_of, own_cgroup
 from hocket.agent.shim.launch_table import LaunchTable
 from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.tags import name_of
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.model.errors import HocketError
+from hocket.model.resources import Limit, Machine
 from hocket.site.config import Site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
@@ -47,8 +52,12 @@ class AgentSettings:
     first_port: int
     accounts: Mapping[str, str] | None  # by user, where the names differ; none for a single user
     cgroups: bool = False
+    cgroup_parent: str = ""  # empty: the agent's own
+    limits: bool = False
+    devices: Sequence[str] = ()
     private_shm: bool = False
     launcher: Sequence[str] = ()
+    container_runtime: Sequence[str] = ()
     route_hook: Sequence[str] = ()
     enter_network: Sequence[str] = ()
     spine_addresses: Sequence[str] = ()
@@ -85,6 +94,7 @@ async def serve(settings: AgentSettings) -> None:
             ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
             steps=processes,
+            machine=_machine(host),
         )
         agent.state.note_begun(await asyncio.to_thread(host.disk.logged_tasks))
         await agent.run()
@@ -109,14 +119,17 @@ def _host(settings: AgentSettings, tls: ssl.SSLContext) -> Host:
     if not Path("/proc/thread-self/children").exists():
         raise HocketError("the agent needs Linux 5.4 or later, built with CONFIG_PROC_CHILDREN")
     tags = agent_tags(settings.data_folder)
+    cgroups = _cgroups_folder(tags, settings.cgroup_parent) if settings.cgroups else None
     return Host(
         disk=AgentDisk(settings.data_folder),
         tags=tags,
         table=_launch_table(settings, tags, tls),
-        cgroups=_cgroups_folder(tags) if settings.cgroups else None,
+        cgroups=cgroups,
+        limits=_limits(settings, cgroups / name_of(tags.start)) if cgroups else None,
         private_shm=settings.private_shm and _can_mount(),
         accounts=_accounts(settings),
         launcher=find_launcher(settings.launcher),
+        container_runtime=_container_runtime(settings),
     )
 
 
@@ -147,16 +160,40 @@ def _lock_server(path: Path, server: int) -> None:
         raise HocketError(f"an agent of server {server} is already running here") from None
 
 
-def _cgroups_folder(tags: range) -> Path:
+def _cgroups_folder(tags: range, parent: str) -> Path:
     try:
-        trial = Cgroup(own_cgroup() / name_of(tags.start))
+        trial = Cgroup((folder_of(parent) if parent else own_cgroup()) / name_of(tags.start))
         trial.create()
+        if parent:
+            vacate(trial.parent)
     except OSError as error:
         raise HocketError(
             f"cannot make cgroups for jobs ({error}); to do without them, say --no-cgroups"
         ) from None
     trial.remove()
     return trial.folder.parent
+
+
+def _limits(settings: AgentSettings, trial: Path) -> Limits | None:
+    return find_limits(Cgroup(trial), Devices(settings.devices)) if settings.limits else None
+
+
+def _container_runtime(settings: AgentSettings) -> ContainerRuntime | None:
+    """None under `--single-user`: it would run as root, or leave files that we cannot remove."""
+    if not settings.container_runtime or settings.accounts is None:
+        return None
+    return ContainerRuntime.find(list(settings.container_runtime))
+
+
+def _machine(host: Host) -> Machine:
+    runtime = host.container_runtime.program.name if host.container_runtime else ""
+    if host.limits is None:
+        why = "its agent has no cgroups, or was started with --single-user or --no-limits"
+        return Machine(unenforced=dict.fromkeys(get_args(Limit), why), container_runtime=runtime)
+    gaps = host.limits.gaps()
+    for limit, why in gaps.items():
+        log.warning("Jobs are not kept to their %s: %s.", limit, why)
+    return Machine(len(host.limits.cores), host.limits.memory_gib, gaps, runtime)
 
 
 def _can_mount() -> bool:

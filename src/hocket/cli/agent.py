@@ -48,6 +48,22 @@ def agent(
     cgroups: Annotated[
         bool | None, typer.Option(help="Hold each job in a cgroup. By default, if run by root.")
     ] = None,
+    cgroup_parent: Annotated[
+        str,
+        typer.Option(
+            help="The cgroup in which those are made, such as /hocket. By default its own."
+        ),
+    ] = "",
+    limits: Annotated[
+        bool | None,
+        typer.Option(
+            help="Keep each job to its cores, memory and devices. By default, unless --single-user."
+        ),
+    ] = None,
+    devices: Annotated[
+        str,
+        typer.Option(help="The slots' device files, in order. Separate several lists by spaces."),
+    ] = "/dev/nvidia[0-63]",
     private_shm: Annotated[
         bool, typer.Option(help="Give each job a /dev/shm of its own, unless --single-user.")
     ] = True,
@@ -107,8 +123,12 @@ def agent(
         first_port=first_port,
         accounts=None if single_user else _account_map(accounts),
         cgroups=uid == 0 if cgroups is None else cgroups,
+        cgroup_parent=cgroup_parent and str(Path("/", cgroup_parent)),
+        limits=not single_user if limits is None else limits,
+        devices=_words(devices),
         private_shm=private_shm and not single_user,
         launcher=_words(launcher),
+        container_runtime=_words(found.container_runtime),
         route_hook=_words(route_hook),
         enter_network=_words(enter_network),
         spine_addresses=_ipv4_addresses(spine_addresses),

@@ -5,7 +5,7 @@ import random
 import resource
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -18,6 +18,7 @@ from hocket.model import words
 from hocket.model.api import ClusterView, ServerState, ServerView
 from hocket.model.errors import HocketError
 from hocket.model.pool import PoolView
+from hocket.model.resources import UNMEASURED
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site, find_site
 
@@ -164,8 +165,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
         yield Finding("skipped", "it needs a person's credentials; run `hocket doctor` as one too")
         return
     with Client.for_site(site.folder, within_s=5.0) as client:
-        view = client.cluster()
-        servers = client.servers() if len(view.pools) > 1 else []
+        view, servers = client.cluster(), client.servers()
     yield Finding("ok", f"{view.leader} leads, in epoch {view.epoch}")
     for replica in view.replicas:
         if not replica.reachable:
@@ -177,6 +177,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
     if view.clock_errors_ms and not bad:
         yield Finding("ok", f"servers agree to within {MOST_CLOCK_ERROR_MS:.0f} ms", "clocks")
     yield from _racks(view)
+    yield from _job_limits([server for server in servers if server.machine != UNMEASURED])
 
 
 def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:
@@ -207,6 +208,27 @@ def _pools(site: Site, pools: list[PoolView], servers: list[ServerView]) -> Iter
     if mixed := [f"rack{rack}" for rack, count in sorted(kinds.items()) if count > 1]:
         what = f"pools share the links of {words.listing(mixed)}, and take no turns with each other"
         yield Finding("ok", what, "pools")
+
+
+def _job_limits(servers: Sequence[ServerView]) -> Iterator[Finding]:
+    """Says which limits the agents cannot enforce, with one line for each reason."""
+    gaps: dict[tuple[str, str], list[str]] = {}
+    for server in servers:
+        unenforced = server.machine.unenforced
+        for why in dict.fromkeys(unenforced.values()):
+            limits = words.listing([limit for limit in unenforced if unenforced[limit] == why])
+            gaps.setdefault((limits, why), []).append(server.name)
+    for (limits, why), names in gaps.items():
+        what = f"on {words.listing(names, 3)}, jobs are not kept to their own {limits}: {why}"
+        yield Finding("warning", what, "job limits")
+    if servers and not gaps:
+        yield Finding("ok", "jobs are kept to their own cores, memory and devices", "job limits")
+    with_images = {server.pool for server in servers if server.machine.container_runtime}
+    of_those = (server for server in servers if server.pool in with_images)
+    if without := [server.name for server in of_those if not server.machine.container_runtime]:
+        advice = "set `container_runtime` in site.toml there, and restart the agent"
+        what = f"jobs with an image fail on {words.listing(without, 3)}; {advice}"
+        yield Finding("warning", what, "containers")
 
 
 def _racks(view: ClusterView) -> Iterator[Finding]:

@@ -189,7 +189,11 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Recipe": job.recipe,
         "Pool": job.pool != DEFAULT_POOL and job.pool,
         "Excludes": spec.exclude,
-        "Accelerators": f"{job.accelerators}, one process for each {spec.one_process_for_each()}",
+        "Accelerators": f"{spec.accelerators}, one process for each {spec.one_process_for_each()}",
+        "Reserves": job.accelerators > spec.accelerators
+        and f"{job.accelerators} accelerators, for their cores or memory",
+        "Per server": words.resources(job.cores, job.memory_gib),
+        "Image": spec.image,
         "Time limit": spec.time_limit_s
         and words.duration(spec.time_limit_s) + ", then requeued" * spec.requeue_at_limit,
         "Servers": words.listing([task.server_name for task in job.tasks], most=12),

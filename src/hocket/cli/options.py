@@ -30,6 +30,7 @@ ByUser = Annotated[str | None, typer.Option(help="Only this user's.")]
 ByTenant = Annotated[str | None, typer.Option(help="Only this tenant's.")]
 
 _UNIT_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
+_UNIT_GIB = {"K": 1 / 1024**2, "M": 1 / 1024, "G": 1.0, "T": 1024.0}
 _AMOUNT = r"(\d+(?:\.\d+)?)([dhms])"
 _SLURM = r"(?:(\d+)-)?(\d+):(\d\d):(\d\d)"
 
@@ -45,6 +46,13 @@ def duration_s(text: str) -> float:
         parts = zip(clock.groups(), _UNIT_S.values(), strict=True)
         return sum(float(amount or 0) * unit_s for amount, unit_s in parts)
     raise typer.BadParameter(f"{text!r} is not a duration such as 90s, 30m, 1d12h or 04:30:00")
+
+
+def size_gib(text: str) -> float:
+    """Parses an amount of memory. A bare number is refused, since tools differ on its unit."""
+    if size := re.fullmatch(r"(\d+(?:\.\d+)?)([KMGT])(?:I?B)?", text.upper()):
+        return float(size[1]) * _UNIT_GIB[size[2]]
+    raise typer.BadParameter(f"{text!r} is not an amount of memory such as 500M, 64G or 1.5T")
 
 
 def host_names(*lists: str) -> list[str]:

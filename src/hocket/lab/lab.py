@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Self
 
 import psutil
+from msgspec.structs import replace
 
 from hocket.client import Client, OutcomeUnknown, Refused
 from hocket.lab import power, wiring
@@ -29,6 +30,7 @@ from hocket.site.config import ReplicaAddress
 from hocket.site.create import create_site, local_replicas
 
 READY_TIMEOUT_S = 180.0
+SLOT_CORES, SLOT_GIB = 16, 128.0
 SERVER_OVER_LINK = 1.28  # as at the reference site; the planner guesses a new job's rate from it
 
 _HOCKET = [sys.executable, "-P", "-m", "hocket"]
@@ -60,6 +62,19 @@ def lab_cluster(
     )
 
 
+def _with_sizes(cluster: Cluster) -> Cluster:
+    """Gives emulated servers cores and memory, so that jobs may ask for some. None is enforced."""
+    pools = [
+        replace(
+            pool,
+            cores_per_server=pool.cores_per_server or SLOT_CORES * pool.accelerators_per_server,
+            memory_gib=pool.memory_gib or SLOT_GIB * pool.accelerators_per_server,
+        )
+        for pool in cluster.pools
+    ]
+    return cluster.with_pools(pools, cluster.pool_numbers)
+
+
 class Lab:
     """Making one writes the site and builds the network. `start`, or `with`, runs the nodes.
 
@@ -82,7 +97,7 @@ class Lab:
         self._reaper = claim_folder(folder, keep_folder)
         try:
             addresses = local_replicas(replicas) if isinstance(replicas, int) else replicas
-            self.site = create_site(folder, cluster, addresses, users=users)
+            self.site = create_site(folder, _with_sizes(cluster), addresses, users=users)
             self.fabric = None if loopback else Fabric(cluster, self._reaper, folder / "fabric.log")
             self.replicas = [self._replica(number, policy) for number in range(len(addresses))]
             self.agents = [self.agent_for(server) for server in range(cluster.servers)]

@@ -29,6 +29,7 @@ from msgspec import Meta, Struct
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
 from hocket.model.job import Outflows, Report
 from hocket.model.plan import Plan
+from hocket.model.resources import UNMEASURED, Machine, ServerSize
 from hocket.model.spec import JobSpec, Line, Name
 
 PING_EVERY_S = 2.0  # and telemetry with it
@@ -80,6 +81,12 @@ class Launch(Struct, frozen=True, gc=False):
     save: bool = False  # with `stop`: give it the spec's `save_limit_s` to write a checkpoint
     flows_seen: bool = True  # false: the agent reads no sockets, and neither probes nor steers
     step_secret: bytes = b""  # of this attempt, if its own processes may start steps
+    size: ServerSize = ServerSize()  # of this server, as the cluster file has it
+
+    @property
+    def accelerators(self) -> tuple[int, ...]:
+        """The slots whose accelerators it may use. It holds any others for cores or memory."""
+        return self.slots[: self.spec.accelerators]
 
 
 class Desired(Struct, frozen=True, tag=True, gc=False):
@@ -152,6 +159,8 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     detail: Line = ""
     rank: Natural | None = None  # of the first process to fail, unless it had been told to end
     failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # and the Unix time when it did
+    # If it failed after a process was killed for lack of memory: its limit, or 0 if it had none.
+    out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     # The rest is set only if it was told to save before it had ended.
     save: (
         Literal[
@@ -188,6 +197,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     incomplete: bool = False  # tasks may be missing, so this status must not be registered
     # Until it is registered: the released jobs that it has begun, which a backup may not know of.
     released: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_RELEASED)] = ()
+    machine: Machine = UNMEASURED  # likewise only until then
 
 
 class Ping(Struct, frozen=True, tag=True):

@@ -18,7 +18,9 @@ _NAME = r"^[A-Za-z0-9_][A-Za-z0-9_.@:+=-]*$(?!\n)"
 _TEXT = r"^[^\x00]*$"
 _LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
 _VARIABLE = r"^[^\x00=]+$"
+_IMAGE = r"^[A-Za-z0-9/][A-Za-z0-9_.@:+=/-]*$(?!\n)"
 _IN_WORDS = {
+    _IMAGE: "the name of an image, or its absolute path, in letters, digits and _.@:+=/-",
     _NAME: "letters, digits and _.@:+=-",
     _TEXT: "text without a NUL",
     _LINE: "one line of text",
@@ -31,6 +33,7 @@ Line = Annotated[str, Meta(pattern=_LINE, max_length=256)]
 FilePath = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=1024)]
 Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
 Hostlist = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=4096)]
+Image = Annotated[str, Meta(pattern=_IMAGE, max_length=512)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
 AbandonedAfter = Annotated[float, Meta(ge=1, le=3600)]
@@ -51,6 +54,7 @@ _PROFILE_BOUNDS = {
     "gbps": (0.0, 1_000_000.0),
     "jitter": (0.0, 1.0),
 }
+_SPLITS_A_MOUNT = re.compile(r'[:,\\"\x00-\x1f]')  # in an option of a container runtime
 _DATED_KEY = re.compile(r"([0-9]{13})\.")
 
 
@@ -103,6 +107,9 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     dependency: Annotated[str, Meta(max_length=8192)] | None = None  # such as "afterok:12:13_4"
     hold: bool = False  # it is submitted on hold, and waits for its user to release it
     interactive: Interactive | None = None  # none: a batch job, whose output goes to its log
+    cores: Count | None = None  # on each of its servers; none: its accelerators' share
+    memory_gib: Annotated[float, Meta(ge=1 / 64, le=1e6)] | None = None  # likewise
+    image: Image | None = None  # it runs in a container of this, by the site's runtime
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):
@@ -114,6 +121,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("only a stoppable job can name a checkpoint, or be requeued")
         if self.requeue_at_limit and not self.time_limit_s:
             raise ValueError("to be requeued at its time limit, a job must have one")
+        if self.image and _SPLITS_A_MOUNT.search(self.workdir or ""):
+            raise ValueError("with an image, the working folder's path must have none of :,\\\"")
         if self.mesh is not None:
             if self.pattern:
                 raise ValueError("give a mesh or a pattern, but not both")

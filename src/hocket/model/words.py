@@ -23,6 +23,25 @@ def rate(gbps: float) -> str:
     return f"{gbps * 1000:.3g} Mbit/s" if 0 < gbps < 0.9995 else f"{round(gbps, 1):g} Gbit/s"
 
 
+def size(gib: float) -> str:
+    """An amount of memory in the form that `--memory` takes, rounded down."""
+    return f"{int(gib * 1024)}M" if gib < 1 else f"{int(gib * 100 + 1e-6) / 100:.10g}G"
+
+
+def resources(cores: int | None, memory_gib: float | None) -> str:
+    """Such as "8 cores and 64G of memory", without either that is not given."""
+    parts = cores and count(cores, "core"), memory_gib and f"{size(memory_gib)} of memory"
+    return listing([part for part in parts if part])
+
+
+def spare_slots(job: str, accelerators: int, spare: int) -> str:
+    asked = count(accelerators, "accelerator")
+    return (
+        f"Job {job} asks for more cores or memory than come with {asked}, "
+        f"so it reserves {accelerators + spare} and is charged for them."
+    )
+
+
 def ms(milliseconds: float) -> str:
     return f"{milliseconds:,.0f} ms" if abs(milliseconds) >= 10 else f"{milliseconds:.1f} ms"
 

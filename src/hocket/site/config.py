@@ -1,6 +1,6 @@
 """The layout of a site folder. Each machine has a copy that holds only its own secrets.
 
-site.toml                      where the replicas and the store are
+site.toml                      where the replicas and the store are, and the container runtime
 cluster.toml                   racks, servers and links
 revoked.toml                   credentials that replicas refuse, if there are any
 fencing.toml                   the command by which replicas switch servers off, if there is one
@@ -16,7 +16,7 @@ import os
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from hocket.site.files import BadFile, bad_field, read_toml
 from hocket.site.identity import Identity
@@ -52,6 +52,7 @@ class _File(Struct, forbid_unknown_fields=True):
     replicas: Annotated[tuple[ReplicaAddress, ...], Meta(min_length=1)]
     store_endpoints: tuple[Annotated[str, Meta(pattern="^https://")], ...] = ()
     trust_disks: bool = False
+    container_runtime: str = ""
 
 
 class Site(Struct, frozen=True):
@@ -61,6 +62,7 @@ class Site(Struct, frozen=True):
         str, ...
     ] = ()  # the site's own etcd; without, each replica runs a member
     trust_disks: bool = False  # as if `hocket store vouch` were run whenever it is needed
+    container_runtime: str = ""  # for jobs with an image: a program, and any options
 
     @property
     def store_urls(self) -> tuple[str, ...]:
@@ -144,7 +146,7 @@ def load_site(folder: Path) -> Site:
     file = read_toml(path, _File)
     if not file.store_endpoints and len(file.replicas) not in (1, 3, 5):
         raise bad_field(path, ["replicas"], "a store needs 3 or 5 replicas (or 1, for a trial)")
-    return Site(folder.absolute(), file.replicas, file.store_endpoints, file.trust_disks)
+    return Site(folder.absolute(), **structs.asdict(file))
 
 
 def site_folder(given: Path | None = None) -> Path:

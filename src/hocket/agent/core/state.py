@@ -52,6 +52,7 @@ from hocket.model.messages import (
     Status,
     TaskStatus,
 )
+from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.spec import as_line
 
 HANDED_BACK = Exit("unstarted", detail="the last few jobs there failed at once")
@@ -79,6 +80,7 @@ class AgentState:
         launch_table: str = "",
         checks_health: bool = False,
         ramps_up: bool = False,
+        machine: Machine = UNMEASURED,
     ) -> None:
         """`boot` must be random, and never the same for two runs of an agent."""
         self.epoch = 0
@@ -88,6 +90,7 @@ class AgentState:
         self._address = address
         self._first_port = first_port
         self._launch_table = launch_table
+        self._machine = machine
         self._unready = self._unaccounted = ""
         self._health = Health(checks_health)
         self._ramp_up = RampUp(ramps_up)
@@ -272,6 +275,7 @@ class AgentState:
             problem=as_line(self._unaccounted or self._unready or self._health.problem),
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
+            machine=UNMEASURED if self.registered else self._machine,
         )
         if status == self._sent:
             return []

@@ -4,12 +4,14 @@ format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
+containers/JOB.ATTEMPT/  all that the container runtime keeps for it, until it is forgotten
 audit.jsonl         every order that was accepted or rejected
 """
 
 import logging
 import os
 import shutil
+import subprocess
 import tempfile
 from collections.abc import Container, Iterator
 from contextlib import suppress
@@ -44,6 +46,9 @@ class AgentDisk:
     def work_folder(self, task: TaskId) -> Path:
         return self.folder / "work" / _name(task)
 
+    def container_folder(self, task: TaskId) -> Path:
+        return self.folder / "containers" / _name(task)
+
     def create(self) -> None:
         self.folder.mkdir(0o700, parents=True, exist_ok=True)
         mark_format(self.folder)
@@ -57,6 +62,9 @@ class AgentDisk:
         self.log_folder(task).mkdir(0o700)
         if orders["makes_workdir"]:
             make_work_folder(Path(orders["workdir"]), owner_of(orders))
+        if orders["container"]:
+            _remove_as_root(self.container_folder(task))
+            make_work_folder(self.container_folder(task), owner_of(orders))
         record_file = Path(orders["record_file"])
         record_file.write_bytes(format_record(orders))
         _sync(record_file)
@@ -81,6 +89,8 @@ class AgentDisk:
         return [TaskId(job, int(attempt)) for job, _, attempt in names if attempt.isdecimal()]
 
     def forget(self, task: TaskId, tag: int) -> None:
+        with suppress(OSError):
+            _remove_as_root(self.container_folder(task))
         with suppress(OSError):
             self.record_file(tag).unlink()
         with suppress(OSError):
@@ -130,6 +140,12 @@ def check_format(folder: Path) -> None:
 
 def _name(task: TaskId) -> str:
     return f"{task.job.replace('/', '_')}.{task.attempt}"
+
+
+def _remove_as_root(folder: Path) -> None:
+    """Removes a tree that a job made. `rm` follows no link, and copes with any depth."""
+    if folder.exists():
+        subprocess.run(["rm", "-rf", "--one-file-system", folder], check=False)
 
 
 def _sync(path: Path) -> None:

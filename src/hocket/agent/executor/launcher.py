@@ -22,11 +22,13 @@ _RUN = 'cd -- "$1" && shift && exec "$@"'
 
 def find_launcher(words: Sequence[str]) -> list[str]:
     """The launcher's command, with its program looked up in the agent's PATH."""
-    if not words:
-        return []
-    if (program := shutil.which(words[0])) is None:
-        raise HocketError(f"the launcher {words[0]!r} is not a program that this agent can find")
-    return [str(Path(program).absolute()), *words[1:]]
+    return [str(find_program(words[0], "the launcher")), *words[1:]] if words else []
+
+
+def find_program(name: str, what: str) -> Path:
+    if (program := shutil.which(name)) is None:
+        raise HocketError(f"{what} {name!r} is not a program that this agent can find")
+    return Path(program).absolute()
 
 
 def through_launcher(

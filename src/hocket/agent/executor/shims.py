@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 import hocket
+from hocket.agent.executor.limits import enforce
 from hocket.agent.shim import shim
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry
@@ -95,9 +96,9 @@ def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
     return json.loads(orders), make_exit(**json.loads(outcomes[0])) if outcomes else None
 
 
-def make_exit(cause: str, detail: str, code: int | None = None, **saved: object) -> Exit:
+def make_exit(cause: str, detail: str, code: int | None = None, **more: object) -> Exit:
     """An `Exit`, with its detail cut down to what the protocol carries."""
-    fields = {"cause": cause, "code": code, "detail": as_line(detail), **saved}
+    fields = {"cause": cause, "code": code, "detail": as_line(detail), **more}
     return msgspec.convert(fields, Exit)
 
 
@@ -118,8 +119,10 @@ def spawn_shim(
         _closed_by(always, ringer)
         errors = _closed_by(always, os.open(errors_file, os.O_WRONLY | os.O_CREAT, 0o600))
         if orders["cgroup"]:
-            Cgroup(orders["cgroup"]).create()
-            on_failure.callback(Cgroup(orders["cgroup"]).remove)
+            cgroup = Cgroup(orders["cgroup"])
+            cgroup.create()
+            on_failure.callback(cgroup.remove)
+            enforce(cgroup, orders["limits"])
         tmpfs = new_tmpfs() if orders["private_shm"] else os.open(SHARED_MEMORY, os.O_PATH)
         _closed_by(always, tmpfs)
         channel = os.open(name_of(tag), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600, dir_fd=tmpfs)

@@ -3,13 +3,20 @@
 A process is born in its parent's cgroup, and needs root's permission to leave it. So the list is
 right whatever the job does, and whatever becomes of its shim, the agent or the disk. A task's
 limits belong on its cgroup too, and any process that joins it is ended with the task.
+
+Where the memory or cpuset controller is still mounted as version 1, those limits go on a *twin*: a
+cgroup of the same name in that controller's hierarchy, which is joined and removed with this one.
 Standard library only, for the shim.
 """
 
 import os
+import re
 import signal
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
+
+_TWINNED = ("memory", "cpuset")
 
 
 class Cgroup:
@@ -18,33 +25,52 @@ class Cgroup:
     def __init__(self, folder: str | Path) -> None:
         self.folder = Path(folder)
 
+    @property
+    def parent(self) -> "Cgroup":
+        return Cgroup(self.folder.parent)
+
+    def twins(self) -> dict[str, "Cgroup"]:
+        """By controller. Each exists only if it has been given a limit."""
+        return {name: Cgroup(own / self.folder.name) for name, own in _own_of_version_1().items()}
+
     def create(self) -> None:
         self.folder.mkdir(0o755, exist_ok=True)
 
     def join(self) -> None:
         """Moves the calling process in."""
-        self._write("cgroup.procs", "0")
+        twins = [twin for twin in self.twins().values() if twin.folder.exists()]
+        for cgroup in self, *twins:
+            cgroup.write("cgroup.procs", "0")
 
     def pids(self) -> set[int]:
-        return {int(pid) for pid in self._read("cgroup.procs").split()}
+        return {int(pid) for pid in self.read("cgroup.procs").split()}
 
     def is_empty(self) -> bool:
-        return "populated 1" not in self._read("cgroup.events")
+        return "populated 1" not in self.read("cgroup.events")
+
+    def has_run_out_of_memory(self) -> bool:
+        """Whether the kernel has killed any process of it for lack of memory."""
+        twin = self.twins().get("memory")
+        with suppress(OSError):
+            counts = twin.read("memory.oom_control") if twin else self.read("memory.events")
+            return bool(re.search(r"^oom_kill [1-9]", counts, re.MULTILINE))
+        return False
 
     def kill(self) -> bool:
         """Kills every process in it. True if there was none."""
         if self.is_empty():
             return True
         try:
-            self._write("cgroup.kill", "1")
+            self.write("cgroup.kill", "1")
         except OSError:  # before Linux 5.14
             self._freeze_and_kill()
         return False
 
     def remove(self) -> None:
         """Removes it, if it is empty."""
-        with suppress(OSError):
-            self.folder.rmdir()
+        for cgroup in *self.twins().values(), self:
+            with suppress(OSError):
+                cgroup.folder.rmdir()
 
     def destroy(self) -> bool:
         """Kills what is in it, and removes it. True if none was, and none joined meanwhile."""
@@ -53,15 +79,7 @@ class Cgroup:
         self.remove()
         return self.is_empty()
 
-    def _freeze_and_kill(self) -> None:
-        """Freezes and then kills, so that no process can fork, or exit and have its id reused."""
-        with suppress(OSError):
-            self._write("cgroup.freeze", "1")
-        for pid in self.pids() - {0}:  # which stands for those of another PID namespace
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-
-    def _read(self, name: str) -> str:
+    def read(self, name: str) -> str:
         try:
             return (self.folder / name).read_text()
         except OSError:
@@ -69,17 +87,44 @@ class Cgroup:
                 raise
             return ""
 
-    def _write(self, name: str, text: str) -> None:
+    def write(self, name: str, text: str) -> None:
         with (self.folder / name).open("r+b", buffering=0) as file:
             file.write(text.encode())
+
+    def _freeze_and_kill(self) -> None:
+        """Freezes and then kills, so that no process can fork, or exit and have its id reused."""
+        with suppress(OSError):
+            self.write("cgroup.freeze", "1")
+        for pid in self.pids() - {0}:  # which stands for those of another PID namespace
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
 
 def own_cgroup() -> Path:
     """The folder of this process's cgroup, whether or not version 1 is mounted as well."""
-    lines = Path("/proc/self/cgroup").read_text().splitlines()
-    own = [Path(line.removeprefix("0::")) for line in lines if line.startswith("0::")]
+    return folder_of(_own_paths().get("", ""))
+
+
+def folder_of(path: str, controller: str = "") -> Path:
+    """The folder of a cgroup such as /system.slice. With a controller, that of version 1."""
     for line in Path("/proc/self/mountinfo").read_text().splitlines():
-        _, _, _, root, mount_point, *_ = line.split()
-        if " - cgroup2 " in line and own and own[0].is_relative_to(root):
-            return mount_point / own[0].relative_to(root)
-    raise OSError("cgroup version 2 is not mounted")
+        _, _, _, root, mount_point, *_, kind, _, options = line.split(" ")
+        is_old = kind == "cgroup" and controller in options.split(",")
+        if (is_old if controller else kind == "cgroup2") and Path(path).is_relative_to(root):
+            return mount_point / Path(path).relative_to(root)
+    raise OSError(f"cgroup {controller or 'version 2'} is not mounted")
+
+
+def _own_paths() -> dict[str, str]:
+    """This process's cgroups, by controller. That of version 2 has an empty name."""
+    lines = (line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines())
+    return {name: path for _, names, path in lines for name in names.split(",")}
+
+
+@cache
+def _own_of_version_1() -> dict[str, Path]:
+    paths, folders = _own_paths(), {}
+    for controller in paths.keys() & _TWINNED:
+        with suppress(OSError):
+            folders[controller] = folder_of(paths[controller], controller)
+    return folders

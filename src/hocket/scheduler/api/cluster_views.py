@@ -31,6 +31,7 @@ async def servers(replica: Replica) -> api.ServerList:
             orphans=len(server.orphans),
             replica=None if server.replica is None else names(server.replica),
             drained=server.drained is not None,
+            machine=server.machine,
             pool=cluster.pool_of(number).name,
         )
         async for some in in_slices(enumerate(state.servers))

@@ -112,7 +112,7 @@ def summary(state: State, job: Job) -> api.JobSummary:
         user=job.user,
         tenant=job.spec.tenant,
         pool=state.ledger.cluster.pool(job.spec.pool).name,
-        accelerators=job.spec.accelerators,
+        accelerators=job.accelerators,
         priority=job.spec.priority,
         state=shown,
         reason=job.reason,

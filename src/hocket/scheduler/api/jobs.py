@@ -14,7 +14,7 @@ from hocket.model.planning import Running
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
-from hocket.scheduler.core import commands, elements
+from hocket.scheduler.core import commands, elements, resources
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Job
@@ -202,9 +202,13 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
     servers = job.placement.servers if job.placements else ()
     track = replica.telemetry.tracks.get(job.id)
     first_s = job.standing.first_s if job.standing and job.state == "queued" else None
+    size = resources.smallest(replica.state, replica.state.ledger.cluster.pool(job.spec.pool))
+    slots = min(job.accelerators, size.slots)
     return api.JobDetail(
         **asdict(summary(replica.state, job)),
         spec=job.spec,
+        cores=size.cores_of(job.spec, slots),
+        memory_gib=size.memory_of(job.spec, slots),
         tasks=[_task_view(replica.state, job, number) for number in servers],
         slots=job.placement.slots if job.placements else (),
         timing=job.timing,

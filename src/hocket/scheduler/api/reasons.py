@@ -63,6 +63,8 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
             )
         if job.state == "starting" or any(task.silent for task in job.tasks):
             yield _awaited(job)
+    if (spare := job.accelerators - job.spec.accelerators) and job.state not in FINISHED:
+        yield words.spare_slots(job.job, job.spec.accelerators, spare)
     if why.measured_loss is not None:
         lost = words.percent(why.measured_loss)
         yield f"As measured, it has lost {lost} of its time to the network."

@@ -69,7 +69,7 @@ class TenantMetrics:
             for job in some:
                 label = self._label(job.spec.tenant)
                 jobs[label] += 1
-                wanted[label] += job.spec.accelerators
+                wanted[label] += job.accelerators
                 waited_s = state.ledger.uptime_s - job.queued_uptime_s
                 longest_s[label] = max(longest_s[label], waited_s)
         return [

@@ -13,7 +13,7 @@ from hocket.model import words
 from hocket.model.api import Acknowledgement
 from hocket.model.arrays import parse_array
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
-from hocket.scheduler.core import dependencies, holds, pacing, pools
+from hocket.scheduler.core import dependencies, holds, pacing, pools, resources
 from hocket.scheduler.core.commands import Refused, Submit
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.recipes import recipe_of
@@ -46,13 +46,15 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         first = state.jobs[known].submitted_spec
         if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
             raise Refused("conflict", f"the key {key} already made job {known}, which differs")
-        return Acknowledgement(known, duplicate=True)
+        return Acknowledgement(known, duplicate=True, spare_slots=state.jobs[known].spare_slots)
 
     account = ledger.accounts.get(user) or Account()
     spec = _under_tenant(state, user, spec)
     size_bytes = _size_bytes(spec)
     _check_key(state, account, key)
     pools.check_fit(state, spec)
+    resources.check_image(state, spec)
+    spare_slots = resources.spare_slots(state, spec)
     _check_time_to_leave(state, spec)
     if command.limited:
         check_priority(state, spec.tenant, spec.priority)
@@ -71,12 +73,12 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     ledger.next_job += 1
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
     recipe = command.recipe or recipe_of(spec)
-    job = replace(job, recipe=recipe, queued_uptime_s=ledger.uptime_s)
+    job = replace(job, recipe=recipe, spare_slots=spare_slots, queued_uptime_s=ledger.uptime_s)
     if spec.array or spec.dependency or spec.hold:
         _begin_held(state, job)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
-    return Acknowledgement(job_id, duplicate=False)
+    return Acknowledgement(job_id, duplicate=False, spare_slots=spare_slots)
 
 
 def _begin_held(state: State, job: Job) -> None:
@@ -190,7 +192,7 @@ def _size_bytes(spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
     strings += tuple(filter(None, (spec.output, spec.error)))
     text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
-    text_bytes += len(spec.exclude or "")
+    text_bytes += len(spec.exclude or "") + len(spec.image or "")
     if spec.array or spec.dependency:
         text_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
     return JOB_BYTES + text_bytes + len(spec.mesh or "") + len(spec.checkpoint or "")

@@ -85,7 +85,7 @@ def conclude(state: State, job: Job) -> Job:
     if job.stops[-1].outcome == "saved" and job.spec.checkpoint and not job.checkpoint_changed:
         job = _amend(job, outcome="failed", fault="its checkpoint path did not change")
     outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - job.stopped_uptime_s
-    cost = 0.0 if outcome == "finished" else took_s * job.spec.accelerators
+    cost = 0.0 if outcome == "finished" else took_s * job.accelerators
     job = _amend(job, took_s=took_s, accelerator_s=cost)
     if outcome != "finished":
         spent = state.ledger.accounts[job.user].spent

@@ -13,6 +13,9 @@ class PoolCounters:
     by_state: Counter[ServerState] = field(default_factory=Counter)  # servers
     busy_slots: int = 0
     free_slots: int = 0  # on usable servers
+    # Servers by the cores and memory that their agents found, but for those drained or fenced.
+    by_size: Counter[tuple[int, float]] = field(default_factory=Counter)
+    with_runtime: int = 0  # servers that can run containers
 
 
 class ServerCounters:
@@ -43,3 +46,8 @@ class ServerCounters:
         own.by_state[state] += sign
         own.busy_slots += sign * busy_slots
         own.free_slots += sign * server.usable * (width - busy_slots)
+        own.with_runtime += sign * bool((machine := server.machine).container_runtime)
+        if machine.cores and server.drained is None and server.fenced is None:
+            own.by_size[size := (machine.cores, machine.memory_gib)] += sign
+            if not own.by_size[size]:
+                del own.by_size[size]

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from hocket.model import words
 from hocket.model.messages import Exit
 from hocket.scheduler.core import backoff, checkpoints
 from hocket.scheduler.core.records import Job, Task
@@ -25,6 +26,10 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
         job = replace(job, exit_code=None, failed=None)
         return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
     failed = None if end.rank is None else (end.rank, end.failed_s)
+    if end.out_of_memory_gib is not None and job.stop_cause in (None, "failure"):
+        # It is no fault of the server, and counts as earlier than any failure of a peer.
+        job = replace(job, exit_code=end.code, suspect=None, failed=failed and (failed[0], 0.0))
+        return stop(state, job, "failure", failure)
     if job.stop_cause == "failure" and failed and job.failed and end.failed_s < job.failed[1]:
         # A task is reported once all its processes are gone, so its peers' crashes may come first.
         return stop(state, replace(job, exit_code=end.code, failed=failed), "failure", failure)
@@ -75,6 +80,9 @@ def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
 
 
 def _failure(task: Task, server_name: str, end: Exit) -> str:
+    if end.cause == "exited" and (limit_gib := end.out_of_memory_gib) is not None:
+        limit = f", where it may use {words.size(limit_gib)} (see --memory)" if limit_gib else ""
+        return f"it ran out of memory on {server_name}{limit}, and {end.detail}"
     if end.cause == "exited" and end.detail:
         return f"{end.detail} on {server_name}"
     if end.cause == "time_limit":

@@ -19,6 +19,7 @@ from hocket.model.mesh import Mesh
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
+from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.spec import JobSpec
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
@@ -68,6 +69,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     submitted_s: float
     timing: bool  # it may be given turns; its user can switch that while it runs
     recipe: str = ""  # shared by its user's jobs that run alike
+    spare_slots: int = 0  # that it reserves only for their cores or memory
     state: JobState = "queued"
     reason: str = ""  # why it is held, stopping or finished
     cancelled: bool = False  # from the request on, while it may still be stopping or held
@@ -120,6 +122,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     version: int = 0  # of its plan
     plan: Plan = Plan()
     profile: Profile | None = None  # its loop and burst, declared or learned
+
+    @property
+    def accelerators(self) -> int:
+        """Those that it reserves, and is charged for. It may use only `spec.accelerators`."""
+        return self.spec.accelerators + self.spare_slots
 
     @property
     def placement(self) -> Placement:
@@ -192,7 +199,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def live_accelerators(self) -> int:
         """The accelerators of its tasks that are not gone yet."""
-        return self.spec.accelerators - self.accelerators_of(self.gone_tasks)
+        return self.accelerators - self.accelerators_of(self.gone_tasks)
 
     def accelerators_of(self, tasks: int) -> int:
         return tasks * len(self.placement.slots)
@@ -202,7 +209,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         """What counts against its quota: all its accelerators, until it is partly released."""
         if not self.is_placed:
             return 0
-        return self.live_accelerators if self.partly_released else self.spec.accelerators
+        return self.live_accelerators if self.partly_released else self.accelerators
 
     def accelerator_s(self, uptime_s: float) -> float:
         """The accelerator-seconds that its latest attempt has used by this uptime."""
@@ -220,7 +227,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def request(self) -> Request:
         return Request(
             name=self.id,
-            accelerators=self.spec.accelerators,
+            accelerators=self.accelerators,
             submit_s=self.queued_uptime_s,
             declared=self.profile,
             time_limit_s=self.time_left_s and self.time_left_s + self.ran_s,
@@ -284,6 +291,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     address: str = ""
     first_port: int = 0
     launch_table: str = ""  # the id of its agent's record of the tasks that have begun
+    machine: Machine = UNMEASURED
     problem: str = ""  # why its agent wants no new jobs
     incomplete: bool = False  # its agent last said that it cannot account for some processes
     replica: int | None = None  # the one its agent is connected to

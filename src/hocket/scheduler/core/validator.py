@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
 from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start, Stop, StopReason
-from hocket.model.spec import JobSpec
 from hocket.scheduler.core import backoff, checkpoints, pools, recipes, transitions
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
@@ -51,9 +50,9 @@ def carry_out(state: State, command: Decided) -> None:
             state.put_job(replace(job, standing=standing))
 
 
-def objection(state: State, spec: JobSpec, placement: Placement) -> str | None:
+def objection(state: State, job: Job, placement: Placement) -> str | None:
     """Why the job cannot be put there."""
-    cluster, accelerators = state.ledger.cluster, spec.accelerators
+    cluster, spec, accelerators = state.ledger.cluster, job.spec, job.accelerators
     pool = cluster.pool(spec.pool)
     servers, slots = set(placement.servers), set(placement.slots)
     if not len(servers) == len(placement.servers) == pool.servers_for(accelerators):
@@ -76,14 +75,14 @@ def objection(state: State, spec: JobSpec, placement: Placement) -> str | None:
 def _over_quota(state: State, job: Job) -> str | None:
     tenant = job.spec.tenant
     room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
-    return f"the tenant {tenant} would be over its quota" if job.spec.accelerators > room else None
+    return f"the tenant {tenant} would be over its quota" if job.accelerators > room else None
 
 
 def _start(state: State, job: Job, start: Start) -> None:
     ledger, placement = state.ledger, start.placement
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
-    if reason := objection(state, job.spec, placement) or _over_quota(state, job):
+    if reason := objection(state, job, placement) or _over_quota(state, job):
         _hand_back(state, job, reason)
         return
     if backoff.steer_away(state, job, placement):

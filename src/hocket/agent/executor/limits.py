@@ -1,0 +1,153 @@
+"""A task's limits: the cores, memory and devices of its slots, which its cgroup enforces.
+
+They follow from the task's slots alone. So no two tasks' limits overlap, and a new agent needs to
+know nothing of what an earlier one gave out.
+"""
+
+import itertools
+import math
+import os
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from hocket.agent.executor.devices import Devices, deny
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.shim import TaskLimits
+from hocket.model import words
+from hocket.model.errors import HocketError
+from hocket.model.messages import Launch
+from hocket.model.resources import Limit
+from hocket.model.spec import as_line
+
+JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shims
+GIB = 1 << 30
+
+
+@dataclass(frozen=True)
+class Limits:
+    """What this server has for jobs, and which limits it cannot enforce."""
+
+    cores: Sequence[int]  # neighbours in the list are neighbours in the hardware
+    memory_gib: float
+    devices: Devices
+    unenforced: dict[Limit, str]  # with the reason
+
+    def of(self, launch: Launch) -> TaskLimits:
+        spec, size = launch.spec, launch.size.capped(len(self.cores), self.memory_gib)
+        if size.slots_for(spec) > len(launch.slots):
+            has = words.resources(size.cores, size.memory_gib)
+            raise HocketError(f"it reserved too few slots, since this server now has only {has}")
+        limits = TaskLimits()
+        if "cores" not in self.unenforced:
+            cores = _cores_of(self.cores, launch.slots, size.slots)
+            limits["cores"] = sorted(cores[: size.cores_of(spec, len(launch.slots))])
+        if "memory" not in self.unenforced:
+            limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
+        if "devices" not in self.unenforced and (numbers := self.devices.numbers()):
+            if missing := set(launch.accelerators) - numbers.keys():
+                raise HocketError(f"the device file of slot {min(missing)} is missing")
+            others = numbers.keys() - set(launch.accelerators)
+            limits["hidden"] = sorted(number for slot in others for number in numbers[slot])
+        return limits
+
+    def gaps(self) -> dict[Limit, str]:
+        """What `hocket doctor` should say is not enforced here."""
+        absent = f"there is no device file {words.listing(self.devices.patterns)}; see --devices"
+        gaps: dict[Limit, str] = {} if self.devices.numbers() else {"devices": absent}
+        return {limit: as_line(why) for limit, why in (gaps | self.unenforced).items()}
+
+
+def find_limits(trial: Cgroup, devices: Devices) -> Limits:
+    """Measures the machine, and tries each kind of limit on an empty cgroup."""
+    cores = sorted(os.sched_getaffinity(0), key=_place_of)
+    memory_gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / GIB
+    memory_gib = math.floor(memory_gib * JOBS_SHARE_OF_MEMORY * 8) / 8
+    tries: dict[Limit, Callable[[], None]] = {
+        "cores": lambda: _limit_cores(trial, cores),
+        "memory": lambda: _limit_memory(trial, memory_gib),
+        "devices": lambda: deny(trial.folder, ()),
+    }
+    unenforced = {}
+    trial.create()
+    for limit, attempt in tries.items():
+        try:
+            attempt()
+        except OSError as error:
+            unenforced[limit] = str(error)
+    trial.remove()
+    return Limits(cores, memory_gib, devices, unenforced)
+
+
+def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
+    """Call it before any process joins the cgroup."""
+    if "cores" in limits:
+        _limit_cores(cgroup, limits["cores"])
+    if "memory_gib" in limits:
+        _limit_memory(cgroup, limits["memory_gib"])
+    if "hidden" in limits:
+        deny(cgroup.folder, limits["hidden"])
+
+
+def vacate(parent: Cgroup) -> None:
+    """Moves a cgroup's processes to a child. One that has any cannot give its children limits."""
+    if _has_processes(parent):
+        child = Cgroup(parent.folder / "idle")
+        child.create()
+        for pid in parent.pids():
+            with suppress(ProcessLookupError):
+                child.write("cgroup.procs", str(pid))
+
+
+def _cores_of(cores: Sequence[int], slots: Sequence[int], all_slots: int) -> list[int]:
+    """The slots' cores, one of each slot in turn. They are shared if there are too few."""
+    bounds = [slot * len(cores) // all_slots for slot in range(all_slots + 1)]
+    parts = [cores[bounds[slot] : max(bounds[slot] + 1, bounds[slot + 1])] for slot in slots]
+    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*parts))
+    return [core for core in dict.fromkeys(in_turn) if core is not None]
+
+
+def _place_of(core: int) -> tuple[int, ...]:
+    """Its NUMA node, then the first thread of its physical core."""
+    folder = Path(f"/sys/devices/system/cpu/cpu{core}")
+    nodes = [int(node.name.removeprefix("node")) for node in folder.glob("node[0-9]*")]
+    with suppress(OSError):
+        threads = (folder / "topology/thread_siblings_list").read_text()
+        return *nodes, int(threads.replace("-", ",").partition(",")[0]), core
+    return *nodes, core, core
+
+
+def _limit_cores(cgroup: Cgroup, cores: Sequence[int]) -> None:
+    holder = _holder_of("cpuset", cgroup)
+    if holder is not cgroup:  # in version 1 it is born with no memory nodes
+        holder.write("cpuset.mems", holder.parent.read("cpuset.mems"))
+    holder.write("cpuset.cpus", ",".join(map(str, cores)))
+
+
+def _limit_memory(cgroup: Cgroup, memory_gib: float) -> None:
+    """Swap is not allowed, where the kernel counts it: it would slow the server's other jobs."""
+    holder, size = _holder_of("memory", cgroup), str(int(memory_gib * GIB))
+    holder.write("memory.max" if holder is cgroup else "memory.limit_in_bytes", size)
+    for name, value in ("memory.swap.max", "0"), ("memory.memsw.limit_in_bytes", size):
+        with suppress(FileNotFoundError):
+            holder.write(name, value)
+
+
+def _holder_of(controller: str, cgroup: Cgroup) -> Cgroup:
+    """Makes the controller's files appear, and returns the cgroup that has them."""
+    if twin := cgroup.twins().get(controller):
+        twin.create()
+        return twin
+    parent = cgroup.parent
+    if controller not in parent.read("cgroup.controllers").split():
+        raise OSError(f"the cgroup {parent.folder} is not offered the {controller} controller")
+    if _has_processes(parent):
+        raise OSError(f"the cgroup {parent.folder} has processes of its own; see --cgroup-parent")
+    parent.write("cgroup.subtree_control", f"+{controller}")
+    return cgroup
+
+
+def _has_processes(cgroup: Cgroup) -> bool:
+    """The root, which has no type, is exempt from the rule against them."""
+    return (cgroup.folder / "cgroup.type").exists() and bool(cgroup.pids())

@@ -1,0 +1,174 @@
+"""Jobs with an image, under a real Podman."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Launch
+from hocket.model.resources import ServerSize
+from hocket.model.spec import JobSpec
+from hocket.site.config import Site
+from tests.agent.executor.test_limits import hog, need
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
+from tests.agent.shared_server import (
+    ALICE,
+    HAS_PODMAN,
+    build_image,
+    devices_option,
+    shared_server,
+    use_podman,
+)
+from tests.agent.shim.test_saving import tell_to_save
+from tests.waiting import eventually
+
+
+class Server:
+    def __init__(self, agent: AgentProcess) -> None:
+        self.agent = agent
+        self.home = agent.data.with_name("home")
+        self.image = build_image(agent.data.parent)
+
+    def job(self, number: str, script: str, **changes: Any) -> Launch:
+        usual = {"image": self.image, "workdir": str(self.home), "size": ServerSize(4, 0, 2.0)}
+        return launch(number, script, **usual | changes)
+
+    def processes(self) -> list[psutil.Process]:
+        """All that mention this server's folder, but its agent."""
+        found = psutil.process_iter(["cmdline", "uids"])
+        others = (process for process in found if process.info["uids"].real)
+        return [p for p in others if str(self.home.parent) in " ".join(p.info["cmdline"] or ())]
+
+
+@pytest.fixture
+def server(site: Site, scheduler: Scheduler) -> Iterator[Server]:
+    if not (has_cgroups() and HAS_PODMAN):
+        pytest.skip("this needs root, and what `make podman` installs")
+    use_podman(site)
+    with shared_server(site) as agent:
+        agent.start(scheduler, devices_option(agent), single_user=False)
+        yield Server(agent)
+
+
+def test_processes_run_in_one_container_as_their_user_with_all_that_a_job_gets(
+    server: Server, scheduler: Scheduler
+) -> None:
+    assert scheduler.machine.container_runtime == "podman"
+    script = """exec >out$RANK; ls /in-the-image; id -u; pwd; echo "$PATH $FLAVOUR $GREETING"
+        echo $WORLD_SIZE $LOCAL_RANK; [ -s $HOCKET_GATE -a -w $HOCKET_GATE ] && echo gate
+        grep CapEff /proc/self/status; readlink /proc/self/ns/mnt"""
+    options: dict[str, Any] = {"slots": (0, 1), "accelerators": 2, "env": {"GREETING": "job"}}
+    scheduler.desire(server.job("1", script, **options))
+    assert scheduler.exit_of("1").is_success, scheduler.log("1")
+    assert scheduler.log("1") == ""
+    first, second = ((server.home / f"out{rank}").read_text().splitlines() for rank in "01")
+    assert second[:-1] == [
+        *("/in-the-image", str(ALICE), str(server.home), "/bin:/of/image two words job", "2 1"),
+        *("gate", "CapEff:\t0000000000000000"),
+    ]
+    assert first[-1] == second[-1]
+    assert (server.home / "out0").stat().st_uid == ALICE
+
+
+def test_a_container_is_inside_its_jobs_limits(server: Server, scheduler: Scheduler) -> None:
+    for limit in "cores", "memory", "devices":
+        need(scheduler, limit)
+    script = f"""nproc; for name in full random zero; do (: </dev/$name) 2>&- && echo $name; done
+        {hog(600)}"""
+    scheduler.desire(server.job("1", script, slots=(1,), cores=1, size=ServerSize(2, 0, 1.0)))
+    assert scheduler.exit_of("1").out_of_memory_gib == 0.5
+    assert scheduler.log("1").split()[:2] == ["1", "random"] and "zero" not in scheduler.log("1")
+
+
+def test_a_job_is_warned_once_and_saves_while_its_users_other_container_ends(
+    server: Server, scheduler: Scheduler
+) -> None:
+    script = """trap 'echo warned; sleep 0.3; ls /in-the-image; done=1' USR1
+        echo ready; until [ $done ]; do sleep 0.01; done 2>&-; exit 0"""
+    options: dict[str, Any] = {"warning_signal": "SIGUSR1", "grace_s": 600, "workdir": None}
+    stopped = server.job("1", script, **options)
+    saving = server.job("2", script, slots=(1,), stoppable=True, **options)
+    scheduler.desire(stopped, saving)
+    eventually(lambda: scheduler.log("1") and scheduler.log("2"))
+    scheduler.desire(replace(stopped, stop=True), saving)
+    assert scheduler.exit_of("1").is_success
+    assert scheduler.log("1").split() == ["ready", "warned", "/in-the-image"]
+    tell_to_save(scheduler, saving)
+    assert scheduler.exit_of("2").save == "in_time"
+
+
+@pytest.mark.parametrize("shim_dies", [False, True])
+def test_nothing_of_a_container_outlives_its_job(
+    server: Server, scheduler: Scheduler, shim_dies: bool
+) -> None:
+    kept = server.agent.data.with_name("kept")
+    kept.mkdir()
+    (kept / "file").touch()
+    script = f"""ln -s {kept} {server.agent.data}/containers/1.1/shared/link; trap '' TERM
+        setsid sleep 600 & echo $PPID; sleep 600"""
+    scheduler.desire(running := server.job("1", script, grace_s=0))
+    shim = psutil.Process(int(eventually(lambda: scheduler.log("1"))))
+    [cgroup] = server.agent.job_cgroups()
+    processes = {*shim.children(recursive=True), *server.processes()}
+    assert {"conmon", "podman"} <= {process.name() for process in processes}
+    assert {process.pid for process in processes} <= cgroup.pids()
+    shim.kill() if shim_dies else scheduler.desire(replace(running, stop=True))
+    scheduler.exit_of("1")
+    assert not (cgroup.folder.exists() or server.processes())
+    scheduler.desire()
+    eventually(lambda: not any((server.agent.data / "containers").iterdir()))
+    assert (kept / "file").exists() and not any(server.home.iterdir())
+
+
+def test_an_image_of_the_users_own_is_found_and_a_missing_one_is_explained(
+    server: Server, scheduler: Scheduler
+) -> None:
+    archive = server.image.partition(":")[2]
+    load = f"XDG_RUNTIME_DIR=$(mktemp -dp /dev/shm) podman load -qi {archive}"
+    scheduler.desire(server.job("1", load, image=None, grace_s=0))
+    assert scheduler.exit_of("1").is_success, scheduler.log("1")
+    deaf: dict[str, Any] = {"grace_s": 600, "warning_signal": "SIGUSR1"}  # as Podman's helper is
+    scheduler.desire(
+        server.job("2", "ls /in-the-image", image="localhost/toy:1"),
+        server.job("3", "true", image="docker-archive:/no/such.tar", slots=(1,), **deaf),
+    )
+    assert scheduler.exit_of("2").is_success, scheduler.log("2")
+    assert scheduler.exit_of("3").detail == "its container exited with 125"
+    assert "/no/such.tar" in scheduler.log("3")
+
+
+def test_a_submitters_variables_and_folder_do_not_steer_the_runtime(
+    server: Server, scheduler: Scheduler
+) -> None:
+    (folder := server.home / "a b $(touch x) * --privileged").mkdir()
+    variables = {"CONTAINERS_CONF": "/no/such", "CONTAINER_HOST": "unix:///no", "HOME": "/etc"}
+    scheduler.desire(server.job("1", "pwd; echo $HOME", workdir=str(folder), env=variables))
+    assert scheduler.exit_of("1").is_success, scheduler.log("1")
+    assert scheduler.log("1").splitlines() == [str(folder), "/etc"]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        *({"image": name} for name in ["--privileged", "-v/:/x", "a b", "a\n", "$(id)", "a,b", ""]),
+        *({"image": "a", "workdir": path} for path in ["/a:/etc:suid", "/a,/b", "/a\n--rm"]),
+    ],
+)
+def test_what_a_runtime_could_take_for_an_option_is_refused(fields: dict[str, str]) -> None:
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.convert({"command": ["true"], **fields}, JobSpec)
+
+
+def test_an_image_never_runs_as_the_agents_account(
+    site: Site, unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    use_podman(site)
+    unstarted.start(scheduler)
+    scheduler.desire(launch("1", f"touch {tmp_path}/ran", image="toy"))
+    assert "no container runtime" in scheduler.exit_of("1").detail
+    assert not (scheduler.machine.container_runtime or (tmp_path / "ran").exists())

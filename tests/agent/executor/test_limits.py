@@ -1,0 +1,142 @@
+"""A job gets the cores, memory and devices of its slots, on this machine's real cgroups."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psutil
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from hocket.agent.executor.devices import Devices
+from hocket.agent.executor.limits import Limits
+from hocket.model.errors import HocketError
+from hocket.model.messages import Launch
+from hocket.model.resources import Limit, ServerSize
+from hocket.site.config import Site
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
+from tests.agent.shared_server import devices_option, shared_server
+from tests.waiting import eventually
+
+CORES = sorted(os.sched_getaffinity(0))
+HALF_A_GIB = ServerSize(2, 0, 0.5)
+
+
+def hog(mib: int) -> str:
+    """A command that holds so much memory for a moment."""
+    return f"dd if=/dev/urandom of=/dev/null bs={mib}M count=1 iflag=fullblock 2>/dev/null"
+
+
+def job(number: str, script: str, **changes: Any) -> Launch:
+    return launch(number, script, **{"workdir": "/", "size": HALF_A_GIB, **changes})
+
+
+@pytest.fixture
+def server(site: Site, scheduler: Scheduler) -> Iterator[AgentProcess]:
+    if not has_cgroups():
+        pytest.skip("cgroups need root")
+    with shared_server(site) as agent:
+        agent.start(scheduler, devices_option(agent), single_user=False)
+        yield agent
+
+
+def need(scheduler: Scheduler, limit: Limit) -> None:
+    if why := scheduler.machine.unenforced.get(limit):
+        pytest.skip(why)
+
+
+def test_neighbours_get_different_cores_and_cannot_take_more(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    need(scheduler, "cores")
+    script = f"taskset -pc 0-{CORES[-1]} $$ >/dev/null; echo $$; exec sleep 600"
+    scheduler.desire(job("1", script), job("2", script, slots=(1,), cores=1))
+    first, second = (
+        set(psutil.Process(int(eventually(lambda n=number: scheduler.log(n)))).cpu_affinity())  # type: ignore[misc]
+        for number in "12"
+    )
+    assert (len(first), len(second)) == (len(CORES) // 2, 1)
+    assert not first & second
+
+
+def test_a_job_is_killed_at_its_memory_limit_and_told_so(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    need(scheduler, "memory")
+    scheduler.desire(job("1", hog(300)), job("2", hog(100), slots=(1,)))
+    assert (scheduler.exit_of("1").code, scheduler.exit_of("1").out_of_memory_gib) == (137, 0.25)
+    assert scheduler.exit_of("2").is_success
+    scheduler.desire(job("3", hog(300), slots=(0, 1)))
+    assert scheduler.exit_of("3").is_success
+    scheduler.desire(
+        job("4", f"{hog(100)} || exit 3", memory_gib=1 / 16), job("5", "kill -9 $$", slots=(1,))
+    )
+    assert (scheduler.exit_of("4").code, scheduler.exit_of("4").out_of_memory_gib) == (3, 1 / 16)
+    assert (scheduler.exit_of("5").code, scheduler.exit_of("5").out_of_memory_gib) == (137, None)
+
+
+def test_a_job_opens_only_its_own_devices(server: AgentProcess, scheduler: Scheduler) -> None:
+    need(scheduler, "devices")
+    script = f"""cd {server.data.with_name("dev")}; echo $CUDA_VISIBLE_DEVICES $HOCKET_SLOTS
+        for file in gpu* /dev/full /dev/urandom; do (: <$file) 2>&- && echo $file; done; true"""
+    size = ServerSize(4)
+    scheduler.desire(
+        job("1", script, size=size),
+        job("2", script, size=size, slots=(2, 1)),  # the second is held for its memory
+        job("3", script, size=size, slots=(3,)),
+    )
+    assert scheduler.exit_of("1").is_success and scheduler.exit_of("2").is_success
+    assert scheduler.log("1").split() == ["0", "0", "gpu0", "/dev/full", "/dev/urandom"]
+    assert scheduler.log("2").split() == ["0", "2", "gpu2", "/dev/urandom"]
+    assert scheduler.exit_of("3").detail == "the device file of slot 3 is missing"
+
+
+@pytest.mark.parametrize("shim_dies", [False, True])
+def test_limits_outlast_the_agent_and_no_cgroup_outlasts_the_job(
+    server: AgentProcess, scheduler: Scheduler, shim_dies: bool
+) -> None:
+    need(scheduler, "memory")
+    go = server.data.with_name("go")
+    scheduler.desire(job("1", f"echo $PPID; until [ -e {go} ]; do sleep 0.01; done; {hog(300)}"))
+    shim = psutil.Process(int(eventually(lambda: scheduler.log("1"))))
+    [cgroup] = server.job_cgroups()
+    folders = [each.folder for each in (cgroup, *cgroup.twins().values())]
+    assert all(map(Path.exists, folders))
+    server.kill()
+    shim.kill() if shim_dies else go.touch()
+    server.start(scheduler, single_user=False)
+    assert scheduler.exit_of("1").out_of_memory_gib == (None if shim_dies else 0.25)
+    assert not any(map(Path.exists, folders))
+    assert "no device file /dev/nvidia" in scheduler.machine.unenforced["devices"]
+
+
+def test_an_agent_that_limits_nothing_says_so(agent: AgentProcess, scheduler: Scheduler) -> None:
+    assert scheduler.machine.unenforced.keys() == {"cores", "memory", "devices"}
+
+
+@given(st.data(), st.integers(1, 16), st.integers(16, 200), st.floats(8, 4000))
+def test_jobs_that_fill_a_server_get_what_they_asked_and_together_no_more_than_it_has(
+    data: st.DataObject, slots: int, cores: int, memory_gib: float
+) -> None:
+    size = ServerSize(slots, cores, memory_gib)
+    limits = Limits(range(cores), memory_gib, Devices([]), {})
+    free, taken, given_gib = data.draw(st.permutations(range(slots))), list[int](), 0.0
+    while free:
+        asks: dict[str, Any] = {
+            "accelerators": data.draw(st.integers(1, len(free))),
+            "cores": data.draw(st.none() | st.integers(1, cores)),
+            "memory_gib": data.draw(st.none() | st.floats(1, memory_gib)),
+        }
+        if (needs := size.slots_for(launch(**asks).spec)) > len(free):
+            with pytest.raises(HocketError, match="too few slots"):
+                limits.of(launch(slots=tuple(free), size=size, **asks))
+            needs, asks = 1, {}
+        got = limits.of(launch(slots=tuple(free[:needs]), size=size, **asks))
+        assert len(got["cores"]) == (asks.get("cores") or len(got["cores"]))
+        assert asks.get("cores") or len(got["cores"]) >= cores // slots * needs
+        assert got["memory_gib"] == (asks.get("memory_gib") or memory_gib * needs / slots)
+        free, taken, given_gib = free[needs:], taken + got["cores"], given_gib + got["memory_gib"]
+    assert len(taken) == len(set(taken)) and given_gib <= memory_gib + 1e-3
