@@ -81,12 +81,13 @@ class Launch(Struct, frozen=True, gc=False):
     save: bool = False  # with `stop`: give it the spec's `save_limit_s` to write a checkpoint
     flows_seen: bool = True  # false: the agent reads no sockets, and neither probes nor steers
     step_secret: bytes = b""  # of this attempt, if its own processes may start steps
-    size: ServerSize = ServerSize()  # of this server, as the cluster file has it
+    size: ServerSize = ServerSize()  # of this server, as its pool declares it
+    spare_slots: int = 0  # the last of `slots`, which it holds only for their cores or memory
 
     @property
     def accelerators(self) -> tuple[int, ...]:
-        """The slots whose accelerators it may use. It holds any others for cores or memory."""
-        return self.slots[: self.spec.accelerators]
+        """The slots whose accelerators it may use."""
+        return self.slots[: len(self.slots) - self.spare_slots]
 
 
 class Desired(Struct, frozen=True, tag=True, gc=False):

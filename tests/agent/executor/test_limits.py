@@ -85,7 +85,7 @@ def test_a_job_opens_only_its_own_devices(server: AgentProcess, scheduler: Sched
     size = ServerSize(4)
     scheduler.desire(
         job("1", script, size=size),
-        job("2", script, size=size, slots=(2, 1)),  # the second is held for its memory
+        job("2", script, size=size, slots=(2, 1), spare_slots=1),
         job("3", script, size=size, slots=(3,)),
     )
     assert scheduler.exit_of("1").is_success and scheduler.exit_of("2").is_success
