@@ -54,8 +54,8 @@ from hocket.model.messages import (
     Telemetry,
     ToAgent,
 )
-from hocket.model.steps import encode_problem
 from hocket.model.resources import UNMEASURED, Machine
+from hocket.model.steps import encode_problem
 
 MOST_LOG_READS = 64
 MOST_STEP_REQUESTS = 256

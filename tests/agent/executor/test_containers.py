@@ -138,8 +138,7 @@ def test_an_image_of_the_users_own_is_found_and_a_missing_one_is_explained(
         server.job("3", "true", image="docker-archive:/no/such.tar", slots=(1,), **deaf),
     )
     assert scheduler.exit_of("2").is_success, scheduler.log("2")
-    assert scheduler.exit_of("3").detail == "its container exited with 125"
-    assert "/no/such.tar" in scheduler.log("3")
+    assert scheduler.exit_of("3").code == 125 and "/no/such.tar" in scheduler.exit_of("3").detail
 
 
 def test_a_submitters_variables_and_folder_do_not_steer_the_runtime(

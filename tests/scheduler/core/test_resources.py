@@ -109,5 +109,17 @@ def test_lack_of_memory_is_the_reason_given_and_no_server_is_blamed(
         site.report(server, job, end)
     ended = site.state.jobs[job]
     assert (ended.state, ended.exit_code) == ("failed", 137)
-    assert ended.reason.startswith("it ran out of memory on server1, where it may use 64G")
+    assert ended.reason == "it ran out of memory on server1, where it may use 64G (see --memory)"
     assert not any(server.failures for server in site.state.servers)
+
+
+@pytest.mark.parametrize(("code", "state"), [(0, "succeeded"), (1, "failed")])
+def test_a_step_that_ran_out_of_memory_matters_only_if_the_job_fails(
+    site: Driver, code: int, state: str
+) -> None:
+    job = site.run(spec(accelerators=16, process_per="job"), 0, 1)
+    site.report(0, job, Exit("exited", code))
+    site.report(1, job, Exit("exited", 0, out_of_memory_gib=64.0))
+    ended = site.state.jobs[job]
+    assert (ended.state, ended.exit_code) == (state, code)
+    assert ("out of memory on server1" in ended.reason) == bool(code)

@@ -26,10 +26,9 @@ def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
         job = replace(job, exit_code=None, failed=None)
         return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
     failed = None if end.rank is None else (end.rank, end.failed_s)
-    if end.out_of_memory_gib is not None and job.stop_cause in (None, "failure"):
-        # It is no fault of the server, and counts as earlier than any failure of a peer.
-        job = replace(job, exit_code=end.code, suspect=None, failed=failed and (failed[0], 0.0))
-        return stop(state, job, "failure", failure)
+    is_failing = job.stop_cause == "failure" or not (job.stop_cause or end.code == 0)
+    if end.out_of_memory_gib is not None and is_failing:
+        return _stop_for_memory(state, job, end, state.server_name(number))
     if job.stop_cause == "failure" and failed and job.failed and end.failed_s < job.failed[1]:
         # A task is reported once all its processes are gone, so its peers' crashes may come first.
         return stop(state, replace(job, exit_code=end.code, failed=failed), "failure", failure)
@@ -71,6 +70,19 @@ def _blames_a_healthy_peer(state: State, job: Job, lost: int) -> bool:
     return blamed != lost and state.servers[blamed].replica is not None
 
 
+def _stop_for_memory(state: State, job: Job, end: Exit, server_name: str) -> Job:
+    """Lack of memory is no fault of the server, and counts as earlier than any peer's failure.
+
+    A task that only ran steps ends well even so, and it is the job's command that fails.
+    """
+    limit_gib = end.out_of_memory_gib
+    limit = f", where it may use {words.size(limit_gib)} (see --memory)" if limit_gib else ""
+    if end.code:
+        job = replace(job, exit_code=end.code, failed=None if end.rank is None else (end.rank, 0.0))
+    reason = f"it ran out of memory on {server_name}{limit}"
+    return stop(state, replace(job, suspect=None), "failure", reason)
+
+
 def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
     if not job.spec.requeue_at_limit or checkpoints.is_under_way(job):
         return stop(state, job, "time_limit", reason)
@@ -80,9 +92,6 @@ def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
 
 
 def _failure(task: Task, server_name: str, end: Exit) -> str:
-    if end.cause == "exited" and (limit_gib := end.out_of_memory_gib) is not None:
-        limit = f", where it may use {words.size(limit_gib)} (see --memory)" if limit_gib else ""
-        return f"it ran out of memory on {server_name}{limit}, and {end.detail}"
     if end.cause == "exited" and end.detail:
         return f"{end.detail} on {server_name}"
     if end.cause == "time_limit":
