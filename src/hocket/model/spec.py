@@ -121,14 +121,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("only a stoppable job can name a checkpoint, or be requeued")
         if self.requeue_at_limit and not self.time_limit_s:
             raise ValueError("to be requeued at its time limit, a job must have one")
-        if self.image and _SPLITS_A_MOUNT.search(self.workdir or ""):
-            raise ValueError("with an image, the working folder's path must have none of :,\\\"")
         if self.mesh is not None:
             if self.pattern:
                 raise ValueError("give a mesh or a pattern, but not both")
             parallelism.parse(self.mesh)
-        for pattern in filter(None, (self.output, self.error)):
-            file_patterns.check(pattern)
+        self._check_paths()
         if self.array is not None:
             parse_array(self.array)
         if self.dependency is not None:
@@ -136,6 +133,12 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
+
+    def _check_paths(self) -> None:
+        for pattern in filter(None, (self.output, self.error)):
+            file_patterns.check(pattern)
+        if self.image and _SPLITS_A_MOUNT.search(self.workdir or ""):
+            raise ValueError("with an image, the working folder's path must have none of :,\\\"")
 
     def _check_interactive(self) -> None:
         for field in (
