@@ -69,7 +69,7 @@ def test_a_job_is_killed_at_its_memory_limit_and_told_so(
     scheduler.desire(job("1", hog(300)), job("2", hog(100), slots=(1,)))
     assert (scheduler.exit_of("1").code, scheduler.exit_of("1").out_of_memory_gib) == (137, 0.25)
     assert scheduler.exit_of("2").is_success
-    scheduler.desire(job("3", hog(300), slots=(0, 1)))
+    scheduler.desire(job("3", hog(300), slots=(0, 1), spare_slots=1))
     assert scheduler.exit_of("3").is_success
     scheduler.desire(
         job("4", f"{hog(100)} || exit 3", memory_gib=1 / 16), job("5", "kill -9 $$", slots=(1,))

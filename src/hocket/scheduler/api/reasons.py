@@ -63,12 +63,16 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
             )
         if job.state == "starting" or any(task.silent for task in job.tasks):
             yield _awaited(job)
-    if (spare := job.accelerators - job.spec.accelerators) and job.state not in FINISHED:
-        yield words.spare_slots(job.job, job.spec.accelerators, spare)
+    yield from _spare_slots(job)
     if why.measured_loss is not None:
         lost = words.percent(why.measured_loss)
         yield f"As measured, it has lost {lost} of its time to the network."
     yield from _stops(job)
+
+
+def _spare_slots(job: JobDetail) -> Iterator[str]:
+    if (spare := job.accelerators - job.spec.accelerators) and job.state not in FINISHED:
+        yield words.spare_slots(job.job, job.spec.accelerators, spare)
 
 
 def _backoff(job: JobDetail) -> str:
