@@ -12,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from hocket.agent.executor.orders import agent_tags
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
@@ -23,6 +24,7 @@ from hocket.model.messages import (
     FROM_AGENT,
     MAX_FROM_AGENT_BYTES,
     MAX_LOG_CHUNK_BYTES,
+    AskStep,
     Desired,
     Exit,
     Flows,
@@ -34,6 +36,7 @@ from hocket.model.messages import (
     Pong,
     ReadLog,
     Status,
+    StepReply,
     TaskStatus,
     Telemetry,
     ToAgent,
@@ -75,6 +78,7 @@ class Scheduler:
         self.replica: int | None = None  # the one that the agent spoke to last
         self.paused: set[int | None] = set()
         self._chunks: dict[int, LogChunk] = {}
+        self._step_replies: dict[int, StepReply] = {}
         self._requests = itertools.count()
         self._outbox: list[ToAgent] = []
         self._closed = False
@@ -111,6 +115,11 @@ class Scheduler:
         request = next(self._requests)
         self.send(ReadLog(request, job, 1, 0, MAX_LOG_CHUNK_BYTES))
         return eventually(lambda: self._chunks.get(request)).data.decode()
+
+    def ask_step(self, ask: AskStep) -> bytes:
+        request = next(self._requests)
+        self.send(replace(ask, request=request))
+        return eventually(lambda: self._step_replies.get(request)).line
 
     def _commit(self, incarnation: str, launches: tuple[Launch, ...]) -> None:
         last = self.desired
@@ -163,6 +172,8 @@ class Scheduler:
                 self.flows = message
             case LogChunk():
                 self._chunks[message.request] = message
+            case StepReply():
+                self._step_replies[message.request] = message
 
 
 class AgentProcess:

@@ -2,8 +2,10 @@
 
 import inspect
 import os
+import signal
+from contextlib import suppress
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, NoReturn
 
 import msgspec
 import typer
@@ -57,7 +59,7 @@ def shell(command: Command = None, terminal: Terminal = None, **options: Any) ->
     spec = submit.make_spec(None, options)
     with Client.for_site(options["site"]) as client:
         job = client.submit(spec).job
-        raise typer.Exit(attach(_await_shell(client, job), has_terminal=bool(window)))
+        _exit(client, job, attach(_await_shell(client, job), bool(window)), QUIET_WAIT_S)
 
 
 shell.__signature__ = inspect.Signature(  # type: ignore[attr-defined]
@@ -104,7 +106,7 @@ def exec(
     except msgspec.ValidationError as error:
         raise HocketError(in_words(error)) from None
     with Client.for_site(site) as client:
-        raise typer.Exit(attach(client.start_step(job, spec, node_rank), bool(window)))
+        _exit(client, job, attach(client.start_step(job, spec, node_rank), bool(window)), 0.0)
 
 
 def _own_shell() -> list[str]:
@@ -116,14 +118,28 @@ def _terminal_variables(window: Window | None) -> list[str]:
 
 
 def _await_shell(client: Client, job: str) -> Step:
+    """Whatever ends the wait cancels the job."""
+    for number in signal.SIGHUP, signal.SIGTERM:
+        signal.signal(number, signal.default_int_handler)
     try:
         try:
             step = client.attach(job, QUIET_WAIT_S)
         except StillRunning:
             note(f"Job {job} is queued, and `hocket why {job}` says why. Ctrl-C cancels it.")
             step = client.attach(job)
+        note(f"Job {job} has started on {client.status(job).tasks[0].server_name}.")
+        return step
     except KeyboardInterrupt:
         client.cancel(job)
         raise HocketError(f"job {job} is cancelled") from None
-    note(f"Job {job} has started on {client.status(job).tasks[0].server_name}.")
-    return step
+
+
+def _exit(client: Client, job: str, code: int, wait_s: float) -> NoReturn:
+    """Says why, if the command was ended by a signal because its job was."""
+    if code > 128:
+        with suppress(HocketError):
+            with suppress(StillRunning):
+                client.wait(job, wait_s)
+            if reason := client.status(job).reason:
+                note(f"Job {job} has ended, because {reason}.")
+    raise typer.Exit(code)

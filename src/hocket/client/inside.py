@@ -10,28 +10,28 @@ import socket
 import ssl
 import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache
+from functools import cache, partial
 from typing import Any, cast
 
 from msgspec import Raw, json
 
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
 from hocket.client.steps import Step, merged
+from hocket.client.timeouts import STEP_FORWARD_S
 from hocket.model import routes, steps
 from hocket.model.api import Problem
 from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_STEP_REPLY_BYTES, StepVerb
 from hocket.model.routes import Gives, Route, Takes
+from hocket.model.steps import StepSignal
 
 __all__ = ["forward_signals", "merged", "start_step"]
 
-MOST_REQUEST_BYTES = 256 * 1024
-FORWARDED = {signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM} | {
-    signal.SIGUSR1,
-    signal.SIGUSR2,
-}
+FORWARDED = [
+    signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")
+]
 
 _VERBS: dict[Route[Any, Any], StepVerb] = {
     routes.START_STEP: "start",
@@ -49,7 +49,8 @@ def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
     hosts, ports = (os.environ[f"HOCKET_{name}"].split(",") for name in ("ADDRESSES", "PORTS"))
     if not 0 <= node_rank < len(hosts):
         raise HocketError(f"this job has no server of node rank {node_rank}")
-    shim = _Shim(hosts[node_rank], int(ports[node_rank]) + steps.PORT_OFFSET)
+    port = int(ports[node_rank]) + steps.PORT_OFFSET
+    shim = _Shim(hosts[node_rank], port if len(hosts) > 1 else int(os.environ["HOCKET_STEP_PORT"]))
     attempt = int(os.environ["HOCKET_ATTEMPT"])
     return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
 
@@ -72,35 +73,42 @@ def forward_signals() -> Iterator[list[Step]]:
         yield started
     finally:
         is_over.set()
-        signal.pthread_kill(forwarder.ident or 0, signal.SIGHUP)
-        _with_each(started, Step.close)
-        forwarder.join()
+        for thread in [forwarder, *(_in_thread(step.close) for step in started)]:
+            thread.join()
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         for number, handler in handlers.items():
             signal.signal(number, handler)
 
 
 def _forward(started: list[Step], is_over: threading.Event) -> None:
-    shims = 0, int(os.environ.get(steps.SHIM_VARIABLE, 0))  # 0 if this is in a PID namespace
-    while (caught := signal.sigwaitinfo(FORWARDED)) and not is_over.is_set():
-        name = cast(steps.StepSignal, signal.Signals(caught.si_signo).name)
-        is_warning = name == os.environ.get("HOCKET_SIGNAL") and caught.si_code <= 0
-        if not (is_warning and caught.si_pid in shims):
-            _with_each(started, lambda step, name=name: step.signal(name), wait=False)
+    shims = 0, int(os.environ.get("HOCKET_SHIM_PID", 0))  # 0 if this is in a PID namespace
+    received: list[StepSignal] = []
+    sent: dict[Step, int] = {}  # how many of those, since a step may be added after a signal
+    while True:
+        caught = signal.sigtimedwait(FORWARDED, STEP_FORWARD_S)
+        if is_over.is_set():
+            return
+        if caught:
+            name = cast(StepSignal, signal.Signals(caught.si_signo).name)
+            is_from_shim = caught.si_code <= 0 and caught.si_pid in shims
+            if not (is_from_shim and name == os.environ.get("HOCKET_SIGNAL")):
+                received.append(name)
+        for step in list(started) if received else ():
+            for name in received[sent.get(step, 0) :]:
+                _in_thread(partial(step.signal, name))
+            sent[step] = len(received)
 
 
-def _with_each(started: list[Step], action: Any, wait: bool = True) -> None:
-    """All at once, so that a server that is away delays no other."""
+def _in_thread(action: Callable[[], None]) -> threading.Thread:
+    """So that a server that is away delays no other."""
 
-    def act(step: Step) -> None:
-        with suppress(StepLost):  # its reader is told
-            action(step)
+    def act() -> None:
+        with suppress(StepLost):  # whoever reads the step's output is told too
+            action()
 
-    threads = [threading.Thread(target=act, args=[step], daemon=True) for step in started]
-    for thread in threads:
-        thread.start()
-    for thread in threads if wait else ():
-        thread.join()
+    thread = threading.Thread(target=act, daemon=True)
+    thread.start()
+    return thread
 
 
 class _Shim:
@@ -114,8 +122,10 @@ class _Shim:
     def ask(self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str) -> Gives:
         job, key = os.environ["HOCKET_JOB"], os.environ["HOCKET_KEY"]
         request = steps.ShimRequest(_VERBS[route], step, Raw(json.encode(given)), job, key)
-        if len(line := json.encode(request) + b"\n") > MOST_REQUEST_BYTES:
-            raise Refused("too_large", f"the step is over the limit of {MOST_REQUEST_BYTES} bytes")
+        if len(line := json.encode(request) + b"\n") > steps.MAX_REQUEST_BYTES:
+            raise Refused(
+                "too_large", f"the step is over the limit of {steps.MAX_REQUEST_BYTES} bytes"
+            )
         connection = self._connect(within_s)
         try:
             connection.sendall(line)

@@ -65,8 +65,10 @@ class Step:
 
     def events(self) -> Iterator[Output | Ended]:
         """Its output and exits in order, until all its processes have ended. Then it is closed."""
-        while not self._closed.is_set():
-            page = self._call(routes.READ_STEP, steps.ReadStep(self._next_event, **self._where))
+        while True:
+            request = steps.ReadStep(self._next_event, **self._where)
+            if (page := self._call(routes.READ_STEP, request)) is None:
+                return
             for event in page.events:
                 self._next_event += 1
                 yield event
@@ -77,18 +79,18 @@ class Step:
         """Returns once its first process has been given the data. False if it takes no more."""
         with self._writing:
             start, pause_s = self._written_bytes, 0.0
-            while not self._closed.is_set():
+            while True:
                 at = self._written_bytes
                 part = data[at - start : at - start + steps.MAX_WRITE_BYTES]
                 is_last = at + len(part) == start + len(data)
                 request = steps.WriteStep(at, part, close and is_last, **self._where)
-                written = self._call(routes.WRITE_STEP, request)
+                if (written := self._call(routes.WRITE_STEP, request)) is None:
+                    return False
                 self._written_bytes = written.offset
                 if written.closed or written.offset == start + len(data):
                     return not written.closed
                 pause_s = 0.0 if written.offset > at else min(2 * pause_s + 0.01, STEP_FULL_S)
                 time.sleep(pause_s)
-            return False
 
     def close_input(self) -> None:
         self.write(b"", close=True)
@@ -113,10 +115,13 @@ class Step:
             while not self._closed.wait(self._patience_s / 4):
                 self._call(routes.SIGNAL_STEP, steps.SignalStep(**self._where))
 
-    def _call(self, route: Route[Takes, Gives], given: Takes) -> Gives:
+    def _call(self, route: Route[Takes, Gives], given: Takes) -> Gives | None:
+        """None once the step has been closed."""
         try:
-            return self._persist(route, given)
+            return None if self._closed.is_set() else self._persist(route, given)
         except (Refused, OutcomeUnknown) as error:
+            if self._closed.is_set():
+                return None
             raise StepLost(f"the step on node rank {self.node_rank} is lost: {error}") from None
 
     def _persist(self, route: Route[Takes, Gives], given: Takes) -> Gives:

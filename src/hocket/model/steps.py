@@ -14,10 +14,10 @@ from hocket.model.messages import StepVerb
 from hocket.model.spec import ABANDONED_AFTER_S, AbandonedAfter, Name, Text, Variable, Window
 
 KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes start steps
-SHIM_VARIABLE = "HOCKET_SHIM_PID"
-PORT_OFFSET = 500  # they reach a task's shim at this much above the task's own port
+PORT_OFFSET = 437  # a job of several servers reaches each shim this far above its task's port
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
 
+MAX_REQUEST_BYTES = 256 * 1024  # to a shim
 MAX_WRITE_BYTES = 64 * 1024
 
 StepName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,32}$(?!\n)")]

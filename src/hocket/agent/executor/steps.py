@@ -65,7 +65,8 @@ async def listen_for_steps(launch: Launch, open_socket: OpenSocket) -> socket.so
     if not launch.step_secret:
         return None
     peer = launch.peers[launch.node_rank]
-    port, listener = peer.port + PORT_OFFSET, None
+    # Where a job shares its server, a neighbour could have taken a fixed port.
+    port, listener = peer.port + PORT_OFFSET if len(launch.peers) > 1 else 0, None
     try:
         found = await asyncio.to_thread(
             socket.getaddrinfo, peer.address, port, 0, socket.SOCK_STREAM

@@ -21,8 +21,8 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from typing import Any
 
-from hocket.agent.shim.process_tree import MOST_DEPTH, Process, read_process
-from hocket.agent.timeouts import STEP_DRAIN_S, STEP_READ_S
+from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process
+from hocket.agent.timeouts import STEP_DRAIN_S, STEP_IDLE_SHELL_S, STEP_READ_S
 
 MOST_HELD_BYTES = 256 * 1024
 PAGE_BYTES = 64 * 1024
@@ -146,14 +146,23 @@ class Step:
                     with suppress(ProcessLookupError, PermissionError):
                         os.kill(-process.pid if leads_group else process.pid, number)
 
-    def other_groups(self) -> list[Process]:
-        """Its processes' descendants outside their groups, such as the commands of a shell."""
-        found = []
-        for leader in filter(None, (read_process(process.pid) for process in self.running)):
-            for descendant in _below(leader, MOST_DEPTH):
-                with suppress(ProcessLookupError):
-                    found += [descendant] * (os.getpgid(descendant.pid) != leader.pid)
-        return found
+    def signal_tree(self, number: int) -> None:
+        for process in self._in_other_groups():
+            process.send(number)
+        self.signal(number)
+
+    def warn_terminal(self, number: int) -> None:
+        """A shell on a terminal runs its commands in other groups, and disregards SIGTERM.
+
+        So those are warned too, and the shell is hung up once it has none left.
+        """
+        for process in self._in_other_groups():
+            process.send(number)
+            process.send(signal.SIGCONT)
+        while self.running:
+            time.sleep(STEP_IDLE_SHELL_S)
+            if any(each.role == "shell" and not any(each.children()) for each in self._leaders()):
+                self.signal(signal.SIGHUP)
 
     def hang_up(self) -> None:
         """Sends SIGHUP, and from now on drops its output."""
@@ -164,6 +173,21 @@ class Step:
             self._events.clear()
             self._held_bytes = 0
             self._changed.notify_all()
+
+    def _leaders(self) -> list[Process]:
+        """Each is looked at before it is checked to be unreaped, so none is a stranger."""
+        found = [(process, read_process(process.pid)) for process in self.running]
+        with self._changed:
+            return [leader for process, leader in found if leader and process.code is None]
+
+    def _in_other_groups(self) -> list[Process]:
+        found = []
+        for leader in self._leaders():
+            for descendant in _below(leader, MOST_DEPTH):
+                with suppress(ProcessLookupError):
+                    if os.getpgid(descendant.pid) != leader.pid:
+                        found.append(descendant)
+        return found
 
     def _copy(self, process: StepProcess, theirs: Stdio, streams: dict[int, str]) -> None:
         for descriptor in set(theirs):
@@ -261,6 +285,10 @@ def _drain(streams: dict[int, str], process: StepProcess) -> Iterator[tuple[int,
 
 
 def _below(process: Process, depth: int) -> Iterator[Process]:
-    for child in process.children() if depth else ():
-        yield child
-        yield from _below(child, depth - 1)
+    """Its descendants. An id that was used again while they were being listed is left out."""
+    children = list(process.children()) if depth else []
+    still_there = set(children_of(process.pid)) if children and process.now() else set()
+    for child in children:
+        if child.pid in still_there:
+            yield child
+            yield from _below(child, depth - 1)

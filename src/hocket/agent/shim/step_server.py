@@ -16,7 +16,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from hocket.agent.shim.step import Json
 from hocket.agent.shim.steps import Refusal
@@ -25,6 +25,7 @@ from hocket.agent.timeouts import SHIM_POLL_S, STEP_CONNECTION_S
 MOST_REQUEST_BYTES = 256 * 1024
 MOST_CONNECTIONS = 256  # of each kind
 MOST_HANDSHAKES = 32
+LARGE_REQUEST_BYTES, MOST_LARGE_REQUESTS = 4096, 4  # since JSON grows as it is read
 
 Answer = Callable[[Json], Json]
 
@@ -49,6 +50,7 @@ class StepServer:
         self._answer = answer
         self._tls = _tls_wrapper(key) if key else None
         self._room = threading.Semaphore(MOST_CONNECTIONS)
+        self._large = threading.Semaphore(MOST_LARGE_REQUESTS)
         self._handshakes: deque[socket.socket] = deque()
         self._lock = threading.Lock()
         self._is_closed = False
@@ -101,7 +103,8 @@ class StepServer:
 
     def _reply(self, line: bytes) -> Json:
         try:
-            return {"answer": self._answer(json.loads(line))}
+            with self._large if len(line) > LARGE_REQUEST_BYTES else nullcontext():
+                return {"answer": self._answer(json.loads(line))}
         except Refusal as refusal:
             code, message = refusal.args
         except Exception as error:  # the job itself may send anything

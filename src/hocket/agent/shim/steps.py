@@ -14,21 +14,20 @@ import signal
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from queue import SimpleQueue
 
-from hocket.agent.shim.process_tree import read_process
 from hocket.agent.shim.step import Json, Stdio, Step
-from hocket.agent.timeouts import SHIM_POLL_S, STEP_FLUSH_S, STEP_HANG_UP_S, STEP_IDLE_SHELL_S
+from hocket.agent.timeouts import SHIM_POLL_S, STEP_FLUSH_S, STEP_HANG_UP_S
 
 SHELL = "shell"
 MOST_STEPS = 64  # at once
 MOST_PROCESSES = 256  # of those
 MOST_STEPS_EVER = 40_000  # since each name is remembered
 MOST_NAME_LETTERS = 32
-
-_SIGNALS = "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"
-_ABANDONED_AFTER_S, _MOST_ABANDONED_AFTER_S = 120.0, 3600.0
+SIGNAL_NAMES = "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"
+ABANDONED_AFTER_S, MOST_ABANDONED_AFTER_S = 120.0, 3600.0  # these and the names as in `model.steps`
 
 Fork = Callable[[Json, dict[str, str], Stdio], int]  # given a spec, and one process's variables
 
@@ -46,7 +45,6 @@ class Steps:
         self._over: dict[str, str] = {}  # by name, why the step is no more
         self._to_start: list[tuple[Callable[[], object], SimpleQueue[Exception | None]]] = []
         self._is_closed = False
-        self._warned_s: float | None = None
 
     def __len__(self) -> int:
         return len(self._steps)
@@ -77,9 +75,11 @@ class Steps:
             return step.write(body.get("offset", 0), data, body.get("close", False))
         if window := body.get("window"):
             step.resize(window)
-        if number := body.get("signal"):
-            key = (body.get("key") or "")[:MOST_NAME_LETTERS]
-            step.signal(signal.Signals[_SIGNALS[_SIGNALS.index(number)]], body.get("process"), key)
+        if (wanted := body.get("signal")) is not None:
+            if wanted not in SIGNAL_NAMES:
+                raise ValueError(f"the signal must be one of {', '.join(SIGNAL_NAMES)}")
+            key = str(body.get("key") or "")[:MOST_NAME_LETTERS]
+            step.signal(signal.Signals[wanted], body.get("process"), key)
         return {}
 
     def start(self, name: str, spec: Json, is_own: bool) -> Step:
@@ -88,9 +88,9 @@ class Steps:
         if name in self._steps:
             return self._steps[name]
         processes = list(spec.get("processes", [{}]))
-        patience_s = float(spec.get("abandoned_after_s", _ABANDONED_AFTER_S))
-        if not (0 < len(name) <= MOST_NAME_LETTERS and 0 < patience_s <= _MOST_ABANDONED_AFTER_S):
-            raise ValueError("its name is too long, or its client's patience")
+        patience_s = float(spec.get("abandoned_after_s", ABANDONED_AFTER_S))
+        if not (0 < len(name) <= MOST_NAME_LETTERS and 0 < patience_s <= MOST_ABANDONED_AFTER_S):
+            raise ValueError("its name or its `abandoned_after_s` is out of bounds")
         self._check_room(len(processes))
         step = Step(self.lock, is_own, patience_s)
         try:
@@ -143,34 +143,24 @@ class Steps:
                 self._to_start.pop()[1].put(Refusal("conflict", "the job is ending"))
 
     def warn_terminals(self, number: int) -> None:
-        """Call it often, once the steps' own process groups have been warned.
-
-        A shell on a terminal runs its commands in other groups, and disregards SIGTERM. So those
-        are warned too, and the shell is hung up when it has none left.
-        """
-        is_first = self._warned_s is None
-        self._warned_s = self._warned_s or time.monotonic()
-        is_due = time.monotonic() > self._warned_s + STEP_IDLE_SHELL_S
+        """Gives the job's warning where one to the steps' own process groups would not reach."""
         for step in self._steps.values():
-            for process in step.other_groups() if is_first and step.has_terminal else ():
-                process.send(number)
-                process.send(signal.SIGCONT)
-            if is_due and step.has_terminal and _is_idle_shell(step):
-                step.signal(signal.SIGHUP)
+            if step.has_terminal:
+                _in_thread(step.warn_terminal, number)
 
     def signal_outsiders(self, number: int) -> None:
         """Signals all the processes of the steps that the job did not start itself."""
         for step in self._steps.values():
             if not step.is_own:
-                for process in step.other_groups():
-                    process.send(number)
-                step.signal(number)
+                _in_thread(step.signal_tree, number)
 
-    def flush(self) -> None:
-        """Gives clients a moment to take their steps' last output and exit codes."""
-        began_s = time.monotonic()
-        steps = [step for step in self._steps.values() if step.heard_s > began_s - STEP_FLUSH_S]
-        while time.monotonic() < began_s + STEP_FLUSH_S and any(not s.hung_up_s for s in steps):
+    def flush(self, deadline_s: float) -> None:
+        """Lets clients take their steps' last output and exit codes, for as long as they ask."""
+        deadline_s = max(deadline_s, time.monotonic() + STEP_FLUSH_S)
+        while (now_s := time.monotonic()) < deadline_s and any(
+            step.hung_up_s is None and now_s < step.heard_s + STEP_FLUSH_S
+            for step in self._steps.values()
+        ):
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
 
     def _ask_to_start(self, start: Callable[[], object]) -> Json:
@@ -217,6 +207,7 @@ def _wake_main_thread() -> None:
     os.kill(os.getpid(), signal.SIGCHLD)
 
 
-def _is_idle_shell(step: Step) -> bool:
-    leaders = filter(None, (read_process(process.pid) for process in step.running))
-    return any(each.role == "shell" and not any(each.children()) for each in leaders)
+def _in_thread(work: Callable[[int], None], number: int) -> None:
+    """For work in /proc, whose readers a process can keep waiting. The kill must not wait."""
+    with suppress(RuntimeError):
+        threading.Thread(target=work, args=[number], daemon=True).start()
