@@ -1,7 +1,6 @@
 """Steps under a root agent, with real accounts: nobody reaches another's job, or root."""
 
 import json
-import os
 import pwd
 import shutil
 import socket
