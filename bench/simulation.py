@@ -3,6 +3,7 @@
 With `--stops`, half of the jobs can save a checkpoint, and planners try to stop any job.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
 With `--pools`, servers are of two kinds and jobs exclude some; seeds take turns at the two above.
+With `--sweeps`, the load of `--limits` also has arrays, dependencies, holds and updates.
 """
 
 import argparse
@@ -12,18 +13,26 @@ import os
 import sys
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from bench.tiny import add_tiny
+from tests.scheduler.simulation.checks import Checks
+from tests.scheduler.simulation.sweeps import simulate_sweeps
 from tests.scheduler.simulation.world import simulate, simulate_limits, simulate_pools
 
+KINDS: dict[str, Callable[[int], Checks]] = {
+    "stops": partial(simulate, stops=True),
+    "limits": simulate_limits,
+    "pools": simulate_pools,
+    "sweeps": simulate_sweeps,
+}
 
-def run_seed(seed: int, stops: bool, limits: bool, pools: bool) -> Counter[str]:
+
+def run_seed(kind: str | None, seed: int) -> Counter[str]:
     try:
-        if pools:
-            return simulate_pools(seed).counts
-        return (simulate_limits(seed) if limits else simulate(seed, stops)).counts
+        return (KINDS[kind](seed) if kind else simulate(seed)).counts
     except Exception:
         print(f"Seed {seed} fails:\n{traceback.format_exc(limit=-3)}", file=sys.stderr)
         return Counter(violations=1)
@@ -34,9 +43,8 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=5000)
     parser.add_argument("--first", type=int, default=0)
     kind = parser.add_mutually_exclusive_group()
-    kind.add_argument("--stops", action="store_true")
-    kind.add_argument("--limits", action="store_true")
-    kind.add_argument("--pools", action="store_true")
+    for name in KINDS:
+        kind.add_argument(f"--{name}", dest="kind", action="store_const", const=name)
     parser.add_argument("--log", action="store_true")
     add_tiny(parser, seeds=2)
     options = parser.parse_args()
@@ -45,7 +53,7 @@ def main() -> None:
     )
     seeds = range(options.first, options.first + options.seeds)
     totals = Counter(seeds=len(seeds), violations=0)
-    run = partial(run_seed, stops=options.stops, limits=options.limits, pools=options.pools)
+    run = partial(run_seed, options.kind)
     with ProcessPoolExecutor(min(len(seeds), len(os.sched_getaffinity(0)))) as pool:
         for counts in pool.map(run, seeds):
             totals.update(counts)

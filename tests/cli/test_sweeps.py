@@ -66,6 +66,7 @@ def test_an_update_changes_the_order_and_the_limit_that_is_enforced(hocket: Shel
     second = hocket.script("-n 16", "echo second >> order")
     assert "priorities up to 0" in hocket.refused(f"update {second} --priority 1")
     assert "priority" in hocket.refused(f"update {second} --priority 5000")
+    assert "give a priority" in hocket.refused(f"update {second}")
     hocket.run(f"update {first} --priority -1 --time-limit 2s --name last")
     hocket.become("admin")
     hocket.run(f"cancel {blocker}")

@@ -102,8 +102,6 @@ def update(
 
     A higher priority or a longer limit sends a job to the back of the queue for its priority.
     """
-    if (priority, time_limit_s, name) == (None, None, None):
-        raise HocketError("give --priority, --time-limit or --name")
     change = partial(Client.update, priority=priority, time_limit_s=time_limit_s, name=name)
     _for_each(jobs, change, site, as_json)
 

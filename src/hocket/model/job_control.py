@@ -16,7 +16,3 @@ class JobUpdate(Input, frozen=True):
     priority: Priority | None = None
     time_limit_s: TimeLimit | None = None
     name: Line | None = None
-
-    def __post_init__(self) -> None:
-        if self.priority is None and self.time_limit_s is None and self.name is None:
-            raise ValueError("give a priority, a time limit or a name")

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from hocket.agent.core.events import Audit
 from hocket.model.messages import Launch
 from hocket.model.plan import Plan
-from hocket.scheduler.core import snapshot
-from hocket.scheduler.core.commands import Entry
+from hocket.model.planning import Start
+from hocket.scheduler.core import elements, snapshot
+from hocket.scheduler.core.commands import Decided, Entry
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.log import decode_entry
@@ -17,9 +18,15 @@ from hocket.store.client import Put
 from tests.scheduler.invariants import contents, loaded, validate
 from tests.scheduler.simulation.latest_starts import LatestStarts
 from tests.scheduler.simulation.loops import Timeline
+from tests.scheduler.simulation.waits import Waits, jobs_of
 from tests.scheduler.sure_room import may_use
 
-ORDER = {"queued": 0, "starting": 1, "running": 2, "stopping": 3}
+ORDER = {"held": 0, "queued": 0, "starting": 1, "running": 2, "stopping": 3}
+
+
+def _run_key(key: str, job: str) -> str:
+    """What may run only once: a submission's key, with the index if it is an array's."""
+    return " ".join([key, *job.split("_")[1:]])
 
 
 class Checks:
@@ -28,6 +35,7 @@ class Checks:
         self.truth = State()  # the log as the store holds it, applied at once
         self.counts: Counter[str] = Counter()
         self.latest_starts = LatestStarts(self.counts)
+        self._waits = Waits(self.truth, self.counts)
         self.acknowledged: dict[str, str] = {}  # job by key
         self.refused: set[str] = set()
         self.cancelled: set[str] = set()
@@ -57,15 +65,20 @@ class Checks:
     def _apply(self, entry: Entry) -> None:
         self._note_harm()
         attempts = {job.id: job.attempt for job in self.truth.placed()}
-        if apply(self.truth, entry).results:
+        command = entry.proposals[0].command if entry.proposals else None
+        self._waits.before(command)
+        if results := apply(self.truth, entry).results:
             validate(self.truth)
-        self.latest_starts.check(self.truth)
+        self._waits.after(command, next(iter(results.values()), None))
+        if isinstance(command, Decided) and isinstance(command.decision, Start):
+            self.latest_starts.decided(self.truth, command.decision)
+        self.latest_starts.check(self.truth, self._waits.demoted)
         for job in self.truth.placed():
             first = self._plans.setdefault((job.id, job.version), job.plan)
             assert first == job.plan, "P5: the log gives one version two plans"
         for job_id, attempt in attempts.items():
             job = self.truth.jobs[job_id]
-            unwell = job.state in ("stopping", "failed", "queued") or job.attempt > attempt
+            unwell = job.state in ("stopping", "failed", "queued", "held") or job.attempt > attempt
             if job.stop_cause == "checkpoint" and job.attempt == attempt:
                 assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
                 is_new = (job_id, attempt) not in self._stopped
@@ -91,21 +104,23 @@ class Checks:
 
     def started(self, server: int, launch: Launch) -> None:
         self.counts["tasks"] += 1
-        key, attempt = launch.key, launch.attempt
+        key, attempt = _run_key(launch.key, launch.job), launch.attempt
         assert (key, attempt, launch.node_rank) not in self._started, "P2: a task started twice"
         self._started[key, attempt, launch.node_rank] = launch.job
         stops = sum((launch.job, earlier) in self._stopped for earlier in range(attempt))
         assert attempt <= launch.spec.restarts + stops + 1, "P2: a restart that nobody asked for"
         placement = launch.slots, [peer.server for peer in launch.peers]
         assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
-        assert key not in self.refused, "P8: a refused job ran"
+        assert launch.key not in self.refused, "P8: a refused job ran"
         self._check_pool(server, launch)
         for where, launches in self._alive.items():
             for other in launches.values():
-                assert other.key != key or other.attempt == attempt, "P2: attempts overlap"
+                is_same = _run_key(other.key, other.job) == key
+                assert not is_same or other.attempt == attempt, "P2: attempts overlap"
                 shared = where == server and set(other.slots) & set(launch.slots)
                 assert not shared, "P3: a slot holds two jobs"
         self._alive[server][launch.job, attempt] = launch
+        self._waits.started(launch, (it for each in self._alive.values() for it in each.values()))
 
     def _check_pool(self, server: int, launch: Launch) -> None:
         spec, width = launch.spec, self.truth.ledger.cluster.pool_of(server).accelerators_per_server
@@ -121,7 +136,7 @@ class Checks:
             self._harmed.add((launch.job, launch.attempt))
 
     def completed(self, launch: Launch) -> None:
-        self._completed.add((launch.key, launch.attempt, launch.node_rank))
+        self._completed.add((_run_key(launch.key, launch.job), launch.attempt, launch.node_rank))
 
     def planned(self, server: int, launch: Launch) -> None:
         self.counts["plans"] += 1
@@ -146,7 +161,7 @@ class Checks:
         """`before` and `cancelled` are what was known when the read began."""
         assert job_id in state.jobs, "P1: an acknowledged job is missing"
         job = state.jobs[job_id]
-        seen = job.attempt + (job.state == "queued"), ORDER.get(job.state, 4)
+        seen = job.attempt + (job.state in ("queued", "held")), ORDER.get(job.state, 4)
         seen = (10**6, 0) if job.is_finished else seen
         assert seen >= before, "P9: a read went back in time"
         assert not cancelled or job.cancelled or job.is_finished, "P9: a cancellation was lost"
@@ -158,8 +173,11 @@ class Checks:
         assert not unfinished, f"P11: no progress: {unfinished[0]}"
         assert not any(self._alive.values()), "P3: a process outlived its job"
         assert all(server.usable for server in self.truth.servers), "P11: a server stays unusable"
-        for key, job_id in self.acknowledged.items():
-            job = self.truth.jobs[job_id]
+        self._waits.at_rest()
+        submitted = map(self.truth.jobs.__getitem__, self.acknowledged.values())
+        for job_id in (each for one in submitted for each in jobs_of(one.id, one.spec)):
+            job = elements.shown(self.truth, job_id)
+            key = _run_key(job.key, job_id)
             tasks = self.truth.ledger.cluster.pool(job.spec.pool).servers_for(job.spec.accelerators)
             ran = all((key, job.attempt, node_rank) in self._started for node_rank in range(tasks))
             assert ran or job.cancelled or job.state == "failed", "P1: a job vanished"
@@ -168,7 +186,8 @@ class Checks:
             )
             assert done or job.state != "succeeded", "P13: a job succeeded with work left to do"
             failures = sum((job_id, n + 1) not in self._stopped for n in range(job.attempt))
-            assert job.state != "failed" or failures > job.spec.restarts, "P13: a restart was lost"
+            failed = job.state == "failed" and job.stop_cause != "time_limit"
+            assert not failed or failures > job.spec.restarts, "P13: a restart was lost"
         self.counts["stops"] = len(self._stopped)
         assert self.refused.isdisjoint(job.key for job in self.truth.jobs.values()), "P8"
         for state in (*states, loaded(snapshot.encode(self.truth))):

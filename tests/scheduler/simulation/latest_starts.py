@@ -11,7 +11,9 @@ the faults are over it does not fall behind.
 import math
 from collections import Counter
 
-from hocket.model.planning import Standing
+from hocket.model.arrays import id_order
+from hocket.model.plan import Placement
+from hocket.model.planning import Standing, Start
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 from tests.scheduler.sure_room import Claims, claims_in, killed_s, pool_of, sure_room_s
@@ -26,6 +28,8 @@ class LatestStarts:
         self._written_s = self._uptime_s = 0.0  # of the last entry
         self._least_lag_s = -math.inf  # of the uptime behind the true time
         self._calm_lag_s = math.inf
+        self.allows_for_refusals = False  # for a load that provokes them
+        self._refused: list[tuple[float, Job, Placement]] = []
         self._avoided: dict[str, set[int]] = {}
         self._promised: dict[str, Standing] = {}
         self._due_s: dict[str, float] = {}  # of each pool's first job, if the site has been calm
@@ -44,8 +48,16 @@ class LatestStarts:
             self._calm_lag_s = min(self._calm_lag_s, lag_s)
             assert lag_s <= self._calm_lag_s + 0.1, "P14: the uptime fell behind"
 
-    def check(self, state: State) -> None:
-        before, queued = self._promised, state.by_state["queued"]
+    def decided(self, state: State, start: Start) -> None:
+        """As the fine print says, a start that is refused may count in a promise made with it."""
+        if self.allows_for_refusals and not (job := state.jobs[start.job]).is_placed:
+            self._counts["refused starts"] += 1
+            self._refused.append((state.ledger.uptime_s, job, start.placement))
+
+    def check(self, state: State, demoted: set[str]) -> None:
+        """`demoted` has the jobs whose users have just given up their promises, by an update."""
+        before = {name: it for name, it in self._promised.items() if name not in demoted}
+        queued = state.by_state["queued"]
         self._promised = {
             job.id: job.standing
             for job in queued.values()
@@ -57,7 +69,7 @@ class LatestStarts:
             assert kept, "P14: a promise was changed"
         firsts: dict[str, Standing] = {}  # by pool
         promised = self._promised.values() if self._is_calm(state) else ()
-        for standing in sorted(promised, key=lambda each: (each.first_s, int(each.job))):
+        for standing in sorted(promised, key=lambda each: (each.first_s, id_order(each.job))):
             firsts.setdefault(pool_of(state, queued[standing.job]), standing)
         names = {first.job for first in firsts.values()}
         self._due_s = {name: due_s for name, due_s in self._due_s.items() if name in names}
@@ -65,24 +77,35 @@ class LatestStarts:
             self._check_first(state, queued[first.job], first, is_new=first.job not in before)
 
     def _is_calm(self, state: State) -> bool:
-        """A server that a job must newly avoid, after it became first, counts as failed."""
+        """A server that a job must newly avoid, after it became first, counts as failed.
+
+        A higher priority may break a promise too.
+        """
         before, now_s = self._avoided, state.ledger.uptime_s
         self._avoided = {job.id: set(job.avoid) for job in state.by_state["queued"].values()}
         waited = self._promised.keys() & before.keys()
         avoids_more = any(self._avoided[name] - before[name] for name in waited)
-        if not self._calm or avoids_more or not all(server.usable for server in state.servers):
+        priorities = {job.spec.priority for job in state.by_state["queued"].values()}
+        if (
+            not self._calm
+            or avoids_more
+            or len(priorities) > 1
+            or not all(server.usable for server in state.servers)
+        ):
             self._troubled_s = now_s
         return now_s > self._troubled_s + LAUNCH_S
 
     def _recent_claims(self, state: State) -> Claims:
-        """With those of the jobs whose ends the planner may not have heard of yet."""
-        claims, now_s = claims_in(state), state.ledger.uptime_s
-        for job in state.jobs.values():
-            if job.placements and job.is_finished and job.finished_uptime_s > now_s - 0.5:
-                for server in job.placement.servers:
-                    claims[server].append(
-                        (killed_s(job, job.placed_uptime_s), len(job.placement.slots))
-                    )
+        """With the ends and the refused starts that the planner may not have heard of yet."""
+        claims, lately_s = claims_in(state), state.ledger.uptime_s - 0.5
+        unheard = [each for each in self._refused if each[0] > lately_s] + [
+            (job.placed_uptime_s, job, job.placement)
+            for job in state.jobs.values()
+            if job.placements and job.is_finished and job.finished_uptime_s > lately_s
+        ]
+        for start_s, job, placement in unheard:
+            for server in placement.servers:
+                claims[server].append((killed_s(job, start_s), len(placement.slots)))
         return claims
 
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:

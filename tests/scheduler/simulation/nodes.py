@@ -8,7 +8,7 @@ from itertools import pairwise
 from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.plan import Pin, Plan, Turns
-from hocket.model.planning import Policy, Replan, RoomKept, Stop
+from hocket.model.planning import Policy, Replan, RoomKept, Start, Stop
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
@@ -28,6 +28,7 @@ class Network:
         self.unreliability = 0.0
         self.stop_chance = 0.0  # that a planner tries to stop a job in a round, allowed or not
         self.policy: Policy = "best-fit"
+        self.before_start: Callable[[Replica, Start], None] = lambda replica, start: None
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
         self.nodes: list[Node] = []
 
@@ -91,6 +92,9 @@ class Node:
         outcome = self._planner.play(round_)
         decisions = outcome.decisions
         if self.replica and round_.decide_at_s is not None:
+            for decision in decisions:
+                if isinstance(decision, Start):
+                    self._network.before_start(self.replica, decision)
             for job in self.replica.state.placed():
                 if timeline.chance(0.1):
                     turns = Turns(500.0, timeline.random.uniform(0, 500), 50.0)

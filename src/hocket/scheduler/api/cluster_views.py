@@ -66,7 +66,7 @@ def cluster(replica: Replica, policy: str) -> api.ClusterView:
         accelerators=state.accelerators,
         busy_accelerators=sum(rack.busy_slots for rack in racks),
         servers=dict(+state.counters.by_state),
-        jobs={name: len(jobs) + state.unmade[name] for name, jobs in state.by_state.items()},
+        jobs={name: state.count(name) for name in state.by_state},
         goodput=goodput(state, replica.telemetry),
         racks=racks,
         clock_errors_ms=_clock_errors_ms(replica),

@@ -81,6 +81,9 @@ def release(state: State, command: commands.Release) -> Done:
 def _end_holds(state: State, job: Job, command: commands.Release) -> None:
     if job.is_ready and elements.array_of(state, job).holds:
         raise Refused("conflict", f"job {job.id} is held with its array, so release that")
+    if job.array and not job.holds:
+        advice = f"`hocket why {job.id}` says what it waits for"
+        raise Refused("conflict", f"array {job.id} has no hold of its own; {advice}")
     if job.state == "held" and not job.holds:
         raise Refused("conflict", f"job {job.id} has no hold to release: {job.reason}")
     if job.state != "held":

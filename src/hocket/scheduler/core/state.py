@@ -76,6 +76,10 @@ class State:
             return job
         raise Refused("not_found", f"there is no job {job_id}, or it finished long ago")
 
+    def count(self, name: JobState) -> int:
+        """The jobs in a state, with the elements of arrays that have no records yet."""
+        return len(self.by_state[name]) + self.unmade[name]
+
     def placed(self) -> Iterator[Job]:
         for name in PLACED:
             yield from self.by_state[name].values()

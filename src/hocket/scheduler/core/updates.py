@@ -25,6 +25,8 @@ from hocket.scheduler.core.state import State
 
 def update(state: State, command: Update) -> Done:
     job, change = job_control.pending(state, command.job, "updated"), command.change
+    if change == JobUpdate():
+        raise Refused("malformed", "give a priority, a time limit or a name")
     waiting = elements.made(state, job, PENDING) if job.array else []
     if change.priority is not None and command.limited:
         admission.check_priority(state, job.spec.tenant, change.priority)

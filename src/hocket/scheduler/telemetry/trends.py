@@ -35,7 +35,7 @@ class TrendRecorder:
 
     def sample(self) -> None:
         state = self._log_follower.state
-        jobs = len(state.by_state["queued"]), len(state.by_state["held"])
+        jobs = state.count("queued"), state.count("held")
         values = (*astuple(goodput(state, self._telemetry)), *jobs)
         if old := self._sums.get(self._latest):
             totals = tuple(map(sum, zip(old.totals, values, strict=True)))
