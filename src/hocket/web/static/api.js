@@ -1,7 +1,9 @@
-// Reading the API. The token arrives after the # of a link, which no server or proxy ever sees.
+// Calling the API. The token arrives after the # of a link, which no server or proxy ever sees.
+// It is sent as a header and never as a cookie, so no other site's page can act in its name.
 
 const TOKEN = "hocket-token";
 const ANSWER_WITHIN_MS = 8000;
+const recent = new Map();
 
 export class Problem extends Error {
   constructor({ code, message }) {
@@ -21,7 +23,19 @@ export function forgetToken() {
   localStorage.removeItem(TOKEN);
 }
 
-export async function get(path, query = {}) {
+export const get = (path, query) => call("GET", path, query);
+
+export const post = (path) => call("POST", path);
+
+// For what changes too slowly to be read at every refresh.
+export async function getRecent(path, freshMs) {
+  if (!(performance.now() < recent.get(path)?.untilMs)) {
+    recent.set(path, { body: await get(path), untilMs: performance.now() + freshMs });
+  }
+  return recent.get(path).body;
+}
+
+async function call(method, path, query = {}) {
   const token = localStorage.getItem(TOKEN);
   if (!token) throw new Problem({ code: "unauthenticated", message: "" });
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
@@ -29,6 +43,7 @@ export async function get(path, query = {}) {
     throw new Problem({ code: "unavailable", message: "this replica does not answer" });
   };
   const response = await fetch(`/v1/${path}?${new URLSearchParams(given)}`, {
+    method,
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(ANSWER_WITHIN_MS),
   }).catch(unanswered);

@@ -3,12 +3,14 @@
 import { forgetToken, get, Problem, takeTokenFromLink } from "./api.js";
 import { h, render } from "./dom.js";
 import { jobPage } from "./job.js";
+import { jobsPage } from "./jobs.js";
 import { linkPage } from "./link.js";
-import { jobsPage, serversPage, usagePage } from "./lists.js";
+import { serversPage, usagePage } from "./lists.js";
 import { overviewPage } from "./overview.js";
 import { card, choices } from "./parts.js";
 
 const REFRESH_MS = 2000;
+const RESTS = 10; // times as long as a page took to load, so that a costly search is seldom repeated
 const TABS = { "": "Overview", jobs: "Jobs", servers: "Servers", usage: "Usage" };
 const PAGES = new Map([
   ["", overviewPage],
@@ -27,13 +29,15 @@ async function refresh() {
   clearTimeout(timer);
   takeTokenFromLink();
   const thisRefresh = ++latestRefresh;
+  const beganMs = performance.now();
   const view = await load(location.hash);
+  const restMs = view.problem ? 0 : RESTS * (performance.now() - beganMs);
   if (thisRefresh !== latestRefresh) return;
   const moved = view.address !== shown.address;
   shown = view;
   render(document.getElementById("app"), [topBar(view), warning(view), h("main", view.page)]);
   if (moved) scrollTo(0, 0);
-  if (!document.hidden) timer = setTimeout(refresh, REFRESH_MS);
+  if (!document.hidden) timer = setTimeout(refresh, Math.max(REFRESH_MS, restMs));
 }
 
 async function load(address) {
@@ -42,7 +46,8 @@ async function load(address) {
   const pageOf = PAGES.get(id ? `${tab}/` : tab) ?? overviewPage;
   const given = { ...Object.fromEntries(new URLSearchParams(query)), id: encodeURIComponent(id) };
   try {
-    const [caller, page] = await Promise.all([get("whoami"), pageOf(given)]);
+    const whoami = get("whoami");
+    const [caller, page] = await Promise.all([whoami, pageOf(given, whoami)]);
     return { address, tab, caller, page };
   } catch (problem) {
     if (!(problem instanceof Problem)) reportError(problem);
@@ -74,5 +79,6 @@ function signIn() {
 }
 
 addEventListener("hashchange", refresh);
+addEventListener("changed", refresh);
 document.addEventListener("visibilitychange", () => document.hidden || refresh());
 refresh();

@@ -1,4 +1,4 @@
-// A chart of stacked steps, which serves for a link's demand and for a job's loops and drift.
+// A chart of stacked steps, which serves for a link's demand, a job's loops, and the last day.
 
 import { h } from "./dom.js";
 
@@ -6,10 +6,12 @@ const [WIDTH, HEIGHT] = [640, 170];
 const [LEFT, RIGHT, TOP, BOTTOM] = [78, 8, 10, 22];
 
 // `edges` has one more entry than each layer's `values`. `rule` is a level to mark, with its label.
-export function chart({ label, edges, layers, rule, xText, yText }) {
+// The levels in `ticks` are marked, or else round ones that are at least `leastStep` apart.
+export function chart({ label, edges, layers, rule, xText, yText, ticks, leastStep = 0 }) {
   const stack = [edges.slice(1).map(() => 0)];
   for (const { values } of layers) stack.push(stack.at(-1).map((sum, step) => sum + values[step]));
-  const ticks = roundTicks(Math.min(0, ...stack.flat()), Math.max(rule?.at ?? 0, ...stack.flat()));
+  const levels = [0, rule?.at ?? 0, ...stack.flat()];
+  ticks ??= roundTicks(Math.min(...levels), Math.max(...levels), leastStep);
   const x = scale(edges[0], edges.at(-1), LEFT, WIDTH - RIGHT);
   const y = scale(ticks[0], ticks.at(-1), HEIGHT - BOTTOM, TOP);
   const across = (at) => ({ x1: LEFT, x2: WIDTH - RIGHT, y1: y(at), y2: y(at) });
@@ -36,8 +38,8 @@ function scale(least, most, from, to) {
   return (value) => +(from + ((to - from) * (value - least)) / (most - least || 1)).toFixed(1);
 }
 
-function roundTicks(least, most) {
-  const rough = (most - least || 1) / 4;
+function roundTicks(least, most, leastStep) {
+  const rough = Math.max(leastStep, (most - least || 1) / 4);
   const power = 10 ** Math.floor(Math.log10(rough));
   const step = power * [1, 2, 5, 10].find((factor) => factor * power >= rough);
   const [first, last] = [Math.floor(least / step), Math.floor((1.08 * most) / step) + 1];

@@ -56,6 +56,7 @@ function update(node, child) {
 
 function set(node, name, value) {
   if (name.startsWith("on")) node[name] = value;
+  else if (name === "value" && node.localName === "input") node.value = value ?? "";
   else if (name.startsWith("--")) node.style.setProperty(name, value ?? "");
   else if (value === null || value === undefined || value === false) node.removeAttribute(name);
   else node.setAttribute(name, value);

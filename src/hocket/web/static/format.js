@@ -14,6 +14,9 @@ export const rate = (gbps) =>
 
 export const clock = (momentS) => new Date(momentS * 1000).toLocaleTimeString("en-GB");
 
+export const dayAndTime = (momentS) => new Date(momentS * 1000)
+  .toLocaleString("en-GB", { weekday: "short", hour: "2-digit", minute: "2-digit" });
+
 export const date = (momentS) => new Date(momentS * 1000).toLocaleString("sv");
 
 export const linkName = (name) => name.replace(">", " → ");

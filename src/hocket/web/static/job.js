@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { chart } from "./chart.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
+import { cancelButton } from "./jobs.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
 import { card, empty, facts, heading, jobBadge, jobTime, legend, table } from "./parts.js";
 
@@ -20,7 +21,7 @@ export async function jobPage({ id, node_rank: nodeRank = "0" }) {
     job.attempt > 0 && logCard(job, nodeRank),
   ]);
   return [
-    heading(`Job ${job.job}`, jobBadge(job), job.name),
+    heading(`Job ${job.job}`, jobBadge(job), job.name, cancelButton(job)),
     h("div", { class: links.length > 0 && "columns" },
       card("Why", null, why.words.map((paragraph) => h("p", paragraph))),
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),

@@ -1,43 +1,13 @@
-// The pages that are tables: jobs, servers and usage.
+// The pages that are tables of servers and of usage.
 
 import { get } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
-import { badge, card, choices, empty, jobBadge, jobLink, jobTime, table } from "./parts.js";
+import { jobsHref } from "./jobs.js";
+import { badge, card, choices, empty, jobLink, table } from "./parts.js";
 
 const ROWS = 100;
 const ORPHANS = "takes no jobs while a forgotten one runs";
-const JOB_STATES = { active: "Active", queued: "Queued", running: "Running", finished: "Finished" };
-
-export async function jobsPage({ state = "active", before }) {
-  const { jobs, more } = await get("jobs", { state, before, limit: ROWS });
-  const hrefOf = (value) => `#/jobs?state=${value}`;
-  return card("Jobs", choices(JOB_STATES, state, hrefOf),
-    jobs.length > 0 ? jobTable(jobs, { Note: note }) : empty("There are no such jobs."),
-    more && h("a.more", { href: `${hrefOf(state)}&before=${jobs.at(-1).job}` }, "Older jobs"));
-}
-
-export function jobTable(jobs, moreColumns = {}) {
-  return table({
-    Job: (job) => jobLink(job.job),
-    Name: (job) => job.name || null,
-    User: (job) => job.user,
-    State: (job) => jobBadge(job),
-    ...poolColumn(jobs),
-    "Accelerators#": (job) => format.number(job.accelerators),
-    "Priority#": (job) => job.priority,
-    "Time#": jobTime,
-    ...moreColumns,
-  }, jobs);
-}
-
-function poolColumn(rows) {
-  return rows.some((row) => row.pool !== "default") ? { Pool: (row) => row.pool } : {};
-}
-
-function note(job) {
-  return job.reason || (job.timed && job.state === "running" ? "takes turns" : null);
-}
 
 export async function serversPage({ rack, show = "all", from = 0 }) {
   const { servers } = await get("servers");
@@ -65,8 +35,8 @@ export async function usagePage() {
   const { rows, quotas, priority_limits: limits } = await get("usage");
   const lostShare = (row) => row.lost_accelerator_hours / (row.accelerator_hours || 1);
   return card("Usage", null, rows.length === 0 ? empty("No job has run yet.") : table({
-    Tenant: (row) => row.tenant,
-    User: (row) => row.user,
+    Tenant: ({ tenant }) => h("a.quiet", { href: jobsHref({ tenant }) }, tenant),
+    User: ({ tenant, user }) => h("a.quiet", { href: jobsHref({ tenant, user }) }, user),
     "Accelerator-hours#": (row) => format.number(row.accelerator_hours, 2),
     "Lost to the network#": (row) =>
       `${format.number(row.lost_accelerator_hours, 2)} (${format.percent(lostShare(row))})`,

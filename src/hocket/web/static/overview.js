@@ -3,10 +3,11 @@
 import { get } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
+import { jobTable } from "./jobs.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
-import { jobTable } from "./lists.js";
 import { badge, card, empty, facts, legend, swatch, table } from "./parts.js";
 import { contention, rackMap } from "./racks.js";
+import { trendCards } from "./trends.js";
 
 const CIRCLES = 6;
 const QUEUED_JOBS = 8;
@@ -20,13 +21,15 @@ const SHARES = {
 };
 
 export async function overviewPage() {
-  const [cluster, { links }, queue] = await Promise.all([
+  const [cluster, { links }, queue, trends] = await Promise.all([
     get("cluster"),
     get("links"),
     get("queue", { limit: QUEUED_JOBS }),
+    trendCards(Object.keys(SHARES)),
   ]);
   return [
     h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(cluster)),
+    trends,
     await turnsCard(links, cluster),
     rackMap(cluster, links),
     h("div.columns.wide-first", queueCard(queue, cluster), replicasCard(cluster)),
@@ -39,7 +42,9 @@ function goodputCard(goodput) {
     h("div.headline", format.percent(goodput.training)),
     h("div.split", shares.map(([kind, , share]) => h("span", { class: kind, "--share": share }))),
     h("ul.legend", shares.slice(1).map(([kind, label, share]) =>
-      h("li", swatch(kind), h("b", format.percent(share)), label))));
+      h("li", swatch(kind), h("b", format.percent(share)), label))),
+    h("p.caption", "The accelerators that jobs hold, less the time that their loops are seen to ",
+      "lose to the network. A job that is loading, hung or not measured counts as training."));
 }
 
 function clusterCard(cluster) {

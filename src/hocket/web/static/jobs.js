@@ -1,0 +1,80 @@
+// The list of jobs, with its search and filters, and the button that cancels one.
+
+import { get, post } from "./api.js";
+import { h } from "./dom.js";
+import * as format from "./format.js";
+import { card, choices, empty, jobBadge, jobLink, jobTime, table } from "./parts.js";
+
+const ROWS = 100;
+const UNSURE = ["unknown", "unavailable"]; // the request may have taken effect all the same
+const STATES = { active: "Active", queued: "Queued", running: "Running", finished: "Finished", all: "All" };
+
+export async function jobsPage({ state = "active", search, user, tenant, before }, caller) {
+  const filters = { search, user, tenant };
+  const query = { ...filters, state: state === "all" ? undefined : state, before, limit: ROWS };
+  const hrefOf = (changes) => jobsHref({ state, ...filters, ...changes });
+  const { jobs, more, refusal } = await get("jobs", query).catch(unlessMistyped);
+  const only = (filter) => (job) => h("a.quiet", { href: hrefOf({ [filter]: job[filter] }) }, job[filter]);
+  return card("Jobs", choices(STATES, state, (value) => hrefOf({ state: value })),
+    filterForm(filters, hrefOf, (await caller).operator),
+    jobs.length === 0 ? empty(refusal ?? "There are no such jobs.") : jobTable(jobs,
+      { User: only("user"), Tenant: only("tenant") },
+      { Note: note, "#": (job) => cancelButton(job) || "" }),
+    more && h("a.more", { href: hrefOf({ before: jobs.at(-1).job }) }, "Older jobs"));
+}
+
+export function jobsHref(query) {
+  return `#/jobs?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
+}
+
+// A filter that is refused leaves the form on the page, so that it can be corrected.
+function unlessMistyped(problem) {
+  if (!["malformed", "forbidden"].includes(problem.code)) throw problem;
+  return { jobs: [], refusal: `That cannot be looked for: ${problem.message}.` };
+}
+
+function filterForm(filters, hrefOf, isOperator) {
+  const field = (name, label, hint) =>
+    h("input", { type: "search", name, value: filters[name], "aria-label": label, placeholder: hint });
+  const apply = (event) => {
+    event.preventDefault();
+    const given = [...new FormData(event.target)].map(([name, value]) => [name, value.trim()]);
+    location.hash = hrefOf(Object.fromEntries(given));
+  };
+  return h("form.filters", { role: "search", onsubmit: apply },
+    field("search", "Search", "Number, or part of a name or command"),
+    isOperator && field("user", "User", "User"),
+    field("tenant", "Tenant", "Tenant"),
+    h("button", "Search"),
+    Object.values(filters).some(Boolean)
+      && h("a", { href: hrefOf({ search: "", user: "", tenant: "" }) }, "Clear"));
+}
+
+export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns = {}) {
+  return table({
+    Job: (job) => jobLink(job.job),
+    Name: (job) => job.name || null,
+    ...owners,
+    State: (job) => jobBadge(job),
+    "Accelerators#": (job) => format.number(job.accelerators),
+    "Priority#": (job) => job.priority,
+    "Time#": jobTime,
+    ...moreColumns,
+  }, jobs);
+}
+
+function note(job) {
+  return job.reason || (job.timed && job.state === "running" ? "takes turns" : null);
+}
+
+// The question names the job, since the rows may have moved just before the click.
+export function cancelButton(job) {
+  const cancel = async () => {
+    if (!confirm(`Cancel job ${job.job}${job.name && ` (${job.name})`} of ${job.user}?`)) return;
+    await post(`jobs/${job.job}/cancel`).catch(({ code, message }) =>
+      alert(`Job ${job.job} ${UNSURE.includes(code) ? "may not be" : "was not"} cancelled: ${message}.`));
+    dispatchEvent(new Event("changed"));
+  };
+  return job.finished_s === null && !job.cancelled
+    && h("button.cancel", { onclick: cancel, "aria-label": `Cancel job ${job.job}` }, "Cancel");
+}
