@@ -20,7 +20,7 @@ def killed_s(job: Job, start_s: float) -> float:
 
 def claims_in(state: State) -> Claims:
     def claim(job: Job) -> tuple[float, int]:
-        return killed_s(job, job.placed_uptime_s), len(job.placement.slots)
+        return killed_s(job, job.launched_uptime_s), len(job.placement.slots)
 
     claims: Claims = [[] for _ in state.servers]
     for job in state.placed():

@@ -210,3 +210,19 @@ def test_a_promise_outlasts_a_rise_of_the_maximum_delay() -> None:
     assert job not in site.started_s
     site.do(commands.SetMaxDelay(DAY_S))
     assert wait_s(site, job) <= 600 + SLACK_S
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+def test_a_job_that_a_silence_made_late_counts_from_its_launch(new_leader: bool) -> None:
+    site = site_of(1, 2, max_delay_s=0.0)
+    site.silent.add(0)  # which the log does not know yet
+    late = submit(site, 1, 2 * HOUR_S)
+    assert site.state.jobs[late].placement.servers == (0,)
+    site.silence(0)
+    site.run(HOUR_S)
+    site.hear(0)
+    site.settle()
+    if new_leader:
+        site.elect()
+    first = submit(site, 2, HOUR_S)
+    assert site.first() == (first, site.now_s + 2 * HOUR_S)

@@ -99,7 +99,7 @@ class LatestStarts:
         """With the ends and the refused starts that the planner may not have heard of yet."""
         claims, lately_s = claims_in(state), state.ledger.uptime_s - 0.5
         unheard = [each for each in self._refused if each[0] > lately_s] + [
-            (job.placed_uptime_s, job, job.placement)
+            (job.launched_uptime_s, job, job.placement)
             for job in state.jobs.values()
             if job.placements and job.is_finished and job.finished_uptime_s > lately_s
         ]

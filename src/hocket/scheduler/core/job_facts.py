@@ -15,8 +15,8 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
         if job.standing:
             facts.append(job.standing)
     elif job.is_placed and not job.partly_released:
-        request = _request(job, ledger)
-        facts.append(JobAdopted(request, job.placement, job.placed_uptime_s, job.plan, job.profile))
+        request, launched_s = _request(job, ledger), job.launched_uptime_s
+        facts.append(JobAdopted(request, job.placement, launched_s, job.plan, job.profile))
         if job.state == "stopping":
             saving = job.stop_cause == "checkpoint"
             facts.append(JobStopping(job.id, job.stopped_uptime_s, saving))
@@ -26,7 +26,7 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
 
 
 def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
-    """The facts that make a planner forget a job and learn it afresh, after a refused decision."""
+    """The facts that make a planner forget a job and learn it afresh, if it has the job wrong."""
     return [JobGone(job.id, ledger.uptime_s, finished=False), *introduce(job, ledger)]
 
 

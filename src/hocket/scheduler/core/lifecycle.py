@@ -19,6 +19,7 @@ from hocket.scheduler.core.commands import (
     Refused,
     Requeue,
 )
+from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.plans import put_plan
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
@@ -53,8 +54,12 @@ def task_started(state: State, number: int, task: Task) -> None:
     put_task(state, number, task, replace(task, started=True))
     job = state.jobs[task.job]
     job = replace(job, started_tasks=job.started_tasks + 1, standing=None)
+    if state.servers[number].connected_s > job.placed_uptime_s:
+        job = replace(job, late_launch_s=state.ledger.uptime_s - job.placed_uptime_s)
     if job.state == "starting" and job.started_tasks == len(job.placement.servers):
-        move(state, job, "run", "is running")
+        job = move(state, job, "run", "is running")
+        if job.late_launch_s and not job.partly_released:
+            state.changes.facts += reintroduce(job, state.ledger)
     else:
         state.put_job(job)
 
@@ -117,7 +122,7 @@ def _gone(state: State, job: Job) -> JobGone:
 
 def lingering(state: State, job: Job) -> list[TaskLingers]:
     held = (number for number in job.placement.servers if state.servers[number].task_of(job.id))
-    killed_s = job.request.killed_s(job.placed_uptime_s)
+    killed_s = job.request.killed_s(job.launched_uptime_s)
     return [TaskLingers(number, job.spec.tenant, killed_s) for number in held]
 
 

@@ -92,6 +92,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     peers: tuple[Peer, ...] = ()  # where its tasks listen, by node rank
     placed_s: float = 0.0
     placed_uptime_s: float = 0.0
+    late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
     started_tasks: int = 0
     gone_tasks: int = 0  # proven to have no process left
     stalled_tasks: int = 0  # that have stopped looping
@@ -180,6 +181,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def is_stoppable(self) -> bool:
         """Whether it may be told to save. Not if it comes from a backup, since it would be held."""
         return self.spec.stoppable and not self.restored
+
+    @property
+    def launched_uptime_s(self) -> float:
+        """From when its time limit is counted on. Agents count from the start of its processes."""
+        return self.placed_uptime_s + self.late_launch_s
 
     @property
     def lasted_s(self) -> float:
@@ -297,6 +303,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     replica: int | None = None  # the one its agent is connected to
     # The uptime when it last fell silent, which identifies that silence.
     silent_since_s: float = 0.0
+    connected_s: float = 0.0  # the uptime when its agent last started, or came to that replica
     tasks: tuple[Task, ...] = ()
     orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
     restored: bool = False  # from a restore until it is known to have no orphans

@@ -107,6 +107,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         peers=tuple(peers),
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
+        late_launch_s=0.0,
         started_tasks=0,
         gone_tasks=0,
         stalled_tasks=0,
