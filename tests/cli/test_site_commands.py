@@ -116,6 +116,12 @@ def test_the_doctor_finds_an_exposed_key_an_expiry_and_a_missing_store(capsys: O
         assert any(words in what and found == level for what, found in findings.items())
 
 
+def test_the_doctor_does_not_pass_a_site_whose_store_it_could_not_check(capsys: Output) -> None:
+    assert hocket("issue server 0 --out out") == 0
+    assert hocket("doctor --site out/server-0") == 3
+    assert "not the whole check, without the store and cluster" in capsys.readouterr().err
+
+
 def test_the_doctor_finds_the_machines_site_and_is_not_content_without_one(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: Output
 ) -> None:

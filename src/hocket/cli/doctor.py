@@ -13,7 +13,7 @@ import typer
 from msgspec import Struct
 
 from hocket.cli.options import SiteFolder
-from hocket.cli.output import AsJson, print_json, print_table
+from hocket.cli.output import AsJson, note, print_json, print_table
 from hocket.model import words
 from hocket.model.api import ClusterView, ServerState, ServerView
 from hocket.model.errors import HocketError
@@ -26,6 +26,7 @@ RENEW_WITHIN_DAYS = 30
 MOST_CLOCK_ERROR_MS = 5.0
 SPARE_FILES = 1024
 POWER_SAMPLES = 8
+INCOMPLETE = 3  # the exit code that monitoring plugins use for "unknown"
 
 
 class Finding(Struct):
@@ -35,7 +36,10 @@ class Finding(Struct):
 
 
 def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Check clocks, etcd, certificates, limits, racks and namespaces, and say what to do."""
+    """Check clocks, etcd, certificates, limits, racks and namespaces, and say what to do.
+
+    It exits with 1 if it finds a problem, and otherwise with 3 if it had to skip a check.
+    """
     findings = [*_run("etcd", _etcd, "warning"), *_run("namespaces", _namespaces, "warning")]
     try:
         found = find_site(site)
@@ -53,6 +57,10 @@ def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
         print_table(["check", "result", "finding"], ((f.check, f.level, f.what) for f in findings))
     if any(finding.level == "problem" for finding in findings):
         raise typer.Exit(1)
+    if skipped := [finding.check for finding in findings if finding.level == "skipped"]:
+        advice = "the site folder that `hocket init` made has the credentials for all of it"
+        note(f"This is not the whole check, without the {words.listing(skipped)}: {advice}.")
+        raise typer.Exit(INCOMPLETE)
 
 
 def _run(
@@ -78,8 +86,10 @@ def _etcd() -> Iterator[Finding]:
 
 
 def _namespaces() -> Iterator[Finding]:
-    from hocket.lab.fabric import check_namespaces
-
+    try:
+        from hocket.lab.fabric import check_namespaces
+    except ModuleNotFoundError:  # this install is not for `hocket up`
+        return
     check_namespaces()
     yield Finding("ok", "`hocket up` can build its network here")
 
@@ -145,7 +155,7 @@ def _store(site: Site) -> Iterator[Finding]:
             return await operator.members()
 
     if local_replica(site) is None:
-        yield Finding("skipped", "this is not a replica's machine; run `hocket doctor` on one too")
+        yield Finding("skipped", "this folder has no credentials for it; a replica's has")
         return
     members = asyncio.run(look())
     unwell = [member for member in members if member.note or member.state != "voter"]

@@ -40,13 +40,15 @@ def jobs(
     tenant: ByTenant = None,
     pool: Annotated[str | None, Option(help="Only this pool's.")] = None,
     key: Annotated[str | None, Option(help="Only the job that this key made.")] = None,
+    search: Annotated[str | None, Option(help="Only those with this in their name or command.")] = None,
     limit: Annotated[int, Option(min=1, help="Show the newest so many.")] = 100,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
     """List your waiting and running jobs, an array on one line. An operator sees everyone's."""
     state = state or (None if every or key or array else "active")
-    query = JobQuery(state, user, tenant, key, None, min(limit + 1, JOBS_A_PAGE), name, array, pool)
+    most = min(limit + 1, JOBS_A_PAGE)
+    query = JobQuery(state, user, tenant, key, None, most, name, array, pool, search)
     with Client.for_site(site) as client:
         found = list(islice(client.all_jobs(query), limit + 1))
     found, more = found[:limit], found[limit:]

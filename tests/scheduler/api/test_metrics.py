@@ -43,3 +43,9 @@ def test_tenants_that_users_make_up_share_one_label(served: Served) -> None:
     for number in range(20):
         alice.submit(JobSpec(("train",), tenant=f"made-up-{number}"))
     assert by_tenant(served, "queued_jobs") == {"default": 0, "(others)": 20}
+
+
+def test_every_element_of_an_array_counts(served: Served) -> None:
+    served.client("alice").submit(JobSpec(("train",), 2, array="1-5000"))
+    assert by_tenant(served, "queued_jobs")["default"] == 5000
+    assert by_tenant(served, "queued_accelerators")["default"] == 10_000

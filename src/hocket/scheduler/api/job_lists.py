@@ -12,6 +12,8 @@ from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.records import PLACED, Job
 from hocket.scheduler.core.state import State
 
+SEARCHED_CHARACTERS = 4096  # of a job's name and command
+
 handlers = Handlers()
 
 
@@ -82,7 +84,13 @@ def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
         and (not query.pool or query.pool == state.ledger.cluster.pool(job.spec.pool).name)
         and query.name in (None, job.spec.name)
         and _is_older(query, job.id)
+        and (not query.search or _is_found(query.search, job))
     )
+
+
+def _is_found(search: str, job: Job) -> bool:
+    text = " ".join((job.spec.name, *job.spec.command))[:SEARCHED_CHARACTERS]
+    return search == job.id or search.lower() in text.lower()
 
 
 def _is_older(query: api.JobQuery, job_id: str) -> bool:

@@ -6,6 +6,7 @@ up any number of other names, and those count together.
 
 from collections import defaultdict
 from collections.abc import Mapping
+from itertools import chain
 
 from prometheus_client import Histogram
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -65,11 +66,14 @@ class TenantMetrics:
     async def _queue(self) -> list[Metric]:
         state = self._replica.state
         jobs, wanted, longest_s = self._zeros(), self._zeros(), self._zeros()
-        async for some in in_slices(state.by_state["queued"].values()):
+        arrays = (job for job in map(state.job, state.arrays) if job.state == "queued")
+        async for some in in_slices(chain(state.by_state["queued"].values(), arrays)):
             for job in some:
+                if not (count := job.progress.unmade.count if job.array else 1):
+                    continue
                 label = self._label(job.spec.tenant)
-                jobs[label] += 1
-                wanted[label] += job.accelerators
+                jobs[label] += count
+                wanted[label] += count * job.accelerators
                 waited_s = state.ledger.uptime_s - job.queued_uptime_s
                 longest_s[label] = max(longest_s[label], waited_s)
         async for some in in_slices(map(state.jobs.__getitem__, state.arrays)):
