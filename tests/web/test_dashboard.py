@@ -6,14 +6,14 @@ import msgspec
 import pytest
 from playwright.sync_api import Browser, Page, expect
 
-from bench.browser import chromium, find_chromium
 from hocket.cli.main import run
 from hocket.client import JobSpec, Profile
 from hocket.lab.lab import Lab, lab_cluster
-from hocket.model import api, routes
+from hocket.model import api
 from hocket.model.job import Report
 from hocket.model.plan import Turns
-from tests.waiting import DEADLINE_S, eventually
+from tests.waiting import eventually
+from tests.web.visiting import visit
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -26,15 +26,6 @@ def emulated(name: str, loop_ms: float) -> JobSpec:
 
 
 @pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    if not find_chromium():
-        pytest.skip("there is no chromium on the PATH")
-    expect.set_options(timeout=DEADLINE_S * 1000)
-    with chromium() as browser:
-        yield browser
-
-
-@pytest.fixture(scope="module")
 def lab(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     cluster, folder = lab_cluster(3, 2, link_gbps=0.01), tmp_path_factory.mktemp("web") / "site"
     with Lab(cluster, folder, loopback=True, replicas=1, users=["alice", "bob"]) as lab:
@@ -44,36 +35,6 @@ def lab(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterator[
             eventually(lambda: alice.status("1").attempt and bob.status("2").attempt)
             alice.submit(JobSpec(("true",), 48, "waiting"))
         yield lab
-
-
-@pytest.fixture
-def page(browser: Browser, lab: Lab) -> Iterator[Page]:
-    """No test may make the page throw, break its policy, or fetch from anywhere else."""
-    complaints: list[str] = []
-    home = lab.site.replicas[0].api_url
-
-    def check_console(text: str) -> None:
-        if "Failed to load resource" not in text:
-            complaints.append(text)
-
-    with browser.new_context(ignore_https_errors=True) as context:
-        page = context.new_page()
-        page.on("pageerror", lambda error: complaints.append(str(error)))
-        page.on("console", lambda message: check_console(message.text))
-        page.on(
-            "request", lambda it: None if it.url.startswith(home) else complaints.append(it.url)
-        )
-        yield page
-    assert not complaints
-
-
-def visit(page: Page, lab: Lab, user: str, address: str = "") -> None:
-    with lab.client(user) as client:
-        token = client.call(routes.TOKEN, api.TokenRequest()).token
-    home = lab.site.replicas[0].api_url
-    page.goto(f"{home}/#token={token}")
-    expect(page.locator(".caller")).to_contain_text(user)
-    page.goto(f"{home}/#/{address}")
 
 
 @pytest.mark.parametrize("fragment", ["", "#token=operator-admin~9999999999~forged"])

@@ -40,7 +40,9 @@ def jobs(
     tenant: ByTenant = None,
     pool: Annotated[str | None, Option(help="Only this pool's.")] = None,
     key: Annotated[str | None, Option(help="Only the job that this key made.")] = None,
-    search: Annotated[str | None, Option(help="Only those with this in their name or command.")] = None,
+    search: Annotated[
+        str | None, Option(help="Only those with this in their name or command.")
+    ] = None,
     limit: Annotated[int, Option(min=1, help="Show the newest so many.")] = 100,
     site: SiteFolder = None,
     as_json: AsJson = False,

@@ -1,10 +1,10 @@
 """The OpenAPI description is valid, and true to what the replicas take and give."""
 
 import json
+import re
 from typing import Any
 
 import pytest
-from msgspec import ValidationError, convert
 from openapi_schema_validator import OAS31Validator
 from openapi_spec_validator import validate
 
@@ -27,24 +27,23 @@ def test_it_is_valid_and_every_operation_has_an_id_of_its_own(document: Any) -> 
     assert len(ids) == len(HANDLERS) and {"submit", "set_quota"} < ids
 
 
-def test_input_is_marked_as_required_just_where_it_cannot_be_left_out(document: Any) -> None:
+def test_input_is_marked_as_required_just_where_a_replica_demands_it(
+    served: Served, document: Any
+) -> None:
+    admin = served.http(ADMIN)
     for route in HANDLERS:
         operation = document["paths"][route.path][route.method.lower()]
         query = (each for each in operation["parameters"] if each["in"] == "query")
         marked = any(each.get("required") for each in (operation.get("requestBody", {}), *query))
-        try:
-            convert({}, route.takes)
-        except ValidationError:
-            assert marked, route
-        else:
-            assert not marked, route
+        status, _ = request(admin, route.method, route.path.replace("{", "").replace("}", ""))
+        assert marked == (status == 400), route
 
 
 def test_answers_are_as_described(served: Served, document: Any) -> None:
     served.agent(0)
     job, admin = served.client().submit(JobSpec(("train",))).job, served.http(ADMIN)
     for route in (route for route in HANDLERS if route.method == "GET"):
-        status, body = request(admin, "GET", route.path.format(job=job, link=0))
+        status, body = request(admin, "GET", re.sub(r"{\w+}", job, route.path))
         responses = document["paths"][route.path]["get"]["responses"]
         schema = responses.get(str(status), responses["default"])["content"]["application/json"]
         OAS31Validator(document | schema["schema"]).validate(json.loads(body))

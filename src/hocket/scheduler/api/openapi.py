@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from typing import Any
 
-from msgspec import json
+from msgspec import ValidationError, convert, json
 
 from hocket import __version__
 from hocket.model import api, routes
@@ -66,10 +66,19 @@ def _operation(route: Route[Any, Any], reference_of: dict[type, Schema], schemas
             for name, schema in given["properties"].items()
         ]
     elif given["properties"]:
-        operation["requestBody"] = {"required": bool(given["required"]), "content": _json(takes)}
+        operation["requestBody"] = {"required": _needs_a_body(route), "content": _json(takes)}
     if route.gives is api.Done:
         operation["parameters"].append(_KEY)
     return operation
+
+
+def _needs_a_body(route: Route[Any, Any]) -> bool:
+    """It may, even if no one field is required."""
+    try:
+        convert({}, route.takes)
+    except ValidationError:
+        return True
+    return False
 
 
 def _json(schema: Schema) -> Schema:

@@ -4,12 +4,13 @@ import { get } from "./api.js";
 import { chart } from "./chart.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
-import { cancelButton } from "./jobs.js";
+import { cancelButton, elements } from "./jobs.js";
 import { gallery, onePerGroup, RING_LEGEND } from "./link.js";
-import { card, empty, facts, heading, jobBadge, jobTime, legend, table } from "./parts.js";
+import { card, empty, facts, heading, jobBadge, jobLink, jobTime, legend, table } from "./parts.js";
 
 const CIRCLES = 3;
 const LOG_BYTES = 32 * 1024;
+const HOLDERS = { user: "its user", operator: "an operator", restore: "a restore" };
 const LOOP_PARTS = { compute: "compute", hold: "held for its turn", burst: "burst" };
 
 export async function jobPage({ id, node_rank: nodeRank = "0" }) {
@@ -37,6 +38,13 @@ function jobFacts(job, explanation) {
   return facts({
     Command: h("code", spec.command.join(" ")),
     User: `${job.user}, in tenant ${job.tenant}, at priority ${job.priority}`,
+    Array: job.array && [h("code", spec.array), ": ", elements(job)],
+    "Element of": job.job.includes("_") && jobLink(job.job.split("_")[0]),
+    Dependency: spec.dependency && h("code", spec.dependency),
+    "Waits for": job.awaits.length > 0 && job.awaits.map((other) => [jobLink(other), " "]),
+    "Held by": job.holds.map((hold) => HOLDERS[hold]).join(" and "),
+    Pool: job.pool !== "default" && job.pool,
+    Excludes: spec.exclude,
     Accelerators: format.number(job.accelerators),
     Mesh: spec.mesh && h("code", spec.mesh),
     Traffic: explanation?.traffic && `${explanation.traffic} (${explanation.traffic_source})`,

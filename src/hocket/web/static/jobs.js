@@ -3,19 +3,22 @@
 import { get, post } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
-import { card, choices, empty, jobBadge, jobLink, jobTime, table } from "./parts.js";
+import { card, choices, empty, jobBadge, jobLink, jobTime, poolColumn, table } from "./parts.js";
 
 const ROWS = 100;
 const UNSURE = ["unknown", "unavailable"]; // the request may have taken effect all the same
-const STATES = { active: "Active", queued: "Queued", running: "Running", finished: "Finished", all: "All" };
+const STATES = {
+  active: "Active", queued: "Queued", held: "Held", running: "Running", finished: "Finished", all: "All",
+};
 
-export async function jobsPage({ state = "active", search, user, tenant, before }, caller) {
-  const filters = { search, user, tenant };
+export async function jobsPage({ state = "active", search, user, tenant, array, before }, caller) {
+  const filters = { search, user, tenant, array };
   const query = { ...filters, state: state === "all" ? undefined : state, before, limit: ROWS };
   const hrefOf = (changes) => jobsHref({ state, ...filters, ...changes });
   const { jobs, more, refusal } = await get("jobs", query).catch(unlessMistyped);
   const only = (filter) => (job) => h("a.quiet", { href: hrefOf({ [filter]: job[filter] }) }, job[filter]);
-  return card("Jobs", choices(STATES, state, (value) => hrefOf({ state: value })),
+  return card(array ? ["Elements of array ", jobLink(array)] : "Jobs",
+    choices(STATES, state, (value) => hrefOf({ state: value })),
     filterForm(filters, hrefOf, (await caller).operator),
     jobs.length === 0 ? empty(refusal ?? "There are no such jobs.") : jobTable(jobs,
       { User: only("user"), Tenant: only("tenant") },
@@ -46,7 +49,7 @@ function filterForm(filters, hrefOf, isOperator) {
     isOperator && field("user", "User", "User"),
     field("tenant", "Tenant", "Tenant"),
     h("button", "Search"),
-    Object.values(filters).some(Boolean)
+    Boolean(filters.search || filters.user || filters.tenant)
       && h("a", { href: hrefOf({ search: "", user: "", tenant: "" }) }, "Clear"));
 }
 
@@ -56,6 +59,7 @@ export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns
     Name: (job) => job.name || null,
     ...owners,
     State: (job) => jobBadge(job),
+    ...poolColumn(jobs),
     "Accelerators#": (job) => format.number(job.accelerators),
     "Priority#": (job) => job.priority,
     "Time#": jobTime,
@@ -64,13 +68,23 @@ export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns
 }
 
 function note(job) {
+  if (job.array) return [elements(job), job.reason && `; ${job.reason}`];
   return job.reason || (job.timed && job.state === "running" ? "takes turns" : null);
+}
+
+// How many of an array's elements are in each state, as links to them.
+export function elements(job) {
+  return Object.entries(job.array).map(([state, count], index) => [
+    index > 0 && ", ",
+    h("a", { href: jobsHref({ state, array: job.job }) }, `${format.number(count)} ${state}`),
+  ]);
 }
 
 // The question names the job, since the rows may have moved just before the click.
 export function cancelButton(job) {
   const cancel = async () => {
-    if (!confirm(`Cancel job ${job.job}${job.name && ` (${job.name})`} of ${job.user}?`)) return;
+    const what = job.array ? "every element of array" : "job";
+    if (!confirm(`Cancel ${what} ${job.job}${job.name && ` (${job.name})`} of ${job.user}?`)) return;
     await post(`jobs/${job.job}/cancel`).catch(({ code, message }) =>
       alert(`Job ${job.job} ${UNSURE.includes(code) ? "may not be" : "was not"} cancelled: ${message}.`));
     dispatchEvent(new Event("changed"));

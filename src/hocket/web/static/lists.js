@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { jobsHref } from "./jobs.js";
-import { badge, card, choices, empty, jobLink, table } from "./parts.js";
+import { badge, card, choices, empty, jobLink, poolColumn, table } from "./parts.js";
 
 const ROWS = 100;
 const ORPHANS = "takes no jobs while a forgotten one runs";

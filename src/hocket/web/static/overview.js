@@ -30,6 +30,7 @@ export async function overviewPage() {
   return [
     h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(cluster)),
     trends,
+    cluster.pools.length > 1 && poolsCard(cluster),
     await turnsCard(links, cluster),
     rackMap(cluster, links),
     h("div.columns.wide-first", queueCard(queue, cluster), replicasCard(cluster)),
@@ -59,6 +60,17 @@ function clusterCard(cluster) {
     })),
     cluster.hung_jobs > 0 && h("p.warning", h("a", { href: "#/jobs?state=running" },
       `Hung: ${format.count(cluster.hung_jobs, "running job")}`)));
+}
+
+function poolsCard({ pools }) {
+  return card("Pools", null, table({
+    Pool: (pool) => pool.name,
+    "Each server": (pool) => `${pool.accelerators_per_server} × ${pool.accelerator || "accelerator"}`,
+    "Servers up#": (pool) => `${format.number(pool.servers_up)} of ${format.number(pool.servers)}`,
+    "Accelerators in use#": (pool) => format.number(pool.busy_accelerators),
+    "Free#": (pool) => format.number(pool.free_accelerators),
+    "Jobs queued#": (pool) => format.number(pool.queued_jobs),
+  }, pools));
 }
 
 // The busiest links, half of them with turns and half without where there are enough of each.

@@ -40,6 +40,10 @@ export function table(columns, rows) {
     h("tbody", rows.map((row, index) => cells("td", (_, cellOf) => cellOf(row, index) ?? "–")))));
 }
 
+// For a table of jobs or servers, if the site has more than its default pool.
+export const poolColumn = (rows) =>
+  rows.some((row) => row.pool !== "default") && { Pool: (row) => row.pool };
+
 // How long a job has waited, or else how long its latest attempt has run.
 export function jobTime(job) {
   const beganS = job.state === "queued" ? job.submitted_s : (job.started_s ?? job.submitted_s);

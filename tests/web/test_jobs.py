@@ -1,0 +1,144 @@
+"""Finding and cancelling jobs in a real browser, on a cluster that one job fills."""
+
+from collections.abc import Iterator
+
+import pytest
+from playwright.sync_api import Browser, Dialog, Page, expect
+
+from hocket.client import JobSpec
+from hocket.lab.lab import Lab, lab_cluster
+from tests.waiting import eventually
+from tests.web.visiting import visit
+
+
+@pytest.fixture(scope="module")
+def lab(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    folder = tmp_path_factory.mktemp("web") / "site"
+    with Lab(lab_cluster(1, 1), folder, loopback=True, replicas=1, users=["alice", "bob"]) as lab:
+        with lab.client("alice") as alice, lab.client("bob") as bob:
+            alice.submit(JobSpec(("sleep", "900"), 8, "Whisper", "server", time_limit_s=3600))
+            eventually(lambda: alice.status("1").state == "running")
+            alice.submit(JobSpec(("python", "Tune.py"), 8, tenant="speech", time_limit_s=600))
+            bob.submit(JobSpec(("true",), 8, "tuned", tenant="speech", hold=True))
+            bob.submit(JobSpec(("true",), 8, "sweep", array="1-300"))
+        yield lab
+
+
+def expect_jobs(page: Page, *jobs: str) -> None:
+    expect(page.locator("tbody td:first-child")).to_have_text(jobs)
+
+
+def look_for(page: Page, field: str, text: str) -> None:
+    page.get_by_label(field).fill(text)
+    page.get_by_label(field).press("Enter")
+
+
+def test_jobs_are_found_by_name_command_number_user_and_tenant(page: Page, lab: Lab) -> None:
+    visit(page, lab, "admin", "jobs")
+    expect_jobs(page, "4", "3", "2", "1")
+    look_for(page, "Search", "tune")
+    expect_jobs(page, "3", "2")
+    look_for(page, "User", "alice")
+    expect_jobs(page, "2")
+    page.get_by_text("Clear").click()
+    expect(page.get_by_label("Search")).to_have_value("")
+    look_for(page, "Search", "1")
+    expect_jobs(page, "1")
+    page.go_back()
+    page.get_by_role("link", name="speech").first.click()
+    expect_jobs(page, "3", "2")
+    look_for(page, "Tenant", "no such name")
+    expect(page.locator(".empty")).to_contain_text("cannot be looked for")
+    look_for(page, "Tenant", "default")
+    expect_jobs(page, "4", "1")
+
+
+def test_a_search_finds_no_job_of_another_user(page: Page, lab: Lab) -> None:
+    visit(page, lab, "bob", "jobs?search=tune")
+    expect_jobs(page, "3")
+    visit(page, lab, "bob", "jobs?user=alice")
+    expect(page.locator(".empty")).to_contain_text("only an operator")
+
+
+def test_what_is_being_typed_outlasts_a_refresh(page: Page, lab: Lab) -> None:
+    visit(page, lab, "admin", "jobs")
+    page.get_by_label("Search").press_sequentially("whis")
+    time_shown = page.locator("tbody tr:last-child .number").nth(2)
+    expect(time_shown).not_to_have_text(time_shown.inner_text())
+    page.keyboard.type("per\n")
+    expect_jobs(page, "1")
+    expect(page.get_by_label("Search")).to_have_value("whisper")
+
+
+def test_an_array_is_one_line_that_leads_to_its_elements(page: Page, lab: Lab) -> None:
+    visit(page, lab, "bob", "jobs")
+    page.get_by_role("link", name="300 queued").click()
+    expect(page.locator("tbody tr")).to_have_count(100)
+    page.get_by_role("link", name="4_300").click()
+    expect(page.locator(".card", has_text="Details")).to_contain_text("Element of4")
+    visit(page, lab, "bob", "jobs/4")
+    expect(page.locator(".card", has_text="Details")).to_contain_text("1-300: 300 queued")
+    visit(page, lab, "bob", "jobs/3")
+    expect(page.locator(".card", has_text="Details")).to_contain_text("Held byits user")
+
+
+def test_the_overview_draws_goodput_and_the_queue_over_time(page: Page, lab: Lab) -> None:
+    with lab.client() as client:
+        eventually(lambda: client.trends()[-1].queued_jobs > 100)
+    visit(page, lab, "alice")
+    queue = page.get_by_role("img", name="The queue over time")
+    expect(queue).to_contain_text("100 jobs")
+    for shape in queue.locator(".queued"), page.locator("polygon.training"):
+        box = shape.bounding_box()
+        assert box and box["width"] > 100 and box["height"] > 10
+
+
+def test_a_job_is_cancelled_only_if_that_is_confirmed(page: Page, lab: Lab) -> None:
+    def refuse(dialog: Dialog) -> None:
+        asked.append(dialog.message)
+        dialog.dismiss()
+
+    asked: list[str] = []
+    with lab.client("alice") as alice:
+        kept, unwanted = (alice.submit(JobSpec(("true",), 8, name)).job for name in ("a", "b"))
+        visit(page, lab, "alice", "jobs")
+        page.once("dialog", refuse)
+        page.get_by_label(f"Cancel job {kept}").click()
+        page.once("dialog", Dialog.accept)
+        page.get_by_label(f"Cancel job {unwanted}").click()
+        expect_jobs(page, kept, "2", "1")
+        assert asked == [f"Cancel job {kept} (a) of alice?"]
+
+        visit(page, lab, "admin", f"jobs/{kept}")
+        page.once("dialog", Dialog.accept)
+        page.get_by_text("Cancel", exact=True).click()
+        expect(page.locator(".heading .badge")).to_have_text("cancelled")
+        assert "admin" in alice.status(kept).reason
+
+
+def test_another_sites_page_cannot_cancel_a_job(browser: Browser, lab: Lab) -> None:
+    """The browser is signed in, and even holds the user's certificate."""
+    home, pem = lab.site.replicas[0].api_url, lab.site.credentials_file(lab.site.person("alice"))
+    cancel, other_site = f"{home}/v1/jobs/2/cancel", "http://127.0.0.1:9999/"
+    with browser.new_context(
+        ignore_https_errors=True,
+        client_certificates=[{"origin": home, "certPath": pem, "keyPath": pem}],
+    ) as context:
+        page = context.new_page()
+        visit(page, lab, "alice")
+        page.goto(f"{home}/v1/whoami")
+        expect(page.locator("body")).to_contain_text("alice")
+
+        form = f"<form method=post action={cancel}><button>Win a prize</button></form>"
+        page.route(other_site, lambda route: route.fulfill(body=form, content_type="text/html"))
+        page.goto(other_site)
+        with page.expect_response(cancel) as answer:
+            page.evaluate(
+                "url => fetch(url, {method: 'POST', mode: 'no-cors', credentials: 'include'})",
+                cancel,
+            )
+        assert answer.value.status == 401
+        page.get_by_text("Win a prize").click()
+        expect(page.locator("body")).to_contain_text("a web page must show a token")
+    with lab.client() as client:
+        assert client.status("2").state == "queued"
