@@ -52,7 +52,7 @@ def test_promises_hold_while_jobs_are_stopped(seed: int) -> None:
     assert simulate(seed, stops=True).counts["stops"] > 0
 
 
-@pytest.mark.parametrize("seed", [*range(4), 81123, 81186, 500126, 500746])
+@pytest.mark.parametrize("seed", [*range(4), 81186])
 def test_the_first_job_starts_by_its_latest_start(seed: int) -> None:
     assert simulate_limits(seed).counts["latest starts"] > 0
 

@@ -86,3 +86,17 @@ def test_a_launch_that_cannot_start_is_queued_again_only_if_no_task_began(
     site.report(1, job, other_task)
     assert (site.state_of(job), site.state.jobs[job].restarts_used) == (state, 0)
     assert any(FULL in event.what for event in site.state.jobs[job].history)
+
+
+@pytest.mark.parametrize("boot", ["boot", "reboot"])
+def test_a_limit_counts_from_the_launch_if_the_agent_was_away(site: Driver, boot: str) -> None:
+    prompt, late = site.submit(JobSpec(("train",), 8)), site.submit(JobSpec(("train",), 8))
+    placed_s = site.now_s
+    site.place(prompt, 0)
+    site.place(late, 1)
+    site.do(commands.Detached(0, (1,)))
+    site.wait(60)
+    site.report(0, prompt)
+    site.report(1, late, boot=boot, replaces="boot")
+    launched_s = [site.state.jobs[job].launched_uptime_s for job in (prompt, late)]
+    assert launched_s == [placed_s, placed_s + 60]
