@@ -23,6 +23,7 @@ setup: .venv/ready .venv/compiled
 demo: setup network-tools
 	$(BIN)/hocket demo
 
+SLURM_CLIENTS := submitit==1.5.4 hydra-core==1.3.8 hydra-submitit-launcher==1.2.0
 FRAMEWORKS := accelerate==1.16.0 lightning==2.6.6 transformers==5.27.1
 
 # Only the small build for processors will do: the usual one is several gigabytes.
@@ -31,6 +32,10 @@ FRAMEWORKS := accelerate==1.16.0 lightning==2.6.6 transformers==5.27.1
 		echo "pip has no CPU build of PyTorch, so its tests are skipped: see docs/pytorch.md"
 	! $(BIN)/pip show --quiet torch 2>/dev/null || \
 		$(BIN)/pip install --quiet --constraint requirements.lock $(FRAMEWORKS)
+	touch $@
+
+.venv/submitit: .venv/ready
+	$(BIN)/pip install --quiet --constraint requirements.lock $(SLURM_CLIENTS)
 	touch $@
 
 # The dashboard's tests drive Chromium, and are skipped without it.
@@ -58,11 +63,11 @@ podman:
 		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends $(CONTAINER_PACKAGES); } >/dev/null; \
 	} || echo "There is no Podman, so the tests of --image are skipped: sudo apt-get install $(CONTAINER_PACKAGES)"
 
-test: lint .venv/torch browser network-tools fence-agents podman
+test: lint .venv/torch .venv/submitit browser network-tools fence-agents podman
 	$(BIN)/pytest -m 'not slow' --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
 
 # Each of these starts a cluster or a training framework, so it gets two cores.
-test-slow: setup .venv/torch browser network-tools fence-agents podman
+test-slow: setup .venv/torch .venv/submitit browser network-tools fence-agents podman
 	$(BIN)/pytest -m slow --numprocesses $$((($$(nproc) + 1) / 2)) --maxprocesses 4
 
 lint: setup

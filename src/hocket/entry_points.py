@@ -7,6 +7,8 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from hocket.site.slurm_commands import SLURM_COMMANDS
+
 # Every other command needs only `cli`.
 COMMANDS_BY_EXTRA = {
     "agent": {"agent"},
@@ -16,6 +18,12 @@ COMMANDS_BY_EXTRA = {
 
 
 def hocket() -> None:
+    """Under another name, by way of a link, it is that command of Slurm's."""
+    if (name := sys.argv[0].rpartition("/")[2]) in SLURM_COMMANDS:
+        with _needing("cli"):
+            from hocket.slurm.main import run
+
+            sys.exit(run(name, sys.argv[1:]))
     needs = (extra for extra, names in COMMANDS_BY_EXTRA.items() if names & set(sys.argv[1:2]))
     with _needing(next(needs, "cli")):
         from hocket.cli.main import main

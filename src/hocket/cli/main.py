@@ -19,6 +19,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "job_control": ["wait", "cancel", "hold", "release", "update", "requeue"],
         "steps": ["shell", "exec"],
         "flows": ["flows"],
+        "slurm_commands": ["slurm-commands"],
     },
     "Look at the cluster": {
         "cluster": ["cluster", "servers", "usage", "dashboard", "token"],

@@ -54,7 +54,7 @@ class Gate:
         self.timing = Timing()  # in force for the latest burst
         self._clock = clock
         self._channel = _open_channel()
-        local_rank = os.environ.get("LOCAL_RANK", "0")
+        local_rank = os.environ.get("LOCAL_RANK") or os.environ.get("SLURM_LOCALID", "0")
         has_ring = local_rank.isdecimal() and int(local_rank) < RINGS
         self._ring = ring_of(self._channel, int(local_rank)) if self._channel and has_ring else None
         self._timing_record = b""

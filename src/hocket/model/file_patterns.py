@@ -3,19 +3,9 @@
 import re
 from collections.abc import Mapping
 
-MEANINGS = {
-    "j": "the job's number",
-    "J": "the same",
-    "x": "its name",
-    "u": "its user",
-    "A": "its array's number",
-    "a": "its index in the array",
-    "N": "the server's host name",
-    "n": "the server's node rank",
-    "t": "the process's rank",
-    "s": "the step",
-    "%": "a % sign",
-}
+from hocket.model.arrays import split_id
+
+LETTERS = "jJxuAaNnts%"
 NO_INDEX = 4294967294  # what Slurm gives for %a outside an array
 
 _FIELD = re.compile(r"%([0-9]{0,2})(.?)")
@@ -23,14 +13,32 @@ _FIELD = re.compile(r"%([0-9]{0,2})(.?)")
 
 def check(pattern: str) -> None:
     for field in _FIELD.finditer(pattern):
-        if field[2] not in MEANINGS:
-            known = ", ".join(f"%{letter}" for letter in MEANINGS)
+        if field[2] not in set(LETTERS):
+            known = ", ".join(f"%{letter}" for letter in LETTERS)
             raise ValueError(f"{field[0]} means nothing in a file's name; there are {known}")
+
+
+def values_of(
+    job: str, name: str, user: str, host: str, node_rank: int, rank: int
+) -> dict[str, object]:
+    array, index = split_id(job)
+    return {
+        "j": job,
+        "J": job,
+        "x": name,
+        "u": user,
+        "A": array,
+        "a": NO_INDEX if index is None else index,
+        "N": host,
+        "n": node_rank,
+        "t": rank,
+        "s": "batch",
+        "%": "%",
+    }
 
 
 def expand(pattern: str, values: Mapping[str, object]) -> str:
     """A number after the % pads a number with zeros, as in %4a."""
-    values = {"%": "%", "J": values["j"], "A": values["j"], "a": NO_INDEX, "s": "batch", **values}
 
     def fill(field: re.Match[str]) -> str:
         text = str(values[field[2]])

@@ -3,13 +3,15 @@
 import re
 import secrets
 import time
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, ValidationError, convert
 
 from hocket.model import file_patterns, parallelism
 from hocket.model.arrays import parse_array
+from hocket.model.batch import Batch, WarningSignal
 from hocket.model.dependencies import parse_dependencies
+from hocket.model.errors import HocketError
 from hocket.model.job import Pattern, Profile
 from hocket.model.launchers import find_launchers
 from hocket.model.mesh import Mesh, mesh_of
@@ -39,7 +41,6 @@ Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 AbandonedAfter = Annotated[float, Meta(ge=1, le=3600)]
 
 ProcessPer = Literal["auto", "accelerator", "server", "job"]
-WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 
 DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
 MOST_PRIORITY = 1000
@@ -106,10 +107,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     array: Annotated[str, Meta(max_length=1024)] | None = None  # such as "0-99:2,200%10"
     dependency: Annotated[str, Meta(max_length=8192)] | None = None  # such as "afterok:12:13_4"
     hold: bool = False  # it is submitted on hold, and waits for its user to release it
-    interactive: Interactive | None = None  # none: a batch job, whose output goes to its log
+    interactive: Interactive | None = None  # none: its output goes to its log
     cores: Count | None = None  # on each of its servers; none: its accelerators' share
     memory_gib: Annotated[float, Meta(ge=1 / 64, le=1e6)] | None = None  # likewise
     image: Image | None = None  # it runs in a container of this, by the site's runtime
+    batch: Batch | None = None  # a Slurm script, which runs in place of the command
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):
@@ -119,6 +121,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("to be restarted if it hangs, a job must allow some restarts")
         if (self.checkpoint or self.requeue_at_limit) and not self.stoppable:
             raise ValueError("only a stoppable job can name a checkpoint, or be requeued")
+        if self.batch and (self.interactive or self.process_per not in ("auto", "job")):
+            raise ValueError("a batch script runs once, and is not interactive")
         if self.requeue_at_limit and not self.time_limit_s:
             raise ValueError("to be requeued at its time limit, a job must have one")
         if self.mesh is not None:
@@ -170,7 +174,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     @property
     def runs_once(self) -> bool:
         """Whether the command runs on the first server alone, while the others wait for steps."""
-        return self.process_per == "job" or self.interactive is not None
+        return self.process_per == "job" or self.interactive is not None or bool(self.batch)
 
     def one_process_for_each(self) -> Literal["accelerator", "server", "job"]:
         if self.runs_once:
@@ -181,6 +185,13 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
     def processes_on_a_server(self, slots: int) -> int:
         return slots if self.one_process_for_each() == "accelerator" else 1
+
+
+def to_spec(fields: dict[str, Any]) -> JobSpec:
+    try:
+        return convert(fields, JobSpec)
+    except ValidationError as error:
+        raise HocketError(in_words(error)) from None
 
 
 def in_words(error: Exception) -> str:

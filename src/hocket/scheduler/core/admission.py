@@ -190,7 +190,9 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
 
 def _size_bytes(spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
-    strings += tuple(filter(None, (spec.output, spec.error)))
+    strings += tuple(
+        filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))
+    )
     text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
     text_bytes += len(spec.exclude or "") + len(spec.image or "")
     if spec.array or spec.dependency:

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.api import Done
+from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, TaskLeft, TaskLingers
@@ -23,7 +24,7 @@ from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.plans import put_plan
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
-from hocket.scheduler.core.transitions import Event, ending, move, stop, stop_to_save
+from hocket.scheduler.core.transitions import Event, ending, may_stop, move, stop, stop_to_save
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -134,6 +135,10 @@ def put_task(state: State, number: int, old: Task, new: Task | None) -> None:
 
 def requeue(state: State, command: Requeue) -> Done:
     job = elements.shown(state, command.job)
+    if job.spec.batch and job.state == "stopping" and job.stop_cause in ("checkpoint", "requeue"):
+        return Done(f"Job {job.id} is already on its way back to the queue.")
+    if job.spec.batch and not job.spec.stoppable:
+        return _run_again(state, job, job.spec.batch, command.by)
     if not job.is_stoppable:
         why = (
             "it comes from a backup" if job.spec.stoppable else "it was not submitted as stoppable"
@@ -144,6 +149,16 @@ def requeue(state: State, command: Requeue) -> Done:
         raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
     stop_to_save(state, job, f"{command.by} requeued it")
     return Done(f"Job {job.id} is told to save, and will then be queued again.")
+
+
+def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
+    """Slurm's requeue. The script has saved what it needs to, and gets only its grace period."""
+    if not batch.requeue:
+        raise Refused("conflict", f"job {job.id} was submitted with --no-requeue")
+    if not (job.is_placed and may_stop(job, "requeue")):
+        raise Refused("conflict", f"job {job.id} is {job.state}, and so cannot be requeued")
+    stop(state, job, "requeue", f"{by} requeued it")
+    return Done(f"Job {job.id} is being stopped, and will then be queued with a new time limit.")
 
 
 def _end_attempt(state: State, job: Job) -> None:

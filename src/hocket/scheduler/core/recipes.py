@@ -27,14 +27,18 @@ _SIZES = "nnodes|nodes|per.node|gpus|devices"
 _LABEL = re.compile(rf"[-_.\s](?:{_LABELS}|{_SIZES})[= ](?!-)[^\s,;]+")  # --seed 1, run.seed=1
 _MODEL = re.compile(r"(model|arch|config|data|dataset)[-_.](?:name|id|dir)")  # not mere labels
 _FRACTION = re.compile(r"(?<=[=\s,\[])-?(?:\d*\.\d+(?:e-?\d+)?|\d+e-\d+)(?=$|[\s,;\]])")
+_COMMENT = re.compile(r"^#.*", re.MULTILINE)
 _DIGITS = re.compile(r"\d+")
 
 
 def recipe_of(spec: JobSpec) -> str:
     if spec.recipe:
         return spec.recipe
-    variables = (f"--{name}={value}" for name, value in sorted(spec.env.items()))
-    text = " ".join([*spec.command, *variables])[:LONGEST_TEXT].lower()
+    if spec.batch:  # its variables are a whole login's, and its work is at the end of its script
+        details = [_COMMENT.sub("", spec.batch.script[-4 * LONGEST_TEXT :])[-LONGEST_TEXT // 2 :]]
+    else:
+        details = [f"--{name}={value}" for name, value in sorted(spec.env.items())]
+    text = " ".join([*spec.command, *details])[:LONGEST_TEXT].lower()
     text = _FRACTION.sub("", _LABEL.sub("", _MODEL.sub(r"\1", text)))
     folder = _DIGITS.sub("", (spec.workdir or "")[:LONGEST_TEXT])
     return hashlib.blake2b(f"{folder}\0{text}".encode(), digest_size=6).hexdigest()

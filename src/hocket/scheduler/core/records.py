@@ -32,6 +32,7 @@ StopCause = Literal[
     "hang",
     "failure",
     "checkpoint",  # it is to save and be queued again
+    "requeue",  # a batch script is to run again from its beginning, as by `scontrol requeue`
 ]
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
@@ -176,6 +177,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def has_restarts_left(self) -> bool:
         return self.restarts_used < self.spec.restarts
+
+    @property
+    def may_restart(self) -> bool:
+        is_own_fault = self.failed and self.spec.batch and self.spec.batch.only_if_lost
+        return self.has_restarts_left and not is_own_fault
 
     @property
     def is_stoppable(self) -> bool:

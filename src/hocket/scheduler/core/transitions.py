@@ -61,7 +61,8 @@ OF_AN_ARRAY: dict[Event, JobState] = {
 
 # For each cause, the earlier ones that it may replace while the job is stopping.
 OVERRIDES: dict[StopCause, set[StopCause]] = {
-    "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint"},
+    "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint", "requeue"},
+    "requeue": {"time_limit"},  # a script may ask for it in its grace period
     "time_limit": {"checkpoint", "failure"},  # other tasks crash when the first reaches its limit
     "failure": {"withdrawal", "failure"},  # a task did start after all, or a better reason is known
     "hang": set(),
@@ -87,8 +88,8 @@ def _always(state: State, job: Job) -> bool:
     return True
 
 
-def _has_restarts_left(state: State, job: Job) -> bool:
-    return job.has_restarts_left
+def _may_restart(state: State, job: Job) -> bool:
+    return job.may_restart
 
 
 def _had_finished(state: State, job: Job) -> bool:
@@ -103,7 +104,8 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
 
 def _may_have_run_again(state: State, job: Job) -> bool:
     """Whether the job may have had a later attempt, which the restored backup does not know of."""
-    return job.restored and (job.has_restarts_left or job.spec.stoppable or not job.started_tasks)
+    may_be_requeued = job.spec.stoppable or bool(job.spec.batch and job.spec.batch.requeue)
+    return job.restored and (job.has_restarts_left or may_be_requeued or not job.started_tasks)
 
 
 def _may_still_be_running(state: State, job: Job) -> bool:
@@ -111,7 +113,7 @@ def _may_still_be_running(state: State, job: Job) -> bool:
 
 
 _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
-    (_has_restarts_left, "restart"),
+    (_may_restart, "restart"),
     (_may_have_run_again, "hold"),
     (_always, "fail"),
 ]
@@ -124,6 +126,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     "failure": _AFTER_FAILURE,
     "hang": _AFTER_FAILURE,
     "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],
+    "requeue": [(_always, "renew")],
     "withdrawal": [(_always, "requeue")],
 }
 

@@ -1,0 +1,97 @@
+"""What an agent adds to a batch job: the command that runs its script, and Slurm's variables."""
+
+import os
+import signal
+from pathlib import Path
+
+from hocket.agent.shim.batch_folder import (
+    COMMANDS_FOLDER,
+    SCRIPT_FILE,
+    STEPS_FILE,
+    BatchOrders,
+    NoticeOrders,
+)
+from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
+from hocket.model.batch import EXPORTED_VARIABLE, STEPS_VARIABLE, Batch
+from hocket.model.messages import RELEASED_ATTEMPTS, Launch
+from hocket.site.slurm_commands import command_links
+
+USUAL_INTERPRETER = "/bin/bash"
+
+# Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
+# array's element gets a number, whose end depends on both its array and its index.
+_FIRST_ELEMENT_NUMBER = 10**12
+_ARRAY_STRIDE = HIGHEST_INDEX + 1010
+
+
+def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
+    notice = None
+    if asked := batch.notice:
+        number = signal.Signals[asked.signal].value
+        notice = NoticeOrders(signal=number, before_s=asked.before_s, to_script=asked.to_script)
+    return BatchOrders(
+        folder=str(folder), script=batch.script, commands=command_links(), notice=notice
+    )
+
+
+def path_with_commands(path: str | None, folder: Path) -> str:
+    return os.pathsep.join([str(folder / COMMANDS_FOLDER), path or os.defpath])
+
+
+def script_command(batch: Batch, arguments: tuple[str, ...], folder: Path) -> list[str]:
+    """Reads the #! line as the kernel would, since /dev/shm may not allow programs."""
+    first_line = batch.script.partition("\n")[0]
+    interpreter = first_line[2:].strip().split(maxsplit=1) if first_line.startswith("#!") else []
+    without_rank = ["/usr/bin/env", "-u", "RANK"]  # by which the shim knows a process
+    return [
+        *without_rank,
+        *(interpreter or [USUAL_INTERPRETER]),
+        str(folder / SCRIPT_FILE),
+        *arguments,
+    ]
+
+
+def batch_variables(
+    launch: Launch, batch: Batch, usual: dict[str, str], folder: Path
+) -> dict[str, str]:
+    """Of the `usual` variables, Hocket's own, and Slurm's that depend on the job's number or place.
+
+    Scripts set torchrun's variables themselves, and submitit refuses to if they are set already.
+    """
+    devices = usual["CUDA_VISIBLE_DEVICES"].split(",")[: batch.gpus]
+    spec, hosts = launch.spec, ",".join(peer.address for peer in launch.peers)
+    array, index = split_id(launch.job)
+    number = launch.job
+    if index is not None:
+        number = str(_FIRST_ELEMENT_NUMBER + int(array) * _ARRAY_STRIDE + index)
+    restarts = launch.attempt - 1 if launch.attempt < RELEASED_ATTEMPTS else 1
+    variables = {
+        **{name: value for name, value in usual.items() if name.startswith("HOCKET_")},
+        STEPS_VARIABLE: folder / STEPS_FILE,
+        EXPORTED_VARIABLE: ",".join(spec.env),
+        "CUDA_VISIBLE_DEVICES": ",".join(devices),
+        **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], number),
+        **dict.fromkeys(["SLURM_JOB_NODELIST", "SLURM_NODELIST"], hosts),
+        **dict.fromkeys(["SLURM_JOB_NUM_NODES", "SLURM_NNODES"], len(launch.peers)),
+        **dict.fromkeys(["SLURM_PROCID", "SLURM_LOCALID"], 0),
+        "SLURM_NODEID": launch.node_rank,
+        "SLURMD_NODENAME": launch.peers[launch.node_rank].address,
+        "SLURM_JOB_NAME": spec.name,
+        "SLURM_JOB_USER": launch.user,
+        "SLURM_JOB_ACCOUNT": spec.tenant,
+        "SLURM_JOB_GPUS": ",".join(devices),
+        "SLURM_GPUS_ON_NODE": len(devices),
+        "SLURM_MEM_PER_NODE": spec.memory_gib and round(spec.memory_gib * 1024),
+        "SLURM_RESTART_COUNT": restarts or None,
+    }
+    if index is not None and spec.array:
+        indices = parse_array(spec.array).indices
+        variables |= {
+            "SLURM_ARRAY_JOB_ID": array,
+            "SLURM_ARRAY_TASK_ID": index,
+            "SLURM_ARRAY_TASK_COUNT": indices.count,
+            "SLURM_ARRAY_TASK_MIN": indices.first,
+            "SLURM_ARRAY_TASK_MAX": indices.last,
+            "SLURM_ARRAY_TASK_STEP": indices.step,
+        }
+    return {name: str(value) for name, value in variables.items() if value is not None}

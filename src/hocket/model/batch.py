@@ -1,0 +1,34 @@
+"""A batch script, as Slurm's `sbatch` takes one: it runs once, and starts its work with `srun`."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+MOST_SCRIPT_LETTERS = 65_536
+
+STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
+EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
+
+WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
+
+
+class Notice(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
+    """A signal that tells the job that its time limit is near. It goes on running."""
+
+    signal: WarningSignal
+    before_s: Annotated[float, Meta(ge=0, le=366 * 86_400)]
+    to_script: bool = False  # and not to the processes of its steps
+
+
+class Batch(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
+    """A job that has this gets Slurm's variables and commands, and none of torchrun's variables.
+
+    Its `command` is the script's name, which is only shown, and then its arguments.
+    """
+
+    script: Annotated[str, Meta(pattern=r"^[^\x00]+$", max_length=MOST_SCRIPT_LETTERS)]
+    gpus: Annotated[int, Meta(ge=1, le=1024)] | None = None  # seen on each server; none: all held
+    append: bool = False  # or else the first attempt empties the job's output files
+    requeue: bool = True  # its user may send it back to the queue while it runs
+    only_if_lost: bool = False  # it uses its restarts if a server is lost, but not if it fails
+    notice: Notice | None = None

@@ -1,0 +1,45 @@
+"""`scontrol` and `scancel`."""
+
+import os
+from collections.abc import Sequence
+
+from hocket.client import Client
+from hocket.model import hostlist
+from hocket.model.errors import HocketError
+from hocket.slurm.options import Syntax
+
+_SCANCEL = Syntax("Q,quiet")
+
+
+def scancel(arguments: Sequence[str]) -> int:
+    words = _SCANCEL.parse(arguments, mixed=True)[1]
+    with Client.for_site() as client:
+        for job in job_ids(words):
+            client.cancel(job)
+    return 0
+
+
+def scontrol(arguments: Sequence[str]) -> int:
+    match arguments:
+        case ["show", "hostname" | "hostnames", *lists]:
+            try:
+                for each in lists or [os.environ.get("SLURM_JOB_NODELIST", "")]:
+                    print(*hostlist.expand(each), sep="\n")
+            except ValueError as error:
+                raise HocketError(str(error)) from None
+        case ["requeue" | "hold" | "release" as verb, *words]:
+            with Client.for_site() as client:
+                for job in job_ids(words):
+                    getattr(client, verb)(job)
+        case _:
+            can = "show hostnames, requeue, hold and release"
+            raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")
+    return 0
+
+
+def job_ids(words: Sequence[str]) -> list[str]:
+    """The jobs that are named. In an array's element, $SLURM_JOB_ID stands for that element."""
+    own = {os.environ.get("SLURM_JOB_ID"): os.environ.get("HOCKET_JOB")}
+    if not (jobs := [own.get(job) or job for word in words for job in word.split(",") if job]):
+        raise HocketError("name a job")
+    return jobs

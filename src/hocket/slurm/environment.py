@@ -1,0 +1,21 @@
+"""Which of the caller's variables a job or a step gets, as `--export` says."""
+
+import os
+import re
+
+# These find the site and the user's credentials, for a job that runs `scontrol` or `sbatch`.
+_ALWAYS = "HOCKET_SITE", "HOCKET_USER"
+# These describe the caller's own job or server.
+_NEVER = re.compile(r"(HOCKET|SLURM|SLURMD)_.*|CUDA_VISIBLE_DEVICES|HOSTNAME|_")
+
+
+def exported(export: str) -> dict[str, str]:
+    """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA."""
+    items = export.split(",")
+    everything = any(item.upper() == "ALL" for item in items)
+    variables = {
+        name: value
+        for name, value in os.environ.items()
+        if name in _ALWAYS or name in items or (everything and not _NEVER.fullmatch(name))
+    }
+    return variables | dict(item.split("=", 1) for item in items if "=" in item)

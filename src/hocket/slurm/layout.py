@@ -1,0 +1,112 @@
+"""Where the tasks of an `srun` go, and the variables that tell each of them so."""
+
+import os
+from typing import BinaryIO, NamedTuple
+
+from hocket.model import file_patterns, hostlist
+from hocket.model.errors import HocketError
+from hocket.slurm.gpus import Gpus, Taken
+from hocket.slurm.options import Options, number
+from hocket.slurm.shape import GPU_OPTIONS, Shape, gpus_per_task, in_short, shape_of
+
+
+class Task(NamedTuple):
+    """A task as Slurm means it: one process."""
+
+    rank: int
+    node_rank: int  # in the job
+    host: str
+    variables: dict[str, str]
+
+    def pattern_values(self) -> dict[str, object]:
+        known = os.environ | self.variables
+        job = known["HOCKET_JOB"], known.get("SLURM_JOB_NAME", ""), known.get("SLURM_JOB_USER", "")
+        step = {"s": known["SLURM_STEP_ID"], "J": f"{job[0]}.{known['SLURM_STEP_ID']}"}
+        return file_patterns.values_of(*job, self.host, self.node_rank, self.rank) | step
+
+
+def lay_out(options: Options, shared: BinaryIO) -> list[Task]:
+    """The step's tasks in order of rank. `shared` is the file that the job's sruns all open."""
+    hosts = os.environ["HOCKET_ADDRESSES"].split(",")
+    devices = os.environ.get("CUDA_VISIBLE_DEVICES", "").split(",")
+    candidates = _candidates(options, hosts)
+    asked = _inherited(options, len(candidates)) | options
+    shape = shape_of(asked, len(devices), len(candidates))
+    if (nodes := len(shape.tasks)) > len(candidates):
+        raise HocketError(f"it asks for {nodes} nodes, and can have {len(candidates)}")
+    each = gpus_per_task(asked)
+    if each * shape.tasks[0] > shape.gpus:
+        raise HocketError(f"{shape.tasks[0]} tasks of {each} GPUs need more than {shape.gpus}")
+    taken = _take(options, shape, candidates, Gpus(shared, len(devices)), len(devices))
+    shared.write(b".")  # so its size counts the steps
+    common = _variables(options, shape, [hosts[node] for node in taken], shared.tell() - 1)
+    tasks: list[Task] = []
+    for node_id, (node, places) in enumerate(taken.items()):
+        for local in range(shape.tasks[node_id]):
+            own = places[local * each : (local + 1) * each] if each else places
+            variables = {
+                "SLURM_PROCID": str(len(tasks)),
+                "SLURM_LOCALID": str(local),
+                "SLURM_NODEID": str(node_id),
+                "SLURMD_NODENAME": hosts[node],
+                "SLURM_GPUS_ON_NODE": str(len(places)),
+                "CUDA_VISIBLE_DEVICES": ",".join(devices[place] for place in own),
+            }
+            tasks.append(Task(len(tasks), node, hosts[node], common | variables))
+    return tasks
+
+
+def _candidates(options: Options, hosts: list[str]) -> list[int]:
+    """The node ranks on which the step may run."""
+    try:
+        wanted = hostlist.expand(options["nodelist"]) if options.get("nodelist") else hosts
+        excluded = hostlist.expand(options["exclude"]) if options.get("exclude") else []
+    except ValueError as error:
+        raise HocketError(str(error)) from None
+    if strangers := sorted(set(wanted) - set(hosts)):
+        raise HocketError(f"{strangers[0]} is not one of this job's nodes")
+    allowed, first = set(wanted) - set(excluded), number(options, "relative", 0) or 0
+    if not (found := [node for node in range(first, len(hosts)) if hosts[node] in allowed]):
+        raise HocketError("none of this job's nodes is left for it")
+    return found
+
+
+def _inherited(options: Options, nodes: int) -> Options:
+    """What a step takes from its job, where its own options do not say otherwise."""
+    inherited = {}
+    if not options.keys() & {"ntasks", "ntasks-per-node"}:
+        inherited["ntasks-per-node"] = os.environ.get("SLURM_NTASKS_PER_NODE")
+        if not options.keys() & {"nodes", "nodelist", "exclude", "relative"}:
+            inherited = {"ntasks": os.environ.get("SLURM_NTASKS"), "nodes": str(nodes)}
+    if not options.keys() & GPU_OPTIONS:
+        inherited["gpus-per-task"] = os.environ.get("SLURM_GPUS_PER_TASK")
+        if not options.keys() >= {"ntasks", "ntasks-per-node"}:
+            inherited["nodes"] = str(nodes)
+    return {name: value for name, value in inherited.items() if value}
+
+
+def _take(options: Options, shape: Shape, candidates: list[int], gpus: Gpus, width: int) -> Taken:
+    """A step that counts its GPUs waits for them. Any other prefers nodes that no step has."""
+    nodes, taken = len(shape.tasks), None
+    if shape.gpus and "overlap" not in options:
+        taken = gpus.wait_for(candidates, nodes, shape.gpus)
+    elif not options.keys() & {"overlap", *GPU_OPTIONS}:
+        taken = gpus.take(candidates, nodes, width)
+    return taken or {node: [*range(shape.gpus or width)] for node in candidates[:nodes]}
+
+
+def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> dict[str, str]:
+    variables = {
+        **dict.fromkeys(["SLURM_STEP_ID", "SLURM_STEPID"], step),
+        **dict.fromkeys(["SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS"], sum(shape.tasks)),
+        **dict.fromkeys(["SLURM_NNODES", "SLURM_STEP_NUM_NODES"], len(hosts)),
+        **dict.fromkeys(
+            ["SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"], in_short(shape.tasks)
+        ),
+        "SLURM_NTASKS_PER_NODE": shape.tasks[0],
+        "SLURM_CPUS_PER_TASK": number(options, "cpus-per-task"),
+        "SLURM_JOB_NAME": options.get("job-name"),
+        "SLURM_LAUNCH_NODE_IPADDR": os.environ["HOCKET_ADDRESSES"].partition(",")[0],
+        "SLURM_STEP_NODELIST": ",".join(hosts),
+    }
+    return {name: str(value) for name, value in variables.items() if value is not None}

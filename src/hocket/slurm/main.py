@@ -1,0 +1,27 @@
+"""The entry point of Slurm's commands. Each is a link to `hocket`, which sees its name."""
+
+import signal
+import sys
+from collections.abc import Sequence
+from importlib import import_module
+
+from hocket.model.errors import HocketError
+
+_MODULES = {"scancel": "control", "scontrol": "control"}
+
+
+def run(name: str, arguments: Sequence[str]) -> int:
+    if list(arguments[:1]) in (["--help"], ["-h"], ["--version"], ["-V"]):
+        print(f"This is Hocket's {name}. Its docs/slurm.md lists the options that it honours.")
+        return 0
+    try:
+        module = import_module(f"hocket.slurm.{_MODULES.get(name, name)}")
+        return int(getattr(module, name)(arguments))
+    except HocketError as error:
+        message = str(error)
+    except OSError as error:
+        message = f"{error.filename}: {error.strerror}" if error.filename else str(error)
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+    print(f"{name}: error: {message}", file=sys.stderr)
+    return 1

@@ -1,0 +1,62 @@
+"""Where srun puts its tasks' output: its own streams, or the files of --output and --error."""
+
+import os
+import resource
+from collections.abc import Mapping
+from pathlib import Path
+
+from hocket.model import file_patterns
+from hocket.model.errors import HocketError
+from hocket.slurm.options import Options
+
+LONGEST_LINE_BYTES = 1 << 16
+
+
+class Streams:
+    """Only srun writes to the files, so tasks on several servers can share one on any disk."""
+
+    def __init__(self, options: Options) -> None:
+        output, error = options.get("output"), options.get("error")
+        self._patterns = {"stdout": output, "stderr": error or output}
+        self._appends = options.get("open-mode", os.environ.get("SLURM_OPEN_MODE", ""))[:1] == "a"
+        self._labels = "label" in options
+        self._by_path: dict[Path, int] = {}
+        self._targets: dict[tuple[int, str], int] = {}
+        self._unfinished: dict[tuple[int, str], bytes] = {}
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # for a file for each task
+
+    def open(self, task: int, values: Mapping[str, object]) -> None:
+        """`values` are those of the task's file patterns."""
+        for own, (stream, pattern) in enumerate(self._patterns.items(), start=1):
+            self._targets[task, stream] = self._open(pattern, values) if pattern else own
+
+    def write(self, task: int, stream: str, data: bytes) -> None:
+        if self._labels:
+            *lines, rest = (self._unfinished.pop((task, stream), b"") + data).split(b"\n")
+            if len(rest) > LONGEST_LINE_BYTES or (rest and not data):
+                lines.append(rest)
+            else:
+                self._unfinished[task, stream] = rest
+            data = b"".join(b"%d: %s\n" % (task, line) for line in lines)
+        while data:
+            try:
+                data = data[os.write(self._targets[task, stream], data) :]
+            except OSError:  # a full disk or a closed pipe costs output, and never the step
+                return
+
+    def finish(self, task: int) -> None:
+        for stream in self._patterns:
+            self.write(task, stream, b"")
+
+    def _open(self, pattern: str, values: Mapping[str, object]) -> int:
+        try:
+            file_patterns.check(pattern)
+        except ValueError as error:
+            raise HocketError(str(error)) from None
+        path = Path(os.devnull if pattern == "none" else file_patterns.expand(pattern, values))
+        if path not in self._by_path:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | (0 if self._appends else os.O_TRUNC)
+            self._by_path[path] = os.open(path, flags, 0o666)
+        return self._by_path[path]

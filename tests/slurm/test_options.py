@@ -1,0 +1,131 @@
+"""From #SBATCH lines to a job, with no cluster."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from hocket.model.batch import Notice
+from hocket.model.errors import HocketError
+from hocket.model.pool import Pool
+from hocket.model.spec import JobSpec, to_spec
+from hocket.scheduler.core.recipes import recipe_of
+from hocket.slurm.batch import batch_job, is_batch_script, job_fields, options_of
+from hocket.slurm.options import time_limit_s
+
+POOLS = [
+    Pool(name="big", accelerator="H100", accelerators_per_server=8, server_gbps=400),
+    Pool(name="small", accelerator="a100", accelerators_per_server=4, server_gbps=100),
+]
+
+
+def job(lines: str, body: str = "srun train") -> JobSpec:
+    script = "".join(f"#SBATCH {line}\n" for line in lines.splitlines()) + body
+    return to_spec(job_fields(script, ["job.sh"], options_of(script, {}), POOLS))
+
+
+@pytest.mark.parametrize(
+    ("line", "accelerators", "tasks"),
+    [
+        ("-J x", 1, "1"),
+        ("--gres=gpu", 1, "1"),
+        ("--gres gpu:3 -n 6", 3, "6"),
+        ("-N2 --gres=gpu:8 --ntasks-per-node=8", 16, "8(x2)"),
+        ("--nodes=3-5 --gpus-per-node=h100:2", 24, "1(x3)"),
+        ("--gpus=32", 32, "1(x4)"),
+        ("--ntasks=16 --gpus-per-task=1", 16, "8(x2)"),
+        ("--ntasks=12 --tasks-per-node=4 --gpus-per-task=2", 24, "4(x3)"),
+        ("-G 4 --gpus-per-task=2", 4, "2"),
+        ("-N 3 -n 7", 24, "3,2(x2)"),
+        ("--exclusive --gres=gpu:1", 8, "1"),
+        ("--mem=0", 8, "1"),
+        ("--gres=gpu:a100:4 -N 2", 8, "1(x2)"),
+        ("--gres=gpu:a100 --exclusive", 4, "1"),
+    ],
+)
+def test_the_size_of_a_job(line: str, accelerators: int, tasks: str) -> None:
+    spec = job(line)
+    assert (spec.accelerators, spec.env["SLURM_TASKS_PER_NODE"]) == (accelerators, tasks)
+
+
+def test_a_script_as_people_write_one() -> None:
+    spec = job(
+        """--job-name="big run"      # it's named
+        --partition=nowhere,small -A vision
+        --gres=gpu:4 --ntasks-per-node=4 -c 6 --mem=1G
+        --mem-per-cpu=2048
+        --time=1-12 --nice=5 --hold --exclude=gpu[01-02]
+        --array=0-9%2 --dependency=afterok:7
+        -o logs/%x#%A_%a.out -e logs/%j.err --open-mode=append -D /data
+        --signal=B:SIGUSR1@90 --requeue --export=NONE,SEED=1""",
+        body="##SBATCH --qos=high\nmodule load cuda\n#SBATCH --too-late",
+    )
+    assert (spec.name, spec.pool, spec.tenant) == ("big run", "small", "vision")
+    assert (spec.accelerators, spec.cores, spec.memory_gib) == (4, 24, 48)
+    assert (spec.time_limit_s, spec.priority, spec.hold) == (36 * 3600, -5, True)
+    assert (spec.exclude, spec.array, spec.dependency) == ("gpu[01-02]", "0-9%2", "afterok:7")
+    assert (spec.output, spec.error, spec.workdir) == ("logs/%x#%A_%a.out", "logs/%j.err", "/data")
+    assert spec.batch and spec.batch.notice == Notice("SIGUSR1", 90, to_script=True)
+    assert spec.batch.append and spec.batch.only_if_lost and spec.restarts
+    assert spec.env["SEED"] == "1" and "PATH" not in spec.env
+
+
+@pytest.mark.parametrize(
+    ("line", "named"),
+    [
+        ("--qos=high", "line 1 of the script: Hocket cannot honour --qos"),
+        ("-w gpu01", "cannot honour -w"),
+        ("hetjob", "'hetjob'"),
+        ("--gres=gpu:1,mps:50", "--gres=gpu:1,mps:50"),
+        ("--gres=gpus:1", "--gres=gpus:1"),
+        ("--gres=gpu:9", "9 GPUs on a node, and there are 8"),
+        ("--gpus=many", "--gpus=many"),
+        ("-p gpu", "names no pool; there are big (H100), small (a100)"),
+        ("-p big --gres=gpu:a100:1", "a100 fits no pool"),
+        ("-C nvlink", "--constraint nvlink"),
+        ("--exclusive=user", "--exclusive=user"),
+        ("--signal=CONT@5", "--signal=CONT@5"),
+        ("--time=1h", "--time=1h"),
+        ("--mem=lots", "--mem=lots"),
+        ("-N 0", "--nodes=0"),
+        ("-N 999999999", "more than a job can have"),
+        ("-N2 -n5 --ntasks-per-node=2", "5 tasks do not fit"),
+        ("--output", "--output needs a value"),
+        ("-o %q", "%q means nothing"),
+        ("-J 'open", "No closing quotation"),
+    ],
+)
+def test_what_cannot_be_honoured_is_refused_by_name(line: str, named: str) -> None:
+    with pytest.raises(HocketError, match=re.escape(named)):
+        job(line)
+
+
+def test_times_are_read_as_slurm_reads_them() -> None:
+    texts = "90", "1:30", "2:03:04", "1-2", "1-2:03", "1-2:03:04", "0", "UNLIMITED"
+    assert list(map(time_limit_s, texts)) == [5400, 90, 7384, 93_600, 93_780, 93_784, None, None]
+
+
+def test_a_job_does_not_inherit_the_place_of_the_job_that_submits_it(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    for name in "SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE", "HOCKET_SITE", "DATA":
+        monkeypatch.setenv(name, "1")
+    assert [name for name, value in job("-J x").env.items() if value == "1"].count("DATA") == 1
+    assert not job("-J x").env.keys() & {"SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE"}
+    assert job("--export=NONE").env.keys() & {"HOCKET_SITE", "DATA"} == {"HOCKET_SITE"}
+
+
+def test_a_recipe_follows_the_script_and_not_the_login(monkeypatch: pytest.MonkeyPatch) -> None:
+    recipe = recipe_of(job("-J x", "srun train --layers 12"))
+    monkeypatch.setenv("A_TERMINAL", "pts/4")
+    assert recipe_of(job("-J y", "srun train --layers 12")) == recipe
+    assert recipe_of(job("-J x", "srun train --layers 24")) != recipe
+
+
+def test_a_script_is_read_from_python(tmp_path: Path) -> None:
+    (path := tmp_path / "job.sh").write_text("#!/bin/sh\n\n#SBATCH -J old -G 2\ntrain\n")
+    spec = batch_job(path, POOLS, "--fast", job_name="new")
+    assert (spec.name, spec.accelerators, spec.command[1:]) == ("new", 2, ("--fast",))
+    assert is_batch_script(path)
+    path.write_text("#!/bin/sh\necho\n#SBATCH -J late\n")
+    assert not is_batch_script(path)

@@ -1,0 +1,215 @@
+"""Batch scripts and Slurm's commands, on a running cluster of two servers."""
+
+import subprocess
+from pathlib import Path
+from textwrap import dedent
+
+import pytest
+
+from hocket.client import Client
+from tests.installed import needs
+from tests.waiting import DEADLINE_S
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+def shell(line: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        line, shell=True, capture_output=True, text=True, timeout=DEADLINE_S, check=False
+    )
+
+
+def printed(line: str) -> str:
+    done = shell(line)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.strip()
+
+
+def submit(script: str, line: str = "job.sh") -> str:
+    Path("job.sh").write_text("#!/bin/bash" + dedent(script))
+    return printed(f"hocket submit {line}")
+
+
+def output(client: Client, job: str, state: str = "succeeded") -> list[str]:
+    ended = client.wait(job, 4 * DEADLINE_S)
+    text = file.read_text() if (file := Path(f"slurm-{job}.out")).exists() else ""
+    assert ended.state == state, f"{ended.reason}\n{text}"
+    return text.splitlines()
+
+
+def test_the_script_runs_once_and_srun_runs_its_tasks(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("KEPT", "kept")
+    monkeypatch.setenv("DROPPED", "there")
+    job = submit(
+        """
+        #SBATCH --nodes=2 --ntasks-per-node=2 --gpus-per-node=4
+        #SBATCH --job-name=pair
+        echo once $1 $SLURM_JOB_ID $SLURM_JOB_NAME $SLURM_NTASKS ${RANK-}${MASTER_PORT-}
+        hosts=($(scontrol show hostnames "$SLURM_JOB_NODELIST"))
+        echo $0 > script
+        export LAST=${hosts[1]}
+        unset DROPPED
+        mkdir inner && cd inner
+        srun bash -c 'echo $SLURM_PROCID $SLURM_LOCALID $SLURM_NODEID $HOCKET_SERVER \\
+            $CUDA_VISIBLE_DEVICES $KEPT${DROPPED-} ${PWD##*/} \\
+            $([ $LAST = $SLURMD_NODENAME ]; echo $?)' | sort
+        srun -N1 -n1 -w $LAST printenv HOCKET_SERVER
+        srun --label --gpus-per-task=2 printenv CUDA_VISIBLE_DEVICES | sort
+        srun -o 'task-%j-%s-%t' bash <<< 'echo $SLURM_PROCID'
+        cat task-$SLURM_JOB_ID-3-3
+        """,
+        "job.sh first",
+    )
+    Path("job.sh").unlink()
+    lines = output(client, job)
+    one, two = (task.server for task in client.status(job).tasks)
+    assert lines == [
+        f"once first {job} pair 4",
+        f"0 0 0 {one} 0,1,2,3 kept inner 1",
+        f"1 1 0 {one} 0,1,2,3 kept inner 1",
+        f"2 0 1 {two} 0,1,2,3 kept inner 0",
+        f"3 1 1 {two} 0,1,2,3 kept inner 0",
+        str(two),
+        *("0: 0,1", "1: 2,3", "2: 0,1", "3: 2,3"),
+        "3",
+    ]
+    assert not Path(Path("script").read_text().strip()).parent.exists()
+
+
+def test_options_override_the_lines_and_the_old_output_is_replaced(client: Client) -> None:
+    Path("out").write_text("old\n")
+    script = """
+        #SBATCH -J line -N1 --gres=gpu:2 --ntasks-per-node=2 -t 5 -o out --export=ALL,A=line,B=line
+        echo $SLURM_JOB_NAME $SLURM_NNODES $SLURM_NTASKS $A $B
+        """
+    spec = client.wait(submit(script, "--name flag -n 16 -e A=flag job.sh")).spec
+    assert (spec.accelerators, spec.time_limit_s) == (16, 300)
+    assert Path("out").read_text() == "flag 2 4 flag line\n"
+    assert "hocket submit job.sh" in shell("hocket submit -- bash job.sh").stderr
+
+
+def test_a_failed_task_fails_srun_and_is_shown_by_wait(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2
+        srun --mpi=pmix true
+        srun -K sh -c '[ $SLURM_PROCID = 0 ] && exec sleep 600; echo no disk; exit 9'
+        """)
+    waited = shell(f"hocket wait {job}")
+    assert waited.returncode == 9
+    for expected in "cannot honour --mpi=pmix", "no disk", "task 1: Exited with exit code 9":
+        assert expected in waited.stderr
+
+
+def test_steps_side_by_side_get_different_gpus_and_the_rest_wait(client: Client) -> None:
+    job = submit("""
+        #SBATCH --gres=gpu:3
+        for trial in 1 2 3 4; do
+            srun --exclusive -n1 --gres=gpu:1 sh -c 'mkdir $CUDA_VISIBLE_DEVICES || exit
+                until [ -e go ]; do sleep 0.1; done; rmdir $CUDA_VISIBLE_DEVICES && echo done' &
+        done
+        until grep -q waiting slurm-*.out && [ $(ls -d [0-9] | wc -l) = 3 ]; do sleep 0.1; done 2>&-
+        touch go; wait
+        """)
+    assert output(client, job)[1:] == ["done"] * 4
+
+
+def test_a_script_requeues_itself_on_its_notice_and_gets_a_new_limit(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2 --time=10:03 --signal=B:USR1@600
+        trap 'scontrol requeue $SLURM_JOB_ID; exit 1' USR1
+        echo run ${SLURM_RESTART_COUNT:-0}
+        [ "$SLURM_RESTART_COUNT" = 2 ] && exit
+        srun sleep 600 &
+        wait
+        """)
+    assert [line for line in output(client, job) if line.startswith("run")] == [
+        f"run {number}" for number in range(3)
+    ]
+
+
+def test_a_notice_reaches_the_tasks_alone_and_ends_nothing(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2 --time=10:08 --signal=USR2@600
+        srun bash -c 'trap "echo told; exit" USR2; sleep 600 & wait'
+        echo went on
+        """)
+    assert output(client, job) == ["told", "told", "went on"]
+
+
+@pytest.mark.usefixtures("commands")
+def test_a_pipeline_of_sbatch_commands(client: Client) -> None:
+    Path("sweep.sh").write_text(
+        "#!/bin/sh\n#SBATCH --array=1-5:2 --hold\necho $((SLURM_JOB_ID > 0)) "
+        "$SLURM_ARRAY_JOB_ID $SLURM_ARRAY_TASK_ID $SLURM_ARRAY_TASK_MAX\n"
+        "exit $((SLURM_ARRAY_TASK_ID / 5))"
+    )
+    sweep = printed("sbatch sweep.sh").removeprefix("Submitted batch job ")
+    last = printed(f"sbatch --parsable -d afterany:{sweep} --wrap 'cat slurm-{sweep}_*.out'")
+    assert printed(f"sacct -nP -o jobid,state -j {sweep}_1,{last},999").split() == [
+        f"{sweep}_1|PENDING",
+        f"{last}|PENDING",
+    ]
+    printed(f"scancel {sweep}_3 && scontrol release {sweep}")
+    assert output(client, last) == [f"1 {sweep} 1 5", f"1 {sweep} 5 5"]
+    assert printed(f"sacct -j {sweep} --format=JobID,State,ExitCode --parsable2").split() == [
+        "JobID|State|ExitCode",
+        f"{sweep}_1|COMPLETED|0:0",
+        f"{sweep}_3|CANCELLED|0:0",
+        f"{sweep}_5|FAILED|1:0",
+    ]
+    assert shell("sbatch --wait -t 0:01 --wrap 'sleep 600'").returncode
+    assert printed(f"sacct -n -o state -j {int(last) + 1}") == "TIMEOUT"
+    assert "only inside a batch script" in shell("srun hostname </dev/null").stderr
+
+
+def test_another_program_of_the_same_name_is_not_replaced(client: Client) -> None:
+    Path("srun").write_text("Slurm's own")
+    assert "another program" in shell("hocket slurm-commands .").stderr
+    assert [path.name for path in Path().iterdir()] == ["srun"]
+
+
+def assert_one_model(client: Client, job: str) -> None:
+    """Four processes have trained one model."""
+    said = sorted(line.split() for line in output(client, job) if " has weights " in line)
+    assert [(words[1], words[3]) for words in said] == [(str(rank), "4") for rank in range(4)]
+    assert len({words[-1] for words in said}) == 1
+
+
+@pytest.mark.slow
+@needs("lightning")
+def test_srun_with_lightning_s_detection_of_slurm(client: Client) -> None:
+    Path("train.py").write_text(
+        dedent("""
+        import lightning, torch
+        from lightning.pytorch.plugins.environments import SLURMEnvironment
+        from train_lightning import Sines
+
+        trainer = lightning.Trainer(
+            accelerator="cpu", strategy="ddp", num_nodes=2, devices=2, max_steps=30, barebones=True
+        )
+        assert isinstance(trainer.strategy.cluster_environment, SLURMEnvironment)
+        trainer.fit(Sines(), torch.utils.data.DataLoader(torch.randn(4096, 16), batch_size=8))
+        """)
+    )
+    script = f"""
+        #SBATCH --nodes=2
+        #SBATCH --gres=gpu:2
+        #SBATCH --ntasks-per-node=2
+        #SBATCH --signal=SIGUSR1@90 --time=0-02:00:00
+        export PYTHONPATH={EXAMPLES} OMP_NUM_THREADS=1
+        srun python train.py
+        """
+    assert_one_model(client, submit(script))
+
+
+@pytest.mark.slow
+@needs("torch")
+def test_srun_torchrun_over_two_servers(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("OMP_NUM_THREADS", "1")
+    Path("examples").symlink_to(EXAMPLES)
+    job = printed("hocket submit examples/train.sbatch")
+    lines = output(client, job)
+    assert sum(line.startswith("step 30 loss") for line in lines) == 1
+    assert not any("without taking turns" in line for line in lines)
