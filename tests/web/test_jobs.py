@@ -71,6 +71,8 @@ def test_what_is_being_typed_outlasts_a_refresh(page: Page, lab: Lab) -> None:
 
 
 def test_an_array_is_one_line_that_leads_to_its_elements(page: Page, lab: Lab) -> None:
+    visit(page, lab, "bob")
+    expect(page.locator(".card", has_text="Longest").locator("td:first-child")).to_have_text(["4"])
     visit(page, lab, "bob", "jobs")
     page.get_by_role("link", name="300 queued").click()
     expect(page.locator("tbody tr")).to_have_count(100)

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from hocket.model import api, routes
-from hocket.model.arrays import element_id, id_order, parse_array
+from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
 from hocket.scheduler.core import elements
@@ -49,11 +49,18 @@ async def _list_elements(call: Call[api.JobQuery], array: Job) -> api.JobList:
 
 @handlers.of(routes.QUEUE)
 async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
-    state = await call.replica.read()
-    queued = state.by_state["queued"].values()
-    return await _page(
-        state, queued, lambda job: job if call.may_touch(job) else None, call.input.limit
-    )
+    """An array stands for its elements. One that only waits for its own to end comes last."""
+    state, arrays_seen = await call.replica.read(), set[str]()
+
+    def listed(job: Job) -> Job | None:
+        if job.spec.array:
+            if (array_id := split_id(job.id)[0]) in arrays_seen or array_id not in state.jobs:
+                return None
+            arrays_seen.add(array_id)
+            job = state.jobs[array_id]
+        return job if call.may_touch(job) else None
+
+    return await _page(state, state.queued(), listed, call.input.limit)
 
 
 async def _page(

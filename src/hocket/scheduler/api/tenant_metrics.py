@@ -6,7 +6,6 @@ up any number of other names, and those count together.
 
 from collections import defaultdict
 from collections.abc import Mapping
-from itertools import chain
 
 from prometheus_client import Histogram
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -66,11 +65,9 @@ class TenantMetrics:
     async def _queue(self) -> list[Metric]:
         state = self._replica.state
         jobs, wanted, longest_s = self._zeros(), self._zeros(), self._zeros()
-        arrays = (job for job in map(state.job, state.arrays) if job.state == "queued")
-        async for some in in_slices(chain(state.by_state["queued"].values(), arrays)):
+        async for some in in_slices(state.queued()):
             for job in some:
-                if not (count := job.progress.unmade.count if job.array else 1):
-                    continue
+                count = job.progress.unmade.count if job.array else 1
                 label = self._label(job.spec.tenant)
                 jobs[label] += count
                 wanted[label] += count * job.accelerators

@@ -4,6 +4,7 @@ import heapq
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import get_args
 
 from msgspec.structs import replace
@@ -79,6 +80,12 @@ class State:
     def count(self, name: JobState) -> int:
         """The jobs in a state, with the elements of arrays that have no records yet."""
         return len(self.by_state[name]) + self.unmade[name]
+
+    def queued(self) -> Iterator[Job]:
+        """The queued jobs, and then the arrays that have queued elements with no records yet."""
+        arrays = (self.jobs[name] for name in self.arrays)
+        waiting = (each for each in arrays if each.state == "queued" and each.progress.unmade.count)
+        return chain(self.by_state["queued"].values(), waiting)
 
     def placed(self) -> Iterator[Job]:
         for name in PLACED:

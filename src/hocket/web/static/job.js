@@ -24,13 +24,17 @@ export async function jobPage({ id, node_rank: nodeRank = "0" }) {
   return [
     heading(`Job ${job.job}`, jobBadge(job), job.name, cancelButton(job)),
     h("div", { class: links.length > 0 && "columns" },
-      card("Why", null, why.words.map((paragraph) => h("p", paragraph))),
+      card("Why", null, why.words.map((paragraph) => h("p", withCode(paragraph)))),
       links.length > 0 && card("Whom it shares links with", legend(RING_LEGEND), circles)),
     samples.length > 1 && h("div.columns", loopCard(job, samples), driftCard(job, samples)),
     job.stops.length > 0 && stopsCard(job),
     log,
     h("div.columns", card("Details", null, jobFacts(job, why.explanation)), card("History", null, history(job))),
   ];
+}
+
+function withCode(text) {
+  return text.split(/`(hocket [^`]*)`/).map((part, index) => (index % 2 ? h("code", part) : part));
 }
 
 function jobFacts(job, explanation) {

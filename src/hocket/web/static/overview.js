@@ -29,9 +29,9 @@ export async function overviewPage() {
   ]);
   return [
     h("div.columns.wide-first", goodputCard(cluster.goodput), clusterCard(cluster)),
+    await turnsCard(links, cluster),
     trends,
     cluster.pools.length > 1 && poolsCard(cluster),
-    await turnsCard(links, cluster),
     rackMap(cluster, links),
     h("div.columns.wide-first", queueCard(queue, cluster), replicasCard(cluster)),
   ];

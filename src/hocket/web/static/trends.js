@@ -7,14 +7,16 @@ import * as format from "./format.js";
 import { card, empty, legend } from "./parts.js";
 
 const FRESH_MS = 30_000;
+const NEARLY_A_DAY_S = 23.5 * 3600;
 const QUEUE_PARTS = { queued: "queued", held: "held" };
 
 // `kinds` are the shares of accelerator time, in the order in which they are stacked.
 export async function trendCards(kinds) {
   const { intervals } = await getRecent("trends", FRESH_MS);
   const seenS = total(intervals, () => 1);
-  const period = seenS > 0 && `over ${format.duration(intervals.at(-1).to_s - intervals[0].from_s)}`;
-  if (!period) return card("The last day", null, empty("Nothing has been measured yet."));
+  if (!seenS) return card("The last day", null, empty("Nothing has been measured yet."));
+  const spanS = intervals.at(-1).to_s - intervals[0].from_s;
+  const period = `over the last ${spanS > NEARLY_A_DAY_S ? "day" : format.duration(spanS)}`;
   const training = total(intervals, (each) => each.goodput.training) / seenS;
   return h("div.columns",
     card(`Goodput ${period}`, `${format.percent(training)} on average`,
