@@ -73,11 +73,6 @@ class TenantMetrics:
                 wanted[label] += count * job.accelerators
                 waited_s = state.ledger.uptime_s - job.queued_uptime_s
                 longest_s[label] = max(longest_s[label], waited_s)
-        async for some in in_slices(map(state.jobs.__getitem__, state.arrays)):
-            for array in (array for array in some if array.state == "queued"):
-                label, unmade = self._label(array.spec.tenant), array.progress.unmade.count
-                jobs[label] += unmade
-                wanted[label] += unmade * array.accelerators
         return [
             _family(GaugeMetricFamily, "queued_jobs", "Jobs in the queue", jobs),
             _family(GaugeMetricFamily, "queued_accelerators", "What they ask for", wanted),
