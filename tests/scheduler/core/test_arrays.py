@@ -122,6 +122,7 @@ def test_a_user_who_keeps_changing_arrays_is_slowed_down_but_may_cancel(site: Dr
     array = site.submit(sweep("0-999"))
     answers = [site.refusal(ask(array, "alice")) for _ in range(25) for ask in (PutOnHold, Release)]
     assert "retry_later" in answers and not any(answers[:20])
+    assert site.refusal(Cancel(array, "alice", "held")) == "retry_later"
     site.submit(sweep("0-9"), user="bob")
     assert site.refusal(Cancel(array, "alice")) is None
 

@@ -73,6 +73,13 @@ def test_only_a_known_job_of_ones_own_can_be_waited_for(site: Driver) -> None:
         assert site.refusal(Submit("alice", "key", after(dependency), limited=True)) == code
 
 
+def test_many_dependencies_slow_their_user_down_even_if_they_are_refused(site: Driver) -> None:
+    site.submit(JobSpec(("train",), array="0-254"))
+    spec = after("afterok:" + ":".join(f"1_{index}" for index in range(256)))
+    answers = [site.refusal(Submit("alice", "key", spec)) for _ in range(10)]
+    assert (answers[0], answers[-1]) == ("not_found", "retry_later")
+
+
 def test_a_long_chain_ends_a_little_in_each_entry_and_delays_nobody_else(site: Driver) -> None:
     length = 3 * agenda.STEPS_AN_ENTRY
     site.submit(SERVER)

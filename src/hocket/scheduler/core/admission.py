@@ -62,6 +62,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
         raise Refused("conflict", f"{user} has already used {TENANTS_OF_A_USER} tenants")
     if spec.array or spec.dependency:
         pacing.check(state, user)
+        pacing.charge(state, user, len(dependencies.of(spec)))
         dependencies.check(state, spec, user if command.limited else None)
     _check_room(state, user, spec, size_bytes)
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from hocket.model.dependencies import Dependency, parse_dependencies
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import arrays, elements, holds, lifecycle, pacing
+from hocket.scheduler.core import arrays, elements, holds, lifecycle
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
@@ -30,7 +30,7 @@ def check(state: State, spec: JobSpec, user: str | None) -> None:
 
 def begin(state: State, job: Job) -> None:
     """Tells a new job of those that have ended already."""
-    others = pacing.charged(state, job.user, [elements.find(state, one.job) for one in job.awaits])
+    others = [elements.find(state, one.job) for one in job.awaits]
     if ended := [other for other in others if other.is_finished]:
         _tell(state, job, ended)
 

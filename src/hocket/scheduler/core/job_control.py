@@ -3,6 +3,8 @@
 A command for an array reaches all of its elements in one entry, so none can start in between.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from hocket.model import words
@@ -28,12 +30,21 @@ def cancel(state: State, command: commands.Cancel) -> None:
 def _cancel_array(state: State, array: Job, states: frozenset[JobState], reason: str) -> None:
     if states >= STATES_NAMED["active"]:
         array = replace(array, cancelled=True, reason=reason, awaits=(), unmet="")
+    else:
+        pacing.check(state, array.user)
     if array.state in states:
         array = arrays.drop_unmade(state, array, reason)
     stored = states | PENDING if array.state in states else states
-    for element in pacing.charged(state, array.user, elements.made(state, array, stored)):
+    for element in reached(state, array, stored):
         if not element.cancelled and (array.state if element.is_ready else element.state) in states:
             lifecycle.cancel(state, element, reason)
+
+
+def reached(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:
+    """The elements that a command for their array must change, at a cost to its user."""
+    found = elements.made(state, array, states)
+    pacing.charge(state, array.user, len(found))
+    return found
 
 
 def pending(state: State, job_id: str, verb: str) -> Job:
@@ -56,7 +67,7 @@ def hold(state: State, command: commands.PutOnHold) -> Done:
         job = holds.hold(state, job, why)
     if not job.array:
         return Done(f"Job {job.id} is held.")
-    for element in pacing.charged(state, job.user, elements.made(state, job, ["queued"])):
+    for element in reached(state, job, ["queued"]):
         holds.hold(state, element, None)
     return Done(f"Array {job.id} is held. Any elements that have started go on.")
 

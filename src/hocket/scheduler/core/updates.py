@@ -16,7 +16,7 @@ from msgspec.structs import asdict, replace
 from hocket.model import words
 from hocket.model.api import PENDING, Done
 from hocket.model.job_control import JobUpdate
-from hocket.scheduler.core import admission, elements, job_control, pacing
+from hocket.scheduler.core import admission, elements, job_control
 from hocket.scheduler.core.commands import Refused, Update
 from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.records import Job
@@ -27,7 +27,7 @@ def update(state: State, command: Update) -> Done:
     job, change = job_control.pending(state, command.job, "updated"), command.change
     if change == JobUpdate():
         raise Refused("malformed", "give a priority, a time limit or a name")
-    waiting = elements.made(state, job, PENDING) if job.array else []
+    waiting = job_control.reached(state, job, PENDING) if job.array else []
     if change.priority is not None and command.limited:
         admission.check_priority(state, job.spec.tenant, change.priority)
     for each in job, *waiting:
@@ -36,7 +36,7 @@ def update(state: State, command: Update) -> Done:
             raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
     event = f"was given {_in_words(change)} by {command.by}"
     lost_place = _change(state, elements.find(state, job.id), change, event)
-    for element in pacing.charged(state, job.user, waiting):
+    for element in waiting:
         _change(state, element, change, event)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place
     return Done(f"Job {job.id} has {_in_words(change)}.{sequel}")
