@@ -14,10 +14,11 @@ from hocket.model.api import Acknowledgement
 from hocket.model.arrays import parse_array
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
 from hocket.scheduler.core import dependencies, holds, pacing, pools, resources
+from hocket.scheduler.core.array_progress import Progress
 from hocket.scheduler.core.commands import Refused, Submit
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.recipes import recipe_of
-from hocket.scheduler.core.records import Account, Job, Progress, Spent
+from hocket.scheduler.core.records import Account, Job, Spent
 from hocket.scheduler.core.state import State
 
 HISTORY_S = 7 * 86_400.0

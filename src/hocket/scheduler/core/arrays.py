@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.arrays import Indices, element_id
 from hocket.scheduler.core import elements, holds, lifecycle
-from hocket.scheduler.core.records import Dropped, Job
+from hocket.scheduler.core.array_progress import Dropped
+from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
 MOST_QUEUED = 100  # of one array

@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from hocket.model.api import FINISHED, Hold, JobEvent, JobState, JobStop, ServerState
-from hocket.model.arrays import Indices, split_id
+from hocket.model.arrays import split_id
 from hocket.model.cluster import Cluster
 from hocket.model.dependencies import Dependency
 from hocket.model.job import Profile, RecipeStats, Request
@@ -21,6 +21,7 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
 from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.array_progress import Progress
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
@@ -36,27 +37,6 @@ StopCause = Literal[
 ]
 
 NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
-
-
-class Dropped(Struct, frozen=True, array_like=True, gc=False):
-    """Elements of an array that were cancelled before they had records."""
-
-    indices: Indices
-    at_s: float
-    reason: str
-
-
-class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
-    """How far an array has come. See `elements`."""
-
-    unmade: Indices  # the elements that wait, and have no record yet
-    ended: dict[JobState, int] = {}
-    dropped: Dropped | None = None
-    first_failed: str = ""  # an element
-    started_s: float | None = None
-
-    def with_ended(self, state: JobState, count: int) -> "Progress":
-        return replace(self, ended=self.ended | {state: self.ended.get(state, 0) + count})
 
 
 class Job(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -1,0 +1,26 @@
+"""What an array's record keeps about its elements. See `elements`."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hocket.model.api import JobState
+from hocket.model.arrays import Indices
+
+
+class Dropped(Struct, frozen=True, array_like=True, gc=False):
+    """Elements of an array that were cancelled before they had records."""
+
+    indices: Indices
+    at_s: float
+    reason: str
+
+
+class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
+    unmade: Indices  # the elements that wait, and have no record yet
+    ended: dict[JobState, int] = {}
+    dropped: Dropped | None = None
+    first_failed: str = ""  # an element
+    started_s: float | None = None
+
+    def with_ended(self, state: JobState, count: int) -> "Progress":
+        return replace(self, ended=self.ended | {state: self.ended.get(state, 0) + count})
