@@ -19,7 +19,8 @@ def test_a_sweep_runs_within_its_limit_and_a_report_follows_it(hocket: Shell) ->
     hocket.run(f"wait {array} {report}")
     assert hocket.run(f"logs {report}").split() == ["1/4", "3/4", "5/4", "9/4"]
     assert hocket.run(f"logs {array}_5") == "5/4"
-    assert f"such as {array}_1" in hocket.refused(f"logs {array}")
+    for line in f"logs -f {array}", f"requeue {array}", f"exec {array} true":
+        assert f"such as {array}_1" in hocket.refused(line)
     assert f"never be met: job {array} succeeded" in hocket.refused(f"wait {rescue}")
 
 

@@ -3,11 +3,14 @@
 import asyncio
 import zlib
 from contextlib import closing
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core import snapshot
+from hocket.scheduler.core.commands import Submit
 from hocket.scheduler.replication import compaction
 from hocket.scheduler.replication.log import Log, Manifest
 from hocket.store.client import Put
@@ -15,8 +18,21 @@ from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import MemoryStore
 from tests.scheduler.simulation.nodes import Node
 from tests.scheduler.simulation.world import CLUSTER, World
+from tests.scheduler.test_simulation import propose
 
 DEATHS = 8
+
+
+def test_a_short_log_that_changes_many_jobs_is_cut_too(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 50_000)
+    with closing(World(0)) as world:
+        world.timeline.run_until(5.0)
+        replica = world.network.nodes[0]
+        for key in "abcdef":
+            submit = Submit("alice", key, JobSpec(("train",), array="0-99"))
+            replica.deliver(0.0, partial(propose, submit))
+        world.timeline.run_until(15.0)
+        assert b"hocket/snapshot" in world.store.pasts[-1]
 
 
 def test_leaders_that_die_in_mid_snapshot_leave_one_draft(monkeypatch: pytest.MonkeyPatch) -> None:

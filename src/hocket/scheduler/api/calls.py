@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec import json
 
 from hocket.model.api import Done
+from hocket.model.arrays import element_id, parse_array
 from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
@@ -64,6 +65,14 @@ class Call(Generic[Takes]):
         job = elements.shown(await self.replica.read(), job_id or self.path["job"])
         if not self.may_touch(job):
             raise Refused("forbidden", f"job {job.id} is another user's")
+        return job
+
+    async def single_job(self) -> Job:
+        """As `job`, for what makes no sense of a whole array."""
+        if (job := await self.job()).array:
+            example = element_id(job.id, parse_array(job.spec.array or "").indices.first)
+            advice = f"name an element, such as {example}"
+            raise Refused("conflict", f"job {job.id} is an array; {advice}")
         return job
 
     async def server(self) -> int:

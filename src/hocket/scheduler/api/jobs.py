@@ -6,7 +6,6 @@ from typing import Literal
 from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
-from hocket.model.arrays import element_id, parse_array
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import ReadLog
@@ -60,7 +59,7 @@ async def update(call: Call[JobUpdate]) -> api.Done:
 
 @handlers.of(routes.REQUEUE)
 async def requeue(call: Call[api.Input]) -> api.Done:
-    return await call.change(commands.Requeue((await call.job()).id, call.caller.name))
+    return await call.change(commands.Requeue((await call.single_job()).id, call.caller.name))
 
 
 @handlers.of(routes.JOB_TIMING)
@@ -134,7 +133,7 @@ async def loops(call: Call[api.Input]) -> api.Loops:
 
 @handlers.of(routes.FLOWS)
 async def flows(call: Call[api.Input]) -> api.JobFlows:
-    job = await call.job()
+    job = await call.single_job()
     by_source = {one.source: one for one in call.replica.flows.of(job.id)}
     servers = job.placement.servers if by_source else ()
     outflows = [by_source[server] for server in servers if server in by_source]
@@ -145,10 +144,7 @@ async def flows(call: Call[api.Input]) -> api.JobFlows:
 
 @handlers.of(routes.LOG)
 async def log(call: Call[api.LogQuery]) -> api.LogPage:
-    job, query, state = await call.job(), call.input, call.replica.state
-    if job.array:
-        example = element_id(job.id, parse_array(job.spec.array or "").indices.first)
-        raise Refused("conflict", f"job {job.id} is an array; name an element, such as {example}")
+    job, query, state = await call.single_job(), call.input, call.replica.state
     attempt = job.attempt if query.attempt is None else query.attempt
     pool = state.ledger.cluster.pool(job.spec.pool)
     node_rank, rank = _log_of(job, query, pool.servers_for(job.spec.accelerators))

@@ -16,7 +16,7 @@ handlers = Handlers()
 
 @handlers.of(routes.START_STEP)
 async def start(call: Call[steps.StartStep]) -> steps.Accepted:
-    job = _own(call, await call.job())
+    job = _own(call, await call.single_job())
     if job.state not in ("starting", "running"):
         raise Refused("conflict", f"job {job.id} is not running: it is {job.state}")
     return await _pass_on(call, "start", steps.Accepted)
