@@ -4,6 +4,7 @@ import pytest
 
 from hocket.model.cluster import Cluster
 from hocket.model.hostlist import expand
+from hocket.model.pool import Pool
 from hocket.site.cluster_file import format_cluster, load_cluster
 from hocket.site.files import BadFile
 
@@ -35,6 +36,7 @@ names = "late"
 [links]
 "spine0>rack1" = 100
 """
+POOLS = (Path(__file__).parents[2] / "examples/pools.toml").read_text()
 
 
 def load(folder: Path, text: str) -> Cluster:
@@ -60,7 +62,16 @@ def test_named_servers_uneven_racks_and_a_slow_link(tmp_path: Path) -> None:
     assert cluster.link_gbps == (400, 400, 400, 100)
 
 
-@pytest.mark.parametrize("text", [REGULAR, UNEVEN])
+def test_pools_take_what_they_leave_out_from_the_cluster(tmp_path: Path) -> None:
+    more = '[[pools]]\nname = "new"\n[[pools]]\nname = "old"\nserver_gbps = 80\n'
+    old = '[[servers]]\nrack = 2\nnames = "old[1-2]"\npool = "old"\n'
+    cluster = load(tmp_path, REGULAR + "accelerators_per_server = 4\n" + more + old)
+    assert cluster.pools == (Pool("new", 4, 400), Pool("old", 4, 80))
+    assert [cluster.pool_of(server).name for server in (11, 12)] == ["new", "old"]
+    assert cluster.link_gbps[::4] == (200, 200, 220)
+
+
+@pytest.mark.parametrize("text", [REGULAR, UNEVEN, POOLS, REGULAR + "memory_gib = 512\n"])
 def test_a_formatted_cluster_loads_unchanged(tmp_path: Path, text: str) -> None:
     cluster = load(tmp_path, text)
     assert load(tmp_path, format_cluster(cluster)) == cluster
@@ -80,6 +91,15 @@ def test_a_formatted_cluster_loads_unchanged(tmp_path: Path, text: str) -> None:
         (UNEVEN.replace("late", "gpu09"), ":15: servers[2].names: gpu09 is listed twice"),
         (UNEVEN.replace("rack1", "rack7"), ":18: links.spine0>rack7: no such link"),
         (UNEVEN.replace("= 100", "= true"), ":18: links.spine0>rack1: "),
+        (
+            POOLS.replace('name = "a100"', 'name = "h100"'),
+            ":15: pools[1].name: h100 is listed twice",
+        ),
+        (POOLS.replace('pool = "a100"', 'pool = "v100"'), ":33: servers[2].pool: no [[pools]]"),
+        (
+            POOLS.replace('names = "h', 'pool = "a100"\nnames = "h'),
+            ":7: pools[0].name: the default",
+        ),
     ],
 )
 def test_a_mistake_is_told_in_one_line(tmp_path: Path, text: str, message: str) -> None:
@@ -93,7 +113,9 @@ def test_hostlists() -> None:
     assert expand("a[1-2]b[09-10,3],c") == ["a1b09", "a1b10", "a1b3", "a2b09", "a2b10", "a2b3", "c"]
 
 
-@pytest.mark.parametrize("hostlist", ["", "a[", "a[2-1]", "a[x]", "a b", "a[0-999][0-999]"])
+@pytest.mark.parametrize(
+    "hostlist", ["", "a,", "a[0-99999]" * 400, "a[", "a[2-1]", "a[x]", "a b", "a[0-999][0-999]"]
+)
 def test_bad_hostlists(hostlist: str) -> None:
     with pytest.raises(ValueError):
         expand(hostlist)

@@ -192,6 +192,7 @@ class Waiting(Struct, frozen=True, tag=True):
     until_s: float | None = None  # when it stops waiting for a better fit
     first: bool = False  # in the queue
     latest_start_s: float | None = None  # if it is first, and time limits bound its wait
+    choosy: bool = False  # it excludes most of its pool, so it goes last and is promised nothing
 
 
 Source = Literal["measured", "remembered", "declared", "guess"]

@@ -133,10 +133,9 @@ def test_a_token_stands_for_a_certificate_but_cannot_renew_itself(served: Served
     _, body = request(browser, "GET", "/v1/whoami", Authorization=bearer)
     assert json.loads(body) == {"name": "alice", "operator": False}
     assert request(browser, "POST", "/v1/token", Authorization=bearer)[0] == 403
-    assert (
-        b'hocket_jobs{state="queued"} 0'
-        in request(browser, "GET", "/metrics", Authorization=bearer)[1]
-    )
+    metrics = request(browser, "GET", "/metrics", Authorization=bearer)[1]
+    assert b'hocket_jobs{state="queued"} 0' in metrics
+    assert b'hocket_pool_queued_jobs{pool="default"} 0' in metrics
     paths = json.loads(request(browser, "GET", "/openapi.json", Authorization=bearer)[1])["paths"]
     assert all(route.method.lower() in paths[route.path] for route in ROUTES)
 

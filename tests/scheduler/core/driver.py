@@ -17,6 +17,7 @@ from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.invariants import validate
 
 START_S = 1_800_000_000.0
+FOUR_SERVERS = Cluster.regular(2, 2)
 WHOLE = tuple(range(8))
 OK = Exit("exited", 0)
 
@@ -28,7 +29,7 @@ def dated_key(date_s: float) -> str:
 class Driver:
     """Four servers, whose agents have registered under the incarnation `boot`."""
 
-    def __init__(self) -> None:
+    def __init__(self, cluster: Cluster = FOUR_SERVERS) -> None:
         self.state = State()
         self.now_s = START_S  # the uptime
         self.clock_error_s = 0.0
@@ -36,8 +37,8 @@ class Driver:
         self.entries: list[bytes] = []
         self._keys = itertools.count()
         self._turns: dict[tuple[str, int], Turns | None] = {}  # by job and version
-        self.do(commands.Bootstrap(Cluster.regular(2, 2)))
-        for server in range(4):
+        self.do(commands.Bootstrap(cluster))
+        for server in range(cluster.servers):
             self.report(server)
 
     def do(self, *some: Command) -> Result:

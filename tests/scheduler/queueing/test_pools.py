@@ -112,7 +112,7 @@ def test_servers_are_still_gathered_for_a_large_job_behind_such_a_one(max_delay_
     site, (_, pinned) = pinned_behind_a_job_with_no_limit("hocket", copies=1)
     site.do(commands.SetMaxDelay(max_delay_s))
     site.settle()
-    assert site.planner.explain(pinned) == Waiting("slots")
+    assert site.planner.explain(pinned) == Waiting("slots", choosy=True)
     large = ""
     for minute in range(300):
         site.submit(job(8), Conduct(290))

@@ -81,6 +81,11 @@ def _backoff(job: JobDetail) -> str:
 
 
 def _promise(explanation: Waiting | Running | None, now_s: float) -> Iterator[str]:
+    if isinstance(explanation, Waiting) and explanation.choosy:
+        yield (
+            "It excludes most of the servers that it could have, so it goes after other jobs of "
+            "its priority, and has no latest start."
+        )
     if not (isinstance(explanation, Waiting) and explanation.first):
         return
     if explanation.latest_start_s is None:
@@ -108,7 +113,7 @@ def _out_of_service(
 
 def _servers_in_view(job: JobDetail) -> Iterator[str]:
     if job.spec.exclude:
-        yield f"It excludes {job.spec.exclude}, and waits even if those are idle."
+        yield f"It excludes {job.spec.exclude}, and will not run there even if nothing else does."
     if job.room:
         yield f"Room is kept for it on {words.listing(job.room)}, once the jobs there have left."
     if job.avoids:
@@ -289,6 +294,7 @@ def _running_free(why: Why, cluster: Circumstances) -> str:
         cause = "its loop is not known yet, from its gate or from its traffic"
     elif isinstance(why.explanation, Running) and not why.explanation.neighbours:
         cause = "the planner has not seen it meet them on a link"
+        cause += ", or they are of another pool" * cluster.has_pools
     else:
         cause = "taking turns with these neighbours would not pay"
     return f"It runs free, because {cause}."
