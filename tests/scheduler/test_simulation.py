@@ -65,7 +65,7 @@ def test_promises_hold_with_pools_and_exclusions(seed: int) -> None:
 def test_a_job_on_a_server_that_it_excludes_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(slots, "_excluded", lambda numbers, exclude: frozenset())
     monkeypatch.setattr(pools, "may_use", lambda cluster, spec, server: True)
-    with pytest.raises(AssertionError, match="P15"):
+    with pytest.raises(AssertionError, match="P16"):
         simulate_pools(0)
 
 

@@ -8,6 +8,7 @@ MOST_NAMES = 100_000
 MOST_EXCLUDED = 1024  # by one job
 
 _PATTERN = re.compile(r"(?:\[[^\[\]]*\]|[^,])*")  # up to a comma that is outside brackets
+_BRACKETS = re.compile(r"\[([^\[\]]*)\]")
 _HOST = re.compile(r"\w[\w.-]{0,62}", re.ASCII)
 
 
@@ -31,14 +32,16 @@ def excluded(hostlist: str) -> frozenset[str]:
 
 def _names(pattern: str, room: int) -> list[str]:
     """Stops as soon as there are more than there is room for."""
-    names = [""]
-    for index, part in enumerate(re.split(r"\[([^\[\]]*)\]", pattern)):
-        endings = _numbers(part, room) if index % 2 else [part]
-        names = list(map("".join, itertools.islice(itertools.product(names, endings), room + 1)))
-        if len(names[0]) > 63:
+    choices, count = [], 1
+    for index, part in enumerate(_BRACKETS.split(pattern)):
+        choices.append(_numbers(part, room // count) if index % 2 else [part])
+        if (count := count * len(choices[-1])) > room:
             break
-    if bad := [name for name in names if not _HOST.fullmatch(name)]:
-        raise ValueError(f"{bad[0][:80]!r} is not a host name")
+    names = []
+    for name in map("".join, itertools.islice(itertools.product(*choices), room + 1)):
+        if not _HOST.fullmatch(name):
+            raise ValueError(f"{name[:80]!r} is not a host name")
+        names.append(name)
     return names
 
 

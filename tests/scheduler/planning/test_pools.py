@@ -19,6 +19,7 @@ from hocket.model.planning import (
     ServerChanged,
     Start,
 )
+from hocket.scheduler.planning.pool_cluster import PoolCluster
 from hocket.scheduler.planning.pools import planner_for
 from tests.scheduler.pooled_jobs import POOLS
 
@@ -68,6 +69,14 @@ def story(cluster: Cluster, racks_before: int) -> Iterator[object]:
     yield from decide(100.0)
     planner.tell(JobGone("b", 200.0))
     yield from decide(1000.0)
+
+
+def test_pools_share_a_racks_links_by_what_their_servers_can_send() -> None:
+    whole = Cluster.regular(3, 3, oversubscription=1).with_pools(POOLS, [0, 0, 0, 0, 0, 1, 1, 1, 1])
+    small = PoolCluster(whole, "small")
+    assert small.cluster.link_gbps == (240, 240, 1200, 1200)
+    assert small.fact_within(LinkChanged(3, 100)) == LinkChanged(1, 20)
+    assert small.fact_within(LinkChanged(1, 100)) is None
 
 
 def test_a_pool_decides_as_a_cluster_of_its_own() -> None:

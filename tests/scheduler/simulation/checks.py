@@ -1,4 +1,4 @@
-"""The promises, checked as things happen. P1 to P15 are in docs/promises.md."""
+"""The promises, checked as things happen. P1 to P16 are in docs/promises.md."""
 
 from collections import Counter, defaultdict
 
@@ -124,9 +124,9 @@ class Checks:
 
     def _check_pool(self, server: int, launch: Launch) -> None:
         spec, width = launch.spec, self.truth.ledger.cluster.pool_of(server).accelerators_per_server
-        assert may_use(self.truth, spec, server), "P15: a job is on a server that it may not use"
-        assert max(launch.slots) < width, "P15: a job has a slot that its server lacks"
-        assert len(launch.slots) * len(launch.peers) == spec.accelerators, "P15: its size is wrong"
+        assert may_use(self.truth, spec, server), "P16: a job is on a server that it may not use"
+        assert max(launch.slots) < width, "P16: a job has a slot that its server lacks"
+        assert len(launch.slots) * len(launch.peers) == spec.accelerators, "P16: its size is wrong"
         if spec.exclude:
             self.counts["tasks with exclusions"] += 1
 

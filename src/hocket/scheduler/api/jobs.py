@@ -13,7 +13,7 @@ from hocket.model.planning import Running
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
-from hocket.scheduler.core import commands, elements, resources
+from hocket.scheduler.core import commands, elements, pools, resources
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Job
@@ -26,6 +26,8 @@ handlers = Handlers()
 @handlers.of(routes.SUBMIT)
 async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     key, spec = call.input.key, call.input.spec
+    if spec.exclude:  # read here first, where the time counts against its user's share
+        pools.excluded_names(spec.exclude)
     command = commands.Submit(call.caller.name, key, spec, not call.is_operator, recipe_of(spec))
     result = await call.replica.write(command)
     assert isinstance(result, api.Acknowledgement)

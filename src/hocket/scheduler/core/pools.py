@@ -43,12 +43,16 @@ def check_fit(state: State, spec: JobSpec) -> None:
         raise Refused("impossible", str(error)) from None
 
 
-def _excluded_from(state: State, pool: Pool, exclude: str) -> int:
-    """Names of other pools' servers and of removed ones are let by. Others must be mistyped."""
+def excluded_names(exclude: str) -> frozenset[str]:
     try:
-        names = hostlist.excluded(exclude)
+        return hostlist.excluded(exclude)
     except ValueError as error:
         raise Refused("malformed", f"exclude: {error}") from None
+
+
+def _excluded_from(state: State, pool: Pool, exclude: str) -> int:
+    """Names of other pools' servers and of removed ones are let by. Others must be mistyped."""
+    names = excluded_names(exclude)
     if unknown := names.difference(state.server_numbers):
         raise Refused("impossible", f"exclude: there is no server {min(unknown)}")
     numbers, cluster = map(state.server_numbers.__getitem__, names), state.ledger.cluster

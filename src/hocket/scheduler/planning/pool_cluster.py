@@ -1,11 +1,12 @@
 """A pool as a cluster of its own, and the translation of what goes to and from its planner.
 
-Its servers, racks and links are numbered anew from 0. Where pools share a rack, each is given the
-rack's links in full. To one pool's planner the other's traffic there is then like that of storage:
-it is not planned around, and jobs of different pools take no turns with each other.
+Its servers, racks and links are numbered anew from 0. Where pools share a rack, each is planned for
+a part of the rack's links, in proportion to what its servers there can send. Nothing enforces that
+split, and jobs of different pools take no turns with each other.
 """
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
@@ -38,6 +39,9 @@ class PoolCluster:
         pool, per_rack = whole.pool(name), 2 * whole.spines
         self._servers = [n for n in range(whole.servers) if whole.pool_of(n) == pool]
         racks = {rack: own for own, rack in enumerate(sorted(whole.racks_of(self._servers)))}
+        whole_gbps = _gbps_by_rack(whole, range(whole.servers))
+        own_gbps = _gbps_by_rack(whole, self._servers)
+        self._shares = [own_gbps[rack] / whole_gbps[rack] for rack in racks for _ in range(per_rack)]
         self._links = [rack * per_rack + link for rack in racks for link in range(per_rack)]
         self._own_server = {server: own for own, server in enumerate(self._servers)}
         self._own_link = {link: own for own, link in enumerate(self._links)}
@@ -46,7 +50,7 @@ class PoolCluster:
         self.cluster = replace(
             whole.with_pools([pool], ()),
             rack_of=tuple(racks[whole.rack_of[server]] for server in self._servers),
-            link_gbps=tuple(whole.link_gbps[link] for link in self._links),
+            link_gbps=tuple(whole.link_gbps[link] * share for link, share in zip(self._links, self._shares, strict=True)),
             server_names=tuple(map(whole.server_name, self._servers)),
             hash_known=False,  # the simulated hash goes by the servers' numbers
         )
@@ -58,7 +62,8 @@ class PoolCluster:
             case ServerChanged(server) | TaskLingers(server) | TaskLeft(server):
                 return replace(fact, server=own(server)) if server in self._own_server else None
             case LinkChanged(link, gbps):
-                return LinkChanged(self._own_link[link], gbps) if link in self._own_link else None
+                at = self._own_link.get(link)
+                return None if at is None else LinkChanged(at, gbps * self._shares[at])
             case RecipeLearned(_, recipe):
                 pool, slash, name = recipe.rpartition("/")
                 return replace(fact, recipe=name) if pool + slash == self._recipe_prefix else None
@@ -101,6 +106,13 @@ class PoolCluster:
             return None
         destinations = tuple(own[server] for server in outflows.destinations)
         return replace(outflows, source=own[outflows.source], destinations=destinations)
+
+
+def _gbps_by_rack(cluster: Cluster, servers: Iterable[int]) -> dict[int, float]:
+    gbps = defaultdict[int, float](float)
+    for server in servers:
+        gbps[cluster.rack_of[server]] += cluster.pool_of(server).server_gbps
+    return gbps
 
 
 def _placement(placement: Placement, number: _Number) -> Placement:
