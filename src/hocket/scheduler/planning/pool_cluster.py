@@ -41,7 +41,9 @@ class PoolCluster:
         racks = {rack: own for own, rack in enumerate(sorted(whole.racks_of(self._servers)))}
         whole_gbps = _gbps_by_rack(whole, range(whole.servers))
         own_gbps = _gbps_by_rack(whole, self._servers)
-        self._shares = [own_gbps[rack] / whole_gbps[rack] for rack in racks for _ in range(per_rack)]
+        self._shares = [
+            own_gbps[rack] / whole_gbps[rack] for rack in racks for _ in range(per_rack)
+        ]
         self._links = [rack * per_rack + link for rack in racks for link in range(per_rack)]
         self._own_server = {server: own for own, server in enumerate(self._servers)}
         self._own_link = {link: own for own, link in enumerate(self._links)}
@@ -50,7 +52,10 @@ class PoolCluster:
         self.cluster = replace(
             whole.with_pools([pool], ()),
             rack_of=tuple(racks[whole.rack_of[server]] for server in self._servers),
-            link_gbps=tuple(whole.link_gbps[link] * share for link, share in zip(self._links, self._shares, strict=True)),
+            link_gbps=tuple(
+                whole.link_gbps[link] * share
+                for link, share in zip(self._links, self._shares, strict=True)
+            ),
             server_names=tuple(map(whole.server_name, self._servers)),
             hash_known=False,  # the simulated hash goes by the servers' numbers
         )
