@@ -56,7 +56,7 @@ for ever could stop the queue in three ways:
    exclusions now wait in lines of their own user.
 3. **A job that is pinned to one server** behind its user's endless job stays first for ever, at the price of
    two accelerators. Small jobs flowed past it, but in a test a large one had not started after ten hours.
-   Letting another job be the head did not help, since the pinned job has the strongest claim too.
+   Letting another job be the head did not help, probably because the pinned job has the strongest claim too.
    So a job that excludes more than half of its pool is never first. To block the queue, a user must now
    hold or ask for half of the pool, which was always enough for a job without a limit to do harm.
 
