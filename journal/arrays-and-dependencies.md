@@ -78,3 +78,7 @@ the checker now allows for it, in this load only.
 
 The planted bug that leaves stopping elements out of an array's limit was not caught at first, because
 elements had one server and were hardly ever stopping. Some now have two.
+
+Five of the next 430 seeds failed too. In three, a job had ended just as the promise was made and was queued for a restart. The fine
+print has that exception as well, and the checker knew it only for jobs that finished, since no earlier load had both limits and
+restarts. In two, an element that was cancelled before it had a record showed its array's time of ending. That was fixed.

@@ -24,11 +24,11 @@ DEATHS = 8
 
 
 def test_a_short_log_that_changes_many_jobs_is_cut_too(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 50_000)
+    monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 400_000)
     with closing(World(0)) as world:
         world.timeline.run_until(5.0)
         replica = world.network.nodes[0]
-        for key in "abcdef":
+        for key in map(str, range(50)):
             submit = Submit("alice", key, JobSpec(("train",), array="0-99"))
             replica.deliver(0.0, partial(propose, submit))
         world.timeline.run_until(15.0)

@@ -29,7 +29,7 @@ class LatestStarts:
         self._least_lag_s = -math.inf  # of the uptime behind the true time
         self._calm_lag_s = math.inf
         self.allows_for_refusals = False  # for a load that provokes them
-        self._refused: list[tuple[float, Job, Placement]] = []
+        self._unheard: list[tuple[float, float, Placement]] = []  # when, its limit's end, and where
         self._avoided: dict[str, set[int]] = {}
         self._promised: dict[str, Standing] = {}
         self._due_s: dict[str, float] = {}  # of each pool's first job, if the site has been calm
@@ -52,10 +52,14 @@ class LatestStarts:
         """As the fine print says, a start that is refused may count in a promise made with it."""
         if self.allows_for_refusals and not (job := state.jobs[start.job]).is_placed:
             self._counts["refused starts"] += 1
-            self._refused.append((state.ledger.uptime_s, job, start.placement))
+            now_s = state.ledger.uptime_s
+            self._unheard.append((now_s, killed_s(job, now_s), start.placement))
 
     def check(self, state: State, demoted: set[str]) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
+        for job in map(state.job, state.changes.ended):
+            until_s = killed_s(job, job.placed_uptime_s)
+            self._unheard.append((state.ledger.uptime_s, until_s, job.placement))
         before = {name: it for name, it in self._promised.items() if name not in demoted}
         queued = state.by_state["queued"]
         self._promised = {
@@ -98,14 +102,10 @@ class LatestStarts:
     def _recent_claims(self, state: State) -> Claims:
         """With the ends and the refused starts that the planner may not have heard of yet."""
         claims, lately_s = claims_in(state), state.ledger.uptime_s - 0.5
-        unheard = [each for each in self._refused if each[0] > lately_s] + [
-            (job.launched_uptime_s, job, job.placement)
-            for job in state.jobs.values()
-            if job.placements and job.is_finished and job.finished_uptime_s > lately_s
-        ]
-        for start_s, job, placement in unheard:
+        self._unheard = [each for each in self._unheard if each[0] > lately_s]
+        for _, until_s, placement in self._unheard:
             for server in placement.servers:
-                claims[server].append((killed_s(job, start_s), len(placement.slots)))
+                claims[server].append((until_s, len(placement.slots)))
         return claims
 
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:

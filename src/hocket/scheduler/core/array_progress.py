@@ -12,6 +12,7 @@ class Dropped(Struct, frozen=True, array_like=True, gc=False):
 
     indices: Indices
     at_s: float
+    uptime_s: float
     reason: str
 
 

@@ -90,8 +90,8 @@ def _unmade(state: State, job_id: str) -> Job | None:
     if index in array.array.unmade:
         return job
     if (dropped := array.array.dropped) and index in dropped.indices:
-        job = replace(job, state="cancelled", cancelled=True)
-        return replace(job, reason=dropped.reason, finished_s=dropped.at_s)
+        job = replace(job, state="cancelled", cancelled=True, reason=dropped.reason)
+        return replace(job, finished_s=dropped.at_s, finished_uptime_s=dropped.uptime_s)
     return None
 
 
