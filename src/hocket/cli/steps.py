@@ -13,10 +13,12 @@ from typer import Option
 
 from hocket.cli import submit
 from hocket.cli.attach import attach, own_window
+from hocket.cli.jobs import exit_as
 from hocket.cli.options import JobId, SiteFolder
 from hocket.cli.output import note
 from hocket.client import Client, StillRunning
 from hocket.client.steps import Step, StepSpec, Window
+from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.spec import in_words
 
@@ -58,7 +60,9 @@ def shell(command: Command = None, terminal: Terminal = None, **options: Any) ->
     }
     spec = submit.make_spec(None, options)
     with Client.for_site(options["site"]) as client:
-        job = client.submit(spec).job
+        job = (answer := client.submit(spec)).job
+        if answer.spare_slots:
+            note(words.spare_slots(job, spec.accelerators, answer.spare_slots))
         _exit(client, job, attach(_await_shell(client, job), bool(window)), QUIET_WAIT_S)
 
 
@@ -110,7 +114,9 @@ def exec(
 
 
 def _own_shell() -> list[str]:
-    return [Path(os.environ.get("SHELL") or "bash").name]
+    """The user's shell, or the best that there is, since an image may lack it."""
+    script = 'exec "$(command -v "$0" || command -v bash || echo sh)"'
+    return ["/bin/sh", "-c", script, Path(os.environ.get("SHELL") or "bash").name]
 
 
 def _terminal_variables(window: Window | None) -> list[str]:

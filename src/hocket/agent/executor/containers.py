@@ -18,7 +18,10 @@ from hocket.agent.executor.launcher import find_program
 from hocket.model import words
 from hocket.model.errors import HocketError
 
-_PAUSE = 'export -p >"$0/variables" && echo $$ >"$0/pid" && while kill -STOP $$; do :; done'
+_PAUSE = """
+trap '' HUP INT TERM
+export -p >"$0/variables" && echo $$ >"$0/pid" && while kill -STOP $$; do :; done
+"""
 
 _PREPARE = f"""
 program=$1 folder=$2 workdir=$3 image=$4 shared=$2/shared pause={shlex.quote(_PAUSE)}
@@ -49,12 +52,12 @@ _START = {
             --workdir=/ --entrypoint=/bin/sh "$@" -- "$image" -c "$pause" "$shared"
     """,
     "apptainer": """
-        exec "$program" exec --userns $(mounts --bind=%s:%s) "$@" \\
+        exec "$program" exec --userns --cleanenv $(mounts --bind=%s:%s) "$@" \\
             "$image" /bin/sh -c "$pause" "$shared"
     """,
     "enroot": """
         export ENROOT_RUNTIME_PATH="$folder/enroot"
-        exec "$program" start $(mounts '--mount\\n%s:%s') "$@" -- \\
+        exec "$program" start --rw $(mounts '--mount\\n%s:%s') "$@" -- \\
             "$image" /bin/sh -c "$pause" "$shared"
     """,
 }

@@ -18,7 +18,7 @@ def spare_slots(state: State, spec: JobSpec) -> int:
         raise Refused(
             "impossible",
             "no job can ask for cores or memory, since it is not known how much a server has; "
-            f"an operator can say so with `hocket pool {pool.name} --cores N --memory-gib N`",
+            "an operator can say so with `hocket pool`",
         )
     if (slots := size.slots_for(spec)) > size.slots:
         wanted = words.resources(spec.cores, spec.memory_gib)
