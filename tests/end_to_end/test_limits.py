@@ -103,4 +103,5 @@ def test_a_shell_in_a_container_has_a_terminal(
         terminal.expect("31 80", "/dev/pts/", "/in-the-image")
         assert terminal.wait() == 4
     missing = hocket_process("shell", "--image", "docker-archive:/no/such.tar", "--", "true")
-    assert missing.returncode and b"/no/such.tar" in missing.stderr
+    job = max(int(job["job"]) for job in hocket.json("jobs --all"))
+    assert missing.returncode and "/no/such.tar" in hocket.refused(f"wait {job}")

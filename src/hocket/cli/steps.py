@@ -13,7 +13,6 @@ from typer import Option
 
 from hocket.cli import submit
 from hocket.cli.attach import attach, own_window
-from hocket.cli.jobs import exit_as
 from hocket.cli.options import JobId, SiteFolder
 from hocket.cli.output import note
 from hocket.client import Client, StillRunning
