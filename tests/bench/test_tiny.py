@@ -15,8 +15,31 @@ SOURCES = {
     **{path.stem: path for path in ROOT.glob("bench/*.py") if "__main__" in path.read_text()},
     **{path.parent.name: path for path in ROOT.glob("bench/*/__main__.py")},
 }
-SLOW = {"ecmp", "failures", "faults", "hangs", "lab", "mesh", "scale", "store", "stream", "torch"}
-IN_NAMESPACES = {"ecmp", "fabric", "failures", "faults", "hangs", "lab", "mesh", "stream", "torch"}
+SLOW = {
+    "ecmp",
+    "failures",
+    "faults",
+    "hangs",
+    "lab",
+    "mesh",
+    "scale",
+    "steps",
+    "store",
+    "stream",
+    "torch",
+}
+IN_NAMESPACES = {
+    "ecmp",
+    "fabric",
+    "failures",
+    "faults",
+    "hangs",
+    "lab",
+    "mesh",
+    "steps",
+    "stream",
+    "torch",
+}
 PACKAGES = {"mesh": ["torch"], "torch": ["torch"], "gpu": ["torch", "torchvision"]}
 
 

@@ -2,6 +2,7 @@
 
 import json
 import pwd
+import select
 import shutil
 import socket
 import ssl
@@ -239,8 +240,11 @@ def test_no_nonsense_from_inside_and_no_crowd_of_strangers_stops_a_shim(
                 lines += [mallory.request(verb, name, **fields)] * (field == "env")
             lines.append(mallory.request("end", name))
     with ExitStack() as stack:
-        for _ in range(2 * MOST_HANDSHAKES):
+        strangers = [
             stack.enter_context(socket.create_connection(address))
+            for _ in range(2 * MOST_HANDSHAKES)
+        ]
+        eventually(lambda: len(select.select(strangers, [], [], 0)[0]) == MOST_HANDSHAKES)
         for line in lines:
             ask_shim(address, tls, line)
         assert b"answer" in ask_shim(

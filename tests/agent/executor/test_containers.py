@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Launch
 from hocket.model.resources import ServerSize
-from hocket.model.spec import JobSpec
+from hocket.model.spec import JobSpec, Window
 from hocket.site.config import Site
 from tests.agent.executor.test_limits import hog, need
 from tests.agent.launches import launch
@@ -25,6 +25,7 @@ from tests.agent.shared_server import (
     use_podman,
 )
 from tests.agent.shim.test_saving import tell_to_save
+from tests.agent.shim.test_steps import run
 from tests.waiting import eventually
 
 
@@ -171,3 +172,14 @@ def test_an_image_never_runs_as_the_agents_account(
     scheduler.desire(launch("1", f"touch {tmp_path}/ran", image="toy"))
     assert "no container runtime" in scheduler.exit_of("1").detail
     assert not (scheduler.machine.container_runtime or (tmp_path / "ran").exists())
+
+
+def test_a_step_enters_its_job_s_container_and_limits(server: Server, scheduler: Scheduler) -> None:
+    for limit in "cores", "memory":
+        need(scheduler, limit)
+    step = run(scheduler, server.job("1", "sleep 600", cores=1, size=ServerSize(2, 0, 1.0)))
+    script = f"ls /in-the-image; id -u; nproc; echo $FLAVOUR $MINE; stty size; {hog(600)}"
+    step.start(script, env={"MINE": "m"}, terminal=Window(31, 97))
+    output, code = step.rest()
+    assert output.decode().split()[:8] == f"/in-the-image {ALICE} 1 two words m 31 97".split()
+    assert code == 137, "it was not killed for its memory"
