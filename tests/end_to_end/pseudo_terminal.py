@@ -35,6 +35,10 @@ class PseudoTerminal:
                 self._screen += os.read(self._master, 4096).decode(errors="replace")
             self._screen = self._screen.partition(text)[2]
 
+    def hang_up(self) -> None:
+        """As closing its window does."""
+        os.dup2(self._slave, self._master)
+
     def is_as_it_was(self) -> bool:
         return termios.tcgetattr(self._master) == self._settings
 

@@ -14,7 +14,7 @@ from typing import Any
 
 import pytest
 
-from hocket.agent.shim.shim import STEPS
+from hocket.agent.shim.orders import STEPS
 from hocket.agent.shim.step_server import MOST_HANDSHAKES
 from hocket.client import Client, JobSpec, Refused
 from hocket.client.steps import Output, Step, StepLost, StepSpec, Window

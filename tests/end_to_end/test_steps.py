@@ -155,6 +155,13 @@ def test_a_shell_holds_no_slots_once_its_client_has_gone(client: Client) -> None
         assert terminal.wait() == 128 + signal.SIGHUP
     assert "its client ended it" in client.wait(job, DEADLINE_S).reason
 
+    with closing(PseudoTerminal(HOCKET, "shell")) as terminal:
+        terminal.type("echo he''re\r")
+        terminal.expect("has started on", "here")
+        terminal.hang_up()
+        terminal.wait()
+    assert "nothing was heard" not in client.wait(client.jobs().jobs[0].job, DEADLINE_S).reason
+
     unattended = JobSpec(("cat",), interactive=Interactive(abandoned_after_s=1))
     ended = client.wait(client.submit(unattended).job, DEADLINE_S)
     assert "nothing was heard from its client" in ended.reason
@@ -270,12 +277,12 @@ def test_a_job_s_steps_get_each_signal_once(client: Client, stop: str) -> None:
         ).children()[0].terminate()
     else:
         getattr(client, stop)(job)
-    log = b"".join(page.data for page in _first_attempt(client, job)).decode()
+    log = b"".join(page.data for page in first_attempt(client, job)).decode()
     assert log.count("signals: 1\n") == 4, log
     if stop == "requeue":
         assert client.status(job).stops[0].outcome == "saved"
 
 
-def _first_attempt(client: Client, job: str) -> Iterator[Any]:
+def first_attempt(client: Client, job: str) -> Iterator[Any]:
     eventually(lambda: (now := client.status(job)).attempt > 1 or now.finished_s)
     return client.read_log(job, attempt=1)

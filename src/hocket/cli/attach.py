@@ -39,7 +39,7 @@ def attach(step: Step, has_terminal: bool) -> int:
     """Returns the step's exit code. If this process has to leave first, the step is hung up."""
     is_raw = has_terminal and os.isatty(_STDIN)
     try:
-        with _signals_to(step, has_terminal), _raw_input() if is_raw else nullcontext():
+        with _signals_to(step, has_terminal), step, _raw_input() if is_raw else nullcontext():
             _in_background(_send_input, step, has_terminal, is_raw)
             if has_terminal:  # it may have changed while the job was queued
                 _in_background(_send_window, step)
@@ -48,8 +48,6 @@ def attach(step: Step, has_terminal: bool) -> int:
         return 128 + int(hang_up.args[0])
     except BrokenPipeError:
         return 128 + signal.SIGPIPE
-    finally:
-        step.close()
 
 
 def _show_output(step: Step) -> int:
@@ -132,6 +130,7 @@ def _signals_to(step: Step, has_terminal: bool) -> Iterator[None]:
             return _in_background(_send_window, step)
         is_second = number == signal.SIGINT and time.monotonic() < interrupted_s + TWICE_WITHIN_S
         if number == signal.SIGHUP or has_terminal or is_second:
+            signal.signal(signal.SIGHUP, signal.SIG_IGN)  # a closing terminal sends several
             raise _HangUp(number)
         interrupted_s = time.monotonic() if number == signal.SIGINT else interrupted_s
         return _in_background(step.signal, cast(StepSignal, signal.Signals(number).name))

@@ -18,7 +18,7 @@ from hocket.agent.executor.orders import Host
 from hocket.agent.executor.shims import end_processes, find_shims, spawn_shim
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable
-from hocket.agent.shim.shim import CHANNEL
+from hocket.agent.shim.orders import CHANNEL
 from hocket.agent.shim.tags import kill_tagged
 from hocket.gate.channel import Timing
 from hocket.site.config import Site

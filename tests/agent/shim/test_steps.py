@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hocket.agent.shim import step as shim_step
 from hocket.agent.shim import step_server
 from hocket.agent.shim import steps as shim_steps
+from hocket.agent.shim.shim import STOP
 from hocket.model import steps
 from hocket.model.api import Problem
 from hocket.model.messages import AskStep, Launch, Peer, StepVerb
@@ -28,7 +29,7 @@ _GIVES: dict[StepVerb, type] = {"read": StepEvents, "write": Written}
 
 
 class RawStep:
-    """Makes each request once, exactly as it is told to."""
+    """Makes each request exactly as it is told to, and again only if the shim was too slow."""
 
     def __init__(self, scheduler: Scheduler, name: str = "s", **changes: Any) -> None:
         self._scheduler = scheduler
@@ -37,7 +38,9 @@ class RawStep:
 
     def ask(self, verb: StepVerb, **body: object) -> Any:
         line = self._scheduler.ask_step(replace(self._ask, verb=verb, body=json.encode(body)))
-        return steps.decode_reply(line, _GIVES.get(verb, Accepted))
+        answer: object = steps.decode_reply(line, _GIVES.get(verb, Accepted))
+        is_unknown = isinstance(answer, Problem) and answer.code == "unknown"
+        return self.ask(verb, **body) if is_unknown else answer
 
     def start(self, script: str, **fields: Any) -> Any:
         return self.ask("start", spec=StepSpec(("sh", "-c", script), **fields))
@@ -112,6 +115,16 @@ def test_no_step_starts_once_the_shim_has_begun_to_end_the_task(scheduler: Sched
     step = run(scheduler, launch("1", script, time_limit_s=1, grace_s=600))
     eventually(lambda: "warned" in scheduler.log("1"))
     assert step.start("true") == Problem("conflict", "the job is ending")
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_stop_cuts_the_start_of_a_large_step_short(scheduler: Scheduler) -> None:
+    """The first process stands in for the agent. The job itself holds out, to keep the shim."""
+    step = run(scheduler, launch("1", f"trap '' TERM; echo ready; {LOOP}", grace_s=600))
+    eventually(lambda: scheduler.log("1"))
+    processes = ({"FIRST": "yes"}, *({},) * (shim_steps.MOST_PROCESSES - 1))
+    answer = step.start(f"[ $FIRST ] && kill -{STOP.value} $PPID", processes=processes)
+    assert "the job is ending" in answer.message
 
 
 @pytest.mark.usefixtures("agent")

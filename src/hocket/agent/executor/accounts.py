@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from hocket.agent.shim.shim import UnixAccount
+from hocket.agent.shim.orders import UnixAccount
 from hocket.model.errors import HocketError
 
 FIRST_PERSON_UID = 1000  # below it are root and the system's own accounts

@@ -23,7 +23,7 @@ import msgspec
 
 from hocket.agent.core.events import Audit, TaskId
 from hocket.agent.executor.shims import format_record, parse_record
-from hocket.agent.shim.shim import Orders, owner_of
+from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.model.formats import AGENT_DISK
 from hocket.model.messages import Exit

@@ -16,7 +16,7 @@ from hocket.agent.executor.orders import Host
 from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, write_entry
-from hocket.agent.shim.shim import entry_of
+from hocket.agent.shim.orders import entry_of
 from hocket.agent.shim.tags import any_tagged, kill_tagged
 from hocket.agent.timeouts import INVENTORY_POLL_S, ORPHANS_WAIT_S
 from hocket.model.messages import Exit

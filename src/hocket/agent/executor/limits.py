@@ -14,7 +14,7 @@ from pathlib import Path
 
 from hocket.agent.executor.devices import Devices, deny
 from hocket.agent.shim.cgroups import Cgroup
-from hocket.agent.shim.shim import TaskLimits
+from hocket.agent.shim.orders import TaskLimits
 from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.messages import Launch

@@ -19,8 +19,7 @@ from hocket.agent.executor.limits import enforce
 from hocket.agent.shim import shim
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry
-from hocket.agent.shim.process_tree import children_of
-from hocket.agent.shim.shim import (
+from hocket.agent.shim.orders import (
     BELL,
     CHANNEL,
     ERRORS,
@@ -31,6 +30,7 @@ from hocket.agent.shim.shim import (
     Orders,
     owner_of,
 )
+from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.tags import (
     SHARED_MEMORY,

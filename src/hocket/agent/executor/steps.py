@@ -11,7 +11,7 @@ from contextlib import ExitStack, suppress
 from msgspec import Raw, json
 
 from hocket.agent.executor.shims import ShimHandle
-from hocket.agent.shim.shim import STEPS
+from hocket.agent.shim.orders import STEPS
 from hocket.agent.timeouts import STEP_ANSWER_S
 from hocket.model.api import Problem
 from hocket.model.errors import HocketError

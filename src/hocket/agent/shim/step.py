@@ -19,9 +19,10 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
-from typing import Any
 
+from hocket.agent.shim.orders import Json
 from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process
+from hocket.agent.shim.spawn import Stdio
 from hocket.agent.timeouts import STEP_DRAIN_S, STEP_IDLE_SHELL_S, STEP_READ_S
 
 MOST_HELD_BYTES = 256 * 1024
@@ -29,9 +30,6 @@ PAGE_BYTES = 64 * 1024
 EVENT_BYTES = 64  # what an event counts for, besides its data
 MOST_IN_A_PIPE_BYTES = 1 << 20
 SIGNAL_KEYS_KEPT = 256
-
-Json = dict[str, Any]
-Stdio = tuple[int, int, int]
 
 
 @dataclass

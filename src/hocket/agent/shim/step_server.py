@@ -15,11 +15,12 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 
-from hocket.agent.shim.step import Json
-from hocket.agent.shim.steps import Refusal
+from hocket.agent.shim.orders import LISTENER, TMPFS, Json, Orders
+from hocket.agent.shim.steps import Refusal, Steps
 from hocket.agent.timeouts import SHIM_POLL_S, STEP_CONNECTION_S
 
 MOST_REQUEST_BYTES = 256 * 1024
@@ -30,7 +31,25 @@ LARGE_REQUEST_BYTES, MOST_LARGE_REQUESTS = 4096, 4  # since JSON grows as it is 
 Answer = Callable[[Json], Json]
 
 
-def listen_unnamed(folder: int) -> socket.socket:
+@contextmanager
+def serving(steps: Steps, orders: Orders) -> Iterator[None]:
+    """Takes requests meanwhile. It adds to the job's variables how to reach this shim."""
+    servers = []
+    os.set_inheritable(TMPFS, False)
+    with suppress(OSError):  # the job can run without
+        servers.append(_Server(_listen_unnamed(TMPFS), partial(steps.answer, is_own=False)))
+    if key := orders["step_key"]:
+        os.set_inheritable(LISTENER, False)
+        listener = socket.socket(fileno=LISTENER)
+        servers.append(_Server(listener, partial(steps.answer, is_own=True), key))
+        orders["environment"]["HOCKET_SHIM_PID"] = str(os.getpid())
+        orders["environment"]["HOCKET_STEP_PORT"] = str(listener.getsockname()[1])
+    yield
+    for server in servers:
+        server.close()
+
+
+def _listen_unnamed(folder: int) -> socket.socket:
     """Makes a socket in a folder, unlinks it, and puts its file in the place of that descriptor."""
     listener, name = socket.socket(socket.AF_UNIX), f"hocket.{os.urandom(8).hex()}"
     os.fchmod(listener.fileno(), 0o600)
@@ -43,7 +62,7 @@ def listen_unnamed(folder: int) -> socket.socket:
     return listener
 
 
-class StepServer:
+class _Server:
     def __init__(self, listener: socket.socket, answer: Answer, key: str = "") -> None:
         """With a `key`, which is a certificate and its private key, callers must have it too."""
         self._listener = listener
@@ -54,8 +73,6 @@ class StepServer:
         self._handshakes: deque[socket.socket] = deque()
         self._lock = threading.Lock()
         self._is_closed = False
-
-    def start(self) -> None:
         threading.Thread(target=self._accept, daemon=True).start()
 
     def close(self) -> None:

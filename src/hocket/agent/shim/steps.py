@@ -16,9 +16,14 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import takewhile
 from queue import SimpleQueue
+from typing import NamedTuple
 
-from hocket.agent.shim.step import Json, Stdio, Step
+from hocket.agent.shim.orders import Json, Orders, owner_of
+from hocket.agent.shim.outcome import SUCCESS, ExitRecord
+from hocket.agent.shim.spawn import fork_step
+from hocket.agent.shim.step import Step
 from hocket.agent.timeouts import SHIM_POLL_S, STEP_FLUSH_S, STEP_HANG_UP_S
 
 SHELL = "shell"
@@ -29,21 +34,25 @@ MOST_NAME_LETTERS = 32
 SIGNAL_NAMES = "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"
 ABANDONED_AFTER_S, MOST_ABANDONED_AFTER_S = 120.0, 3600.0  # these and the names as in `model.steps`
 
-Fork = Callable[[Json, dict[str, str], Stdio], int]  # given a spec, and one process's variables
-
 
 class Refusal(Exception):
     """Its arguments are the code and the message of a `model.api.Problem`."""
 
 
+class _Waiting(NamedTuple):
+    name: str
+    body: Json
+    is_own: bool
+    outcome: SimpleQueue[Exception | None]
+
+
 class Steps:
-    def __init__(self, fork: Fork, owner: tuple[int, int] | None) -> None:
+    def __init__(self, orders: Orders) -> None:
         self.lock = threading.RLock()
-        self._fork = fork
-        self._owner = owner
+        self._orders = orders
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
-        self._to_start: list[tuple[Callable[[], object], SimpleQueue[Exception | None]]] = []
+        self._to_start: list[_Waiting] = []
         self._is_closed = False
 
     def __len__(self) -> int:
@@ -54,12 +63,16 @@ class Steps:
         steps = (step for step in self._steps.values() if step.is_own == own)
         return {process.pid for step in steps for process in step.running}
 
-    def answer(self, verb: str, name: str, body: Json, is_own: bool) -> Json:
-        """Carries out a request, on its own thread."""
+    def answer(self, request: Json, is_own: bool) -> Json:
+        """Carries out a `model.steps.ShimRequest` on its own thread, for the job or the agent."""
+        verb, name, body, orders = request["verb"], request["step"], request["body"], self._orders
+        is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
+        if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
+            raise Refusal("not_found", "the job is not running on that server")
         if verb == "start" and name == SHELL:
             raise Refusal("conflict", "that name is kept for an interactive job's command")
         if verb == "start":
-            return self._ask_to_start(partial(self.start, name, body["spec"], is_own))
+            return self._ask_to_start(name, body, is_own)
         with self.lock:
             self._refuse_if_over(name)
             if (step := self._steps.get(name)) is None:
@@ -68,68 +81,51 @@ class Steps:
             if verb == "end":
                 self._end(name, "its client ended it")
                 return {}
-        if verb == "read":
-            return step.read(body.get("first", 0))
-        if verb == "write":
-            data = binascii.a2b_base64(body.get("data", ""))
-            return step.write(body.get("offset", 0), data, body.get("close", False))
-        if window := body.get("window"):
-            step.resize(window)
-        if (wanted := body.get("signal")) is not None:
-            if wanted not in SIGNAL_NAMES:
-                raise ValueError(f"the signal must be one of {', '.join(SIGNAL_NAMES)}")
-            key = str(body.get("key") or "")[:MOST_NAME_LETTERS]
-            step.signal(signal.Signals[wanted], body.get("process"), key)
-        return {}
+        return _pass_to(step, verb, body)
 
-    def start(self, name: str, spec: Json, is_own: bool) -> Step:
-        """On the main thread, as all that follows."""
-        self._refuse_if_over(name)
-        if name in self._steps:
-            return self._steps[name]
-        processes = list(spec.get("processes", [{}]))
-        patience_s = float(spec.get("abandoned_after_s", ABANDONED_AFTER_S))
-        if not (0 < len(name) <= MOST_NAME_LETTERS and 0 < patience_s <= MOST_ABANDONED_AFTER_S):
-            raise ValueError("its name or its `abandoned_after_s` is out of bounds")
-        self._check_room(len(processes))
-        step = Step(self.lock, is_own, patience_s)
-        try:
-            for variables in processes:
-                step.add_process(partial(self._fork, spec, variables), spec, self._owner)
-        except (OSError, RuntimeError) as error:  # the second: there is no room for a thread
-            raise Refusal("conflict", f"its processes cannot be started: {error}") from None
-        finally:
-            with self.lock:
-                self._steps[name] = step
-                if len(step.processes) < len(processes):
-                    self._end(name, "its processes could not be started")
-        return step
+    def start_shell(self) -> None:
+        """Starts an interactive job's command. This and all that follows is for the main thread."""
+        orders = self._orders
+        if orders["interactive"] is not None and orders["processes"]:
+            command = orders["command"][len(orders["wrapper"]) :]
+            spec = {"command": command, "processes": orders["processes"], "input": True}
+            with suppress(Refusal):  # its end says so
+                self._start(SHELL, spec | orders["interactive"], True, lambda: False)
 
-    def tend(self) -> None:
-        """Starts one step that waits, and ends those whose clients have gone."""
+    def end_of_shell(self) -> ExitRecord | None:
+        """How an interactive job's command has ended, once its client is done with it."""
+        with self.lock:
+            if (why := self._over.get(SHELL)) is None:
+                return None
+            if not (step := self._steps[SHELL]).processes:
+                return ExitRecord(cause="spawn_failed", code=None, detail=why)
+            if step.was_cut_short:
+                detail = f"it was hung up, since {why}"
+                return ExitRecord(cause="exited", code=128 + signal.SIGHUP, detail=detail)
+            if code := step.processes[0].code:
+                detail = f"its command exited with {code}"
+                return ExitRecord(cause="exited", code=code, detail=detail)
+            return SUCCESS
+
+    def tend(self, must_end: Callable[[], bool]) -> None:
+        """Starts one step that waits, and ends those whose clients have gone.
+
+        `must_end` is asked before each fork.
+        """
         with self.lock:
             waiting = self._to_start.pop(0) if self._to_start else None
             if self._to_start:
                 _wake_main_thread()
         if waiting:
-            start, outcome = waiting
+            name, body, is_own, outcome = waiting
             try:
-                start()
+                self._start(name, body["spec"], is_own, must_end)
                 outcome.put(None)
             except Exception as error:  # for the thread that asked
                 outcome.put(error)
         with self.lock:
             for name, step in list(self._steps.items()):
                 self._tend(name, step, time.monotonic())
-
-    def end_of(self, name: str) -> tuple[int, str] | None:
-        """Once its client is done with a step of one process, an exit code and the reason."""
-        with self.lock:
-            if name not in self._over:
-                return None
-            if (step := self._steps[name]).was_cut_short:
-                return 128 + signal.SIGHUP, f"it was hung up, since {self._over[name]}"
-            return (code := step.processes[0].code or 0), f"its command exited with {code}"
 
     def collected(self, pid: int, code: int) -> None:
         for step in self._steps.values():
@@ -140,7 +136,7 @@ class Steps:
         with self.lock:
             self._is_closed = True
             while self._to_start:
-                self._to_start.pop()[1].put(Refusal("conflict", "the job is ending"))
+                self._to_start.pop().outcome.put(Refusal("conflict", "the job is ending"))
 
     def warn_terminals(self, number: int) -> None:
         """Gives the job's warning where one to the steps' own process groups would not reach."""
@@ -163,12 +159,12 @@ class Steps:
         ):
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
 
-    def _ask_to_start(self, start: Callable[[], object]) -> Json:
+    def _ask_to_start(self, name: str, body: Json, is_own: bool) -> Json:
         outcome: SimpleQueue[Exception | None] = SimpleQueue()
         with self.lock:
             if self._is_closed:
                 raise Refusal("conflict", "the job is ending")
-            self._to_start.append((start, outcome))
+            self._to_start.append(_Waiting(name, body, is_own, outcome))
         _wake_main_thread()
         if error := outcome.get():
             raise error
@@ -177,6 +173,29 @@ class Steps:
     def _refuse_if_over(self, name: str) -> None:
         if name in self._over:
             raise Refusal("conflict", f"the step is over, since {self._over[name]}")
+
+    def _start(self, name: str, spec: Json, is_own: bool, must_end: Callable[[], bool]) -> None:
+        self._refuse_if_over(name)
+        if name in self._steps:
+            return
+        processes = list(spec.get("processes", [{}]))
+        patience_s = float(spec.get("abandoned_after_s", ABANDONED_AFTER_S))
+        if not (0 < len(name) <= MOST_NAME_LETTERS and 0 < patience_s <= MOST_ABANDONED_AFTER_S):
+            raise ValueError("its name or its `abandoned_after_s` is out of bounds")
+        self._check_room(len(processes))
+        step = Step(self.lock, is_own, patience_s)
+        why = "the job is ending"
+        try:
+            for variables in takewhile(lambda _: not must_end(), processes):
+                fork = partial(fork_step, self._orders, spec, variables)
+                step.add_process(fork, spec, owner_of(self._orders))
+        except Exception as error:  # such as no room for a process, a pipe or a thread
+            why = f"its processes could not be started ({str(error)[:200]})"
+        with self.lock:
+            self._steps[name] = step
+            if len(step.processes) < len(processes):
+                self._end(name, why)
+                raise Refusal("unknown" if step.processes else "conflict", why)
 
     def _check_room(self, processes: int) -> None:
         if len(self._over) >= MOST_STEPS_EVER:
@@ -189,9 +208,8 @@ class Steps:
     def _tend(self, name: str, step: Step, now_s: float) -> None:
         if step.hung_up_s is None:
             if now_s > step.heard_s + step.abandoned_after_s:
-                self._end(
-                    name, f"nothing was heard from its client for {step.abandoned_after_s:g} s"
-                )
+                why = f"nothing was heard from its client for {step.abandoned_after_s:g} s"
+                self._end(name, why)
         elif step.is_complete and name != SHELL:
             del self._steps[name]
         elif now_s > step.hung_up_s + STEP_HANG_UP_S:
@@ -201,6 +219,22 @@ class Steps:
         self._over[name] = why
         self._steps[name].hang_up()
         _wake_main_thread()
+
+
+def _pass_to(step: Step, verb: str, body: Json) -> Json:
+    if verb == "read":
+        return step.read(body.get("first", 0))
+    if verb == "write":
+        data = binascii.a2b_base64(body.get("data", ""))
+        return step.write(body.get("offset", 0), data, body.get("close", False))
+    if window := body.get("window"):
+        step.resize(window)
+    if (wanted := body.get("signal")) is not None:
+        if wanted not in SIGNAL_NAMES:
+            raise ValueError(f"the signal must be one of {', '.join(SIGNAL_NAMES)}")
+        key = str(body.get("key") or "")[:MOST_NAME_LETTERS]
+        step.signal(signal.Signals[wanted], body.get("process"), key)
+    return {}
 
 
 def _wake_main_thread() -> None:

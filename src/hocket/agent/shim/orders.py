@@ -1,0 +1,66 @@
+"""What an agent gives a shim: its orders, and the open files that `shim` describes."""
+
+from typing import Any, TypedDict
+
+from hocket.agent.shim.batch_folder import BatchOrders
+from hocket.agent.shim.launch_table import LaunchEntry
+from hocket.agent.shim.output_files import OutputFile
+
+RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, LISTENER = range(7)
+STEPS = TMPFS  # whose place it takes
+
+Json = dict[str, Any]
+
+
+class UnixAccount(TypedDict):
+    uid: int
+    gid: int
+    groups: list[int]
+
+
+class TaskLimits(TypedDict, total=False):
+    """Those that the agent has put on the task's cgroup."""
+
+    cores: list[int]
+    memory_gib: float
+    hidden: list[int]  # the numbers of devices that it may not open
+
+
+class Orders(TypedDict):
+    job: str
+    attempt: int
+    user: str
+    key: str  # of the job's submission
+    slots: list[int]
+    command: list[str]
+    wrapper: list[str]  # the part of `command` that sets the scene for whatever follows it
+    workdir: str
+    makes_workdir: bool  # the job named none, so it gets one on the agent's disk
+    launcher: list[str]  # if any, the command starts in `/`, and enters the working folder later
+    container: list[str] | None  # the runtime's command, which runs for as long as the job
+    cgroup: str | None
+    limits: TaskLimits
+    private_shm: bool
+    table: str  # the launch table's id
+    account: UnixAccount | None  # none: the shim's own
+    environment: dict[str, str]
+    output_files: dict[str, list[OutputFile]]  # by RANK
+    processes: list[dict[str, str]]  # what each adds to the environment; none: it waits for steps
+    interactive: Json | None  # a `model.spec.Interactive`
+    batch: BatchOrders | None
+    step_key: str  # with which the job's own processes start steps, if they may
+    log_folder: str
+    record_file: str  # the record's copy on disk, for after a reboot
+    time_limit_s: float | None
+    warning_signal: int
+    grace_s: float
+    save_limit_s: float | None  # none: the job is not stoppable
+    checkpoint: str | None  # an absolute path that a save must change
+
+
+def entry_of(orders: Orders, tag: int) -> LaunchEntry:
+    return LaunchEntry(orders["job"], orders["attempt"], orders["slots"], tag, orders.get("cgroup"))
+
+
+def owner_of(orders: Orders) -> tuple[int, int] | None:
+    return (account["uid"], account["gid"]) if (account := orders["account"]) else None

@@ -1,0 +1,92 @@
+"""From a shim's fork to a process of its job, or of a step.
+
+Until the account has been changed, nothing is used that a user has chosen.
+Standard library only, for the shim.
+"""
+
+import fcntl
+import os
+import signal
+import termios
+from pathlib import Path
+from typing import NoReturn
+
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.launcher import STEP_PREFIX, through_launcher
+from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
+from hocket.agent.shim.output_files import copy_output_to
+from hocket.agent.shim.workdir import enter_work_folder
+
+CANNOT_RUN = 127
+
+Stdio = tuple[int, int, int]
+
+
+def become_job(
+    orders: Orders,
+    variables: dict[str, str],
+    stdio: tuple[int | None, int, int],
+    complain: int | None,
+) -> NoReturn:
+    attempting = "join the job's cgroup"
+    try:
+        command = orders["command"]
+        for number, descriptor in enumerate(stdio):
+            os.dup2(os.open(os.devnull, os.O_RDONLY) if descriptor is None else descriptor, number)
+        os.close(CHANNEL)
+        if cgroup := orders["cgroup"]:
+            Cgroup(cgroup).join()
+        # In the shim's session, the job could join the shim's group. But any earlier, with a
+        # file open as CHANNEL, a new agent would take this process for a shim.
+        os.setsid()
+        if os.isatty(0):
+            fcntl.ioctl(0, termios.TIOCSCTTY, 0)
+        attempting = f"make {orders['workdir']!r}"
+        if orders["makes_workdir"]:
+            enter_work_folder(Path(orders["workdir"]), owner_of(orders))
+        attempting = "become the job's account"
+        if account := orders["account"]:
+            os.setgroups(account["groups"])
+            os.setgid(account["gid"])
+            os.setuid(account["uid"])
+        attempting = f"enter {orders['workdir']!r}"
+        if not orders["makes_workdir"]:
+            os.chdir(orders["workdir"])
+        if orders["launcher"]:
+            os.chdir("/")
+        for file in orders["output_files"].get(variables.get("RANK", ""), ()):
+            attempting = f"write to {file['path']!r}"
+            copy_output_to(file, orders["launcher"], orders["environment"] | variables)
+        attempting = f"run {command[0]!r}"
+        for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+            signal.signal(number, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+        os.execvpe(command[0], command, orders["environment"] | variables)
+    except OSError as error:
+        complaint = f"cannot {attempting}: {error.strerror}\n".encode()
+        if complain is not None:
+            os.write(complain, complaint)
+        os.write(2, b"hocket: " + complaint)
+    finally:
+        os._exit(CANNOT_RUN)
+
+
+def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) -> int:
+    """Starts a process of a `model.steps.StepSpec`, inside all that the job's processes are in."""
+    orders: Orders = {**job, "output_files": {}}
+    variables = spec.get("env", {}) | variables
+    workdir = str(Path("/", job["workdir"], spec.get("workdir") or ""))
+    if job["wrapper"]:
+        orders["command"], variables = through_launcher(
+            job["wrapper"], spec["command"], workdir, variables, STEP_PREFIX
+        )
+    else:
+        orders["command"], orders["workdir"] = list(spec["command"]), workdir
+        orders["makes_workdir"] &= not spec.get("workdir")  # since root would make it
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    try:
+        if (pid := os.fork()) == 0:
+            become_job(orders, variables, stdio, None)
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    return pid
