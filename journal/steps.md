@@ -32,10 +32,6 @@ These were judged on paper, and only the last was built.
 in service, and its training would block on its own output while the scheduler was away. So a job reaches its shims directly, as in Slurm. Python 3.11 has no TLS with a
 pre-shared key, so each agent makes the same Ed25519 certificate from a secret that replicas derive for the attempt.
 
-## What it costs
-
-FIGURES
-
 ## What we got wrong at first
 
 - **The shim's main thread read `/proc`** to find a terminal's foreground command. A process can keep such a reader waiting, which would have put
