@@ -42,6 +42,9 @@ def validate(state: State) -> None:
     for job in state.placed():
         held[job.spec.tenant] += 0 if job.partly_released else job.accelerators
     assert state.held_by == held
+    for (_, tenant, _), use in state.ledger.fair_share.uses.items():
+        held[tenant] -= use.held
+    assert not any(held.values()), "usage is charged for other accelerators than are held"
 
     jobs = list(state.jobs.values())
     runnable, submitted = [j for j in jobs if not j.array], [j for j in jobs if not j.is_element]

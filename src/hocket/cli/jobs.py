@@ -53,6 +53,8 @@ def jobs(
     query = JobQuery(state, user, tenant, key, None, most, name, array, pool, search)
     with Client.for_site(site) as client:
         found = list(islice(client.all_jobs(query), limit + 1))
+        is_waiting = any("queued" in (job.array or [job.state]) for job in found)
+        starts_s = client.estimated_starts() if is_waiting and not as_json else {}
     found, more = found[:limit], found[limit:]
     if as_json:
         print_json(found)
@@ -68,7 +70,8 @@ def jobs(
             "time",
             "note",
         ]
-        print_table(header, map(_row, reversed(found)), usual={"pool": DEFAULT_POOL})
+        rows = (_row(job, starts_s.get(job.job)) for job in reversed(found))
+        print_table(header, rows, usual={"pool": DEFAULT_POOL})
     elif state == "active":
         note("No jobs are queued or running. --all shows finished ones too.")
     else:
@@ -152,11 +155,12 @@ def time_taken(job: JobSummary) -> str:
     return words.duration((job.finished_s or time.time()) - began_s)
 
 
-def _row(job: JobSummary) -> list[object]:
+def _row(job: JobSummary, start_s: float | None) -> list[object]:
     remark = _printable(job.reason) or (
         "takes turns" if job.timed and job.state == "running" else ""
     )
-    remark = "; ".join(filter(None, [_elements(job), remark]))
+    estimate = f"estimated start in {words.roughly(start_s - time.time())}" if start_s else ""
+    remark = "; ".join(filter(None, [_elements(job), remark, estimate]))
     asks_for = job.pool, job.accelerators, job.priority
     return [job.job, job.name, job.user, _state(job), *asks_for, time_taken(job), remark]
 

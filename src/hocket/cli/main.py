@@ -25,6 +25,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
         "cluster": ["cluster", "servers", "usage", "dashboard", "token"],
         "pools": ["pools"],
         "links": ["links"],
+        "shares": ["shares"],
     },
     "Operate the cluster": {
         "operate": [
@@ -37,6 +38,8 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "stops",
             "max-delay",
             "quota",
+            "fair-share",
+            "set-shares",
             "priority-limit",
             "members",
             "handover",

@@ -166,6 +166,40 @@ def quota(
     _change(site, as_json, routes.SET_QUOTA, api.Quota(most), tenant=[tenant])
 
 
+def fair_share(
+    switch: Annotated[Literal["on", "off"], Argument(metavar="on|off")],
+    half_life: Annotated[
+        float | None, Option(parser=duration_s, metavar="DURATION", help="Of usage. At first 7d.")
+    ] = None,
+    max_wait: Annotated[
+        float | None,
+        Option(
+            parser=duration_s,
+            metavar="DURATION",
+            help="For how long a user's next job may be passed over. At first 3d.",
+        ),
+    ] = None,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Let the tenants and users who have used least go first, or go by age alone."""
+    with Client.for_site(site) as client:
+        _report(client.set_fair_share(switch == "on", half_life, max_wait), as_json)
+
+
+def set_shares(
+    tenant: str,
+    shares: Annotated[str, Argument(help="A number, or none. Any other tenant has 1.")],
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Give a tenant its shares. Under fair share, busy tenants get time in proportion to them."""
+    if not (shares.isdecimal() or shares == "none"):
+        raise typer.BadParameter(f"{shares!r} is neither a number of shares nor none")
+    with Client.for_site(site) as client:
+        _report(client.set_shares(tenant, None if shares == "none" else int(shares)), as_json)
+
+
 def priority_limit(
     tenant: str,
     priority: Annotated[int, Argument(help="The highest that its users may ask for. At first 0.")],

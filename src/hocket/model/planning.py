@@ -90,6 +90,7 @@ class Standing(Struct, frozen=True, tag=True):
     held_s: float | None = None  # when servers were first held for it
     first_s: float | None = None  # when it became first in the queue
     latest_start_s: float | None = None  # promised since then; none while limits bound nothing
+    next_s: float | None = None  # under fair share, when it became the first of its user's jobs
 
 
 class ServerChanged(Struct, frozen=True, tag=True):
@@ -122,6 +123,19 @@ class QuotaSet(Struct, frozen=True, tag=True):
     accelerators: int | None  # the most that it may hold at once; none lifts the quota
 
 
+Holder = tuple[str, str, str]  # of accelerators: a pool, a tenant and a user
+
+
+class UsageCounted(Struct, frozen=True, tag=True):
+    """The settings of fair share, and all decayed usage. It replaces the last."""
+
+    on: bool
+    half_life_s: float
+    max_wait_s: float
+    shares: dict[str, int]  # by tenant; any other has 1
+    usage_s: dict[Holder, float]  # in accelerator-seconds
+
+
 Fact = (
     JobQueued
     | JobAdopted
@@ -139,6 +153,7 @@ Fact = (
     | TimingSwitched
     | StoppableChanged
     | QuotaSet
+    | UsageCounted
 )
 
 
@@ -183,6 +198,7 @@ class Waiting(Struct, frozen=True, tag=True):
         "new",  # not looked at yet
         "slots",  # too few slots are free
         "behind",  # the free slots are kept for `behind`, which goes first
+        "share",  # the free slots are for jobs that fair share puts first, such as `behind`
         "fit",  # the free slots would lose `loss` of its time, so it waits for better ones
         "stops",  # other jobs are saving checkpoints, to leave it their servers
         "quota",  # its tenant holds all that it may, counting its jobs that go first
@@ -212,3 +228,13 @@ class Running(Struct, frozen=True, tag=True):
 
 
 Explanation = Waiting | Running
+
+
+class Forecast(Struct, frozen=True, tag=True):
+    """When the foremost waiting jobs are expected to start. It steers nothing."""
+
+    starts_s: dict[str, float]  # by job
+
+
+WHOLE_QUEUE = "*"  # asked about in place of a job, for a `Forecast`
+PlannerAnswer = Explanation | Forecast | None

@@ -56,3 +56,10 @@ def duration(seconds: float) -> str:
     if hours:
         return f"{hours}h{minutes:02}m"
     return f"{minutes}m{seconds:02}s" if minutes else f"{seconds}s"
+
+
+def roughly(seconds: float) -> str:
+    """A duration in one unit, of a minute at least, for what is not known any better."""
+    if (minutes := max(1, round(seconds / 60))) < 90:
+        return f"{minutes}m"
+    return f"{round(minutes / 60)}h" if minutes < 48 * 60 else f"{round(minutes / 1440)}d"

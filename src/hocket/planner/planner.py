@@ -14,6 +14,7 @@ from hocket.model.planning import (
     Decision,
     Explanation,
     Fact,
+    Forecast,
     JobAdopted,
     JobGone,
     JobQueued,
@@ -115,6 +116,9 @@ class Planner(ABC):
         if not self.slots.has_room_for(request):
             return self._why_no_room(request)
         return self._why_waiting(request)
+
+    def forecast(self) -> Forecast:
+        return Forecast({})
 
     def in_order(self, now_s: float) -> Iterable[Request]:
         """The foremost waiting jobs that could fit, in the order in which they claim quotas."""

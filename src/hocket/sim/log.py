@@ -23,6 +23,7 @@ from hocket.model.planning import (
     Standing,
     Start,
     Stop,
+    UsageCounted,
 )
 
 
@@ -57,6 +58,8 @@ class Log:
                 job.running = job.stopping = job.flows = None
             case FlowsMeasured(name):
                 self._jobs[name].flows = fact
+            case UsageCounted():
+                self._site[UsageCounted] = fact
 
     def decided(self, decision: Decision, now_s: float) -> None:
         """A new kind of logged decision is one more case here."""

@@ -27,6 +27,7 @@ class Referee:
         self._due_s = math.inf
         self._first_s: dict[str, float] = {}  # by job, as the log had it after the last round
         self._starts: list[tuple[Job, Claims]] = []  # in this round, each with what it found
+        self._were_first: set[str] = set()  # of those
         self._claims: Claims = []  # as the planner has them, if some start was handed back
         self.counts = Counter[str]()
         site.before_commit, site.after_round = self.decided, self.judge
@@ -43,6 +44,8 @@ class Referee:
         if isinstance(decision, Start):
             found = self._claims if self._starts else claims_in(state)
             self._starts.append((job, found))
+            if decision.standing and decision.standing.first_s is not None:
+                self._were_first.add(job.id)
             claim, at = killed_s(job, state.ledger.uptime_s), decision.placement
             own = [(claim, len(at.slots))]
             self._claims = [tasks + own * (n in at.servers) for n, tasks in enumerate(found)]
@@ -58,15 +61,22 @@ class Referee:
         state = self._site.state
         claims = self._claims if self._starts else claims_in(state)
         for other, found in reversed(self._starts):
-            if other.standing or _place(other) < _place(job) or job.standing:
+            if self._may_have_been_ahead(other, job):
                 break
             claims = found
         bound_s = sure_room_s(state, job, claims) + state.ledger.cluster.max_delay_s
         assert latest_start_s <= bound_s + 1e-3, "P14: a latest start is later than limits give"
         self.counts["promises"] += 1
 
+    def _may_have_been_ahead(self, started: Job, job: Job) -> bool:
+        """Under fair share a job's age says nothing, and nearly every job has a standing."""
+        if self._site.state.ledger.fair_share.on:
+            return started.id in self._were_first or bool(job.standing and job.standing.first_s)
+        return bool(started.standing or _place(started) < _place(job) or job.standing)
+
     def judge(self) -> None:
         site, starts, self._starts = self._site, self._starts, []
+        self._were_first.clear()
         queued = site.state.by_state["queued"]
         if site.planner.busy or any(job.id in queued for job, _ in starts):
             return  # another round follows at once

@@ -21,9 +21,11 @@ from tests.scheduler.queueing.site import HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_hostile_streams import Adversary
 
 
-def what_follows(seed: int, new_leader: bool) -> tuple[object, list[str]]:
+def what_follows(
+    seed: int, new_leader: bool, kind: type[Adversary] = Adversary
+) -> tuple[object, list[str]]:
     """The first job and its latest start, and the jobs that start next."""
-    adversary, starts = Adversary(Random(seed), max_delay_s=1800.0), []
+    adversary, starts = kind(Random(seed), max_delay_s=1800.0), []
     adversary.play(events=40)
     site = adversary.site
 
@@ -40,10 +42,7 @@ def what_follows(seed: int, new_leader: bool) -> tuple[object, list[str]]:
     return first, starts
 
 
-@pytest.mark.parametrize("seed", [*range(20), 379, 546, 688])
-def test_it_has_the_same_first_job_and_latest_start_and_starts_the_same_jobs(
-    seed: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def hold_still(monkeypatch: pytest.MonkeyPatch) -> None:
     """Two things that are not in the log are held still.
 
     A new leader estimates run times afresh, and it does not know when a waiting job last looked for
@@ -56,6 +55,13 @@ def test_it_has_the_same_first_job_and_latest_start_and_starts_the_same_jobs(
     monkeypatch.setattr(RunTimes, "samples_s", samples_s)
     monkeypatch.setattr(mover, "RETRY_S", 0.0)
     monkeypatch.setattr(mover, "URGENT_RETRY_S", 0.0)
+
+
+@pytest.mark.parametrize("seed", [*range(20), 379, 546, 688])
+def test_it_has_the_same_first_job_and_latest_start_and_starts_the_same_jobs(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hold_still(monkeypatch)
     assert what_follows(seed, new_leader=True) == what_follows(seed, new_leader=False)
 
 

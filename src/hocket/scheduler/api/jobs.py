@@ -9,10 +9,11 @@ from hocket.model import api, routes
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import ReadLog
-from hocket.model.planning import Running
+from hocket.model.planning import Running, Waiting
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
+from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core import commands, elements, pools, resources
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.recipes import recipe_of
@@ -79,6 +80,8 @@ async def why(call: Call[api.Input]) -> api.Why:
     replica, job = call.replica, await call.job()
     is_planned = job.is_placed or job.id in replica.state.by_state["queued"]
     explanation = await replica.explain(job.id) if is_planned else None
+    may_start = isinstance(explanation, Waiting) or job.array
+    estimated_s = (await estimated_starts(call)).get(job.id) if may_start else None
     seems_alone = isinstance(explanation, Running) and not explanation.neighbours
     overloaded = await _overloaded(call, job) if seems_alone else {}
     job, cluster = elements.shown(replica.state, job.id), replica.state.ledger.cluster
@@ -97,6 +100,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         ],
         measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
         overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
+        estimated_start_s=estimated_s,
     )
     ledger, policy = replica.state.ledger, call.services.policy
     counters = replica.state.counters.of_pool[answer.job.pool]

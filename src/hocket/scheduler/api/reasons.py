@@ -36,6 +36,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
     job = why.job
     if job.array is not None:
         yield from waits.of_array(job)
+        yield from _estimate("Its next element", why.estimated_start_s, cluster.now_s)
     elif job.state == "held" or (job.state == "queued" and job.reason):
         yield from waits.of_job(job)
     elif job.state == "queued":
@@ -43,6 +44,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         if cluster.has_pools:
             yield f"It asks for the pool {job.pool}, which has its own queue and servers."
         yield from _promise(why.explanation, cluster.now_s)
+        yield from _estimate("It", why.estimated_start_s, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
         yield from _servers_in_view(job)
     elif job.state in FINISHED:
@@ -101,6 +103,14 @@ def _promise(explanation: Waiting | Running | None, now_s: float) -> Iterator[st
         )
 
 
+def _estimate(subject: str, start_s: float | None, now_s: float) -> Iterator[str]:
+    if start_s is not None:
+        yield (
+            f"{subject} may start in about {words.roughly(start_s - now_s)}. That is only an "
+            "estimate, from how long jobs like those ahead of it have run, and later jobs may pass."
+        )
+
+
 def _out_of_service(
     explanation: Waiting | Running | None, servers: Mapping[ServerState, int]
 ) -> Iterator[str]:
@@ -150,6 +160,11 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             return (
                 f"{opening} behind job {behind}, which goes first. The free accelerators are kept "
                 "for that job."
+            )
+        case Waiting("share", behind):
+            return (
+                f"{opening} behind job {behind} and others, in the order of fair share. "
+                "`hocket shares` shows who has had how much."
             )
         case Waiting("fit", _, loss, until_s):
             left_s = (until_s or 0) - cluster.now_s

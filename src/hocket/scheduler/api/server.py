@@ -18,7 +18,7 @@ from hocket.model.api import MAX_BODY_BYTES, Problem
 from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
-from hocket.scheduler.api import job_lists, jobs, openapi, site, steps
+from hocket.scheduler.api import job_lists, jobs, openapi, sharing, site, steps
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.shares import Shares
@@ -28,7 +28,7 @@ from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
 from hocket.site.identity import Credential
 
 STRANGERS = "a caller without valid credentials"  # they all share one limit
-HANDLERS = jobs.handlers | job_lists.handlers | site.handlers | steps.handlers
+HANDLERS = jobs.handlers | job_lists.handlers | sharing.handlers | site.handlers | steps.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
     f"GET {it.path}"
@@ -40,6 +40,7 @@ SURVEYS = {
         routes.LINKS,
         routes.CIRCLE,
         routes.USAGE,
+        routes.SHARES,
     )
 } | {"GET /metrics"}
 

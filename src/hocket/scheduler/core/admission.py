@@ -124,13 +124,14 @@ def _next_to_forget(state: State) -> Job | None:
 def _under_tenant(state: State, user: str, spec: JobSpec) -> JobSpec:
     """The spec with the tenant that it will be charged to. Refuses one that the user may not use.
 
-    Otherwise anyone could escape a quota by naming another tenant, or by mistyping one.
+    Otherwise anyone could escape a quota or a share by naming another tenant, or mistyping one.
     """
-    members = state.ledger.members
-    settings = members, state.ledger.quotas, state.ledger.priority_limits
+    members, fair_share = state.ledger.members, state.ledger.fair_share
+    settings = members, state.ledger.quotas, state.ledger.priority_limits, fair_share.shares
     is_known = spec.tenant == DEFAULT_TENANT or any(spec.tenant in each for each in settings)
-    if any(settings) and not is_known:
-        raise Refused("forbidden", f"there is no tenant {spec.tenant}; `hocket usage` lists them")
+    if (any(settings) or fair_share.on) and not is_known:
+        lists = "`hocket usage` and `hocket shares` list them"
+        raise Refused("forbidden", f"there is no tenant {spec.tenant}; {lists}")
     own = [tenant for tenant, users in members.items() if user in users]
     if spec.tenant in own or not (own or spec.tenant in members):
         return spec

@@ -17,6 +17,7 @@ def briefing(state: State) -> Iterator[planning.Fact]:
     ledger = state.ledger
     site: list[planning.Fact] = [
         *remembered(state),
+        *([ledger.fair_share.fact()] if ledger.fair_share.on else []),
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
         *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
         *(fact for job in state.placed() if job.partly_released for fact in lingering(state, job)),

@@ -20,6 +20,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Status
 from hocket.model.planning import Decision
+from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.records import PowerOrder
 
@@ -88,6 +89,15 @@ class SetStops(_Command, frozen=True):
 
 class SetMaxDelay(_Command, frozen=True):
     max_delay_s: float
+
+
+class SetFairShare(_Command, frozen=True):
+    settings: FairShareSettings
+
+
+class SetShares(_Command, frozen=True):
+    tenant: str
+    shares: int | None
 
 
 class Decided(_Command, frozen=True):
@@ -259,6 +269,8 @@ Command = (
     | SetQuota
     | SetPriorityLimit
     | SetMembers
+    | SetFairShare
+    | SetShares
     | HandOver
     | Once
 )

@@ -73,6 +73,8 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SwitchTiming: operations.switch_timing,
     commands.SetStops: operations.set_stops,
     commands.SetMaxDelay: operations.set_max_delay,
+    commands.SetFairShare: operations.set_fair_share,
+    commands.SetShares: operations.set_shares,
     commands.HandOver: operations.hand_over,
     commands.Once: _once,
 }
@@ -87,6 +89,7 @@ def apply(state: State, entry: Entry) -> Changes:
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
     if abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
+    changes.facts += ledger.fair_share.count(ledger.uptime_s)
     backoff.expire(state)
     bad_servers.try_again(state)
     agenda.work(state)

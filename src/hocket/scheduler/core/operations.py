@@ -2,6 +2,7 @@
 
 from typing import TypeVar
 
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hocket.model import words
@@ -13,7 +14,7 @@ from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import Server
 from hocket.scheduler.core.state import State
 
-MOST_TENANTS = 1_000  # with a quota, with a priority limit, or with members
+MOST_TENANTS = 1_000  # with a quota, with a priority limit, with shares, or with members
 
 Setting = TypeVar("Setting")
 
@@ -120,6 +121,25 @@ def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done
 def set_members(state: State, command: commands.SetMembers) -> Done:
     _set_for_tenant(state.ledger.members, command.tenant, command.users or None)
     return Done(f"The tenant {command.tenant} is for {', '.join(command.users) or 'anyone'}.")
+
+
+def set_shares(state: State, command: commands.SetShares) -> Done:
+    kept, tenant = state.ledger.fair_share, command.tenant
+    _set_for_tenant(kept.shares, tenant, command.shares)
+    state.changes.facts.append(kept.fact())
+    but = "" if kept.on else ", but fair share is off"
+    return Done(f"The tenant {tenant} has {words.count(command.shares or 1, 'share')}{but}.")
+
+
+def set_fair_share(state: State, command: commands.SetFairShare) -> Done:
+    kept = replace(state.ledger.fair_share, **to_builtins(command.settings))
+    state.ledger.fair_share = kept
+    state.changes.facts.append(kept.fact())
+    half_life, max_wait = words.duration(kept.half_life_s), words.duration(kept.max_wait_s)
+    return Done(
+        f"Fair share is {'on' if kept.on else 'off'}. Usage halves every {half_life}, and a "
+        f"user's next job may be passed over for {max_wait}."
+    )
 
 
 def _set_for_tenant(settings: dict[str, Setting], tenant: str, setting: Setting | None) -> None:

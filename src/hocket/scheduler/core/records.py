@@ -6,7 +6,7 @@ written at leisure.
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from hocket.model.api import FINISHED, Hold, JobEvent, JobState, JobStop, ServerState
@@ -21,6 +21,7 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
 from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.spec import JobSpec
+from hocket.model.usage import FairShare
 from hocket.scheduler.core.array_progress import Progress
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
@@ -386,6 +387,7 @@ class Ledger(Struct):
     priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
     members: dict[str, tuple[str, ...]] = {}  # by tenant
     accounts: dict[str, Account] = {}
+    fair_share: FairShare = field(default_factory=FairShare)
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
@@ -396,7 +398,7 @@ class Ledger(Struct):
     @property
     def tenants(self) -> set[str]:
         """Those that an operator has set up."""
-        return {*self.members, *self.quotas, *self.priority_limits}
+        return {*self.members, *self.quotas, *self.priority_limits, *self.fair_share.shares}
 
     def date_of(self, uptime_s: float) -> float:
         return self.origin_s + uptime_s

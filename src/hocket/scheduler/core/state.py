@@ -133,6 +133,9 @@ class State:
             heapq.heappush(self.alarms, (job.alarm_s, job.id))
         if more := job.held_accelerators - (old.held_accelerators if old else 0):
             self.held_by[job.spec.tenant] += more
+            if old:  # or else it comes from a snapshot, whose ledger has counted it
+                holder = self.ledger.cluster.pool(job.spec.pool).name, job.spec.tenant, job.user
+                self.ledger.fair_share.hold(holder, more, self.ledger.uptime_s)
         return job
 
     def forget(self, job: Job) -> None:

@@ -20,7 +20,17 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.messages import Measurement
-from hocket.model.planning import Decision, Explanation, Fact, JobMeasured, Replan, Start, Waiting
+from hocket.model.planning import (
+    WHOLE_QUEUE,
+    Decision,
+    Fact,
+    Forecast,
+    JobMeasured,
+    PlannerAnswer,
+    Replan,
+    Start,
+    Waiting,
+)
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Decided
@@ -77,11 +87,12 @@ class Planning:
         if self._is_current():
             self._measured[job.id] = measurement
 
-    async def explain(self, name: str) -> Explanation | None:
-        if not self._is_current() or (job := self._log_follower.state.jobs.get(name)) is None:
+    async def explain(self, name: str) -> PlannerAnswer:
+        job = self._log_follower.state.jobs.get(name)
+        if not (self._is_current() and (job or name == WHOLE_QUEUE)):
             return None
         self._wake.set()
-        return await self._explanations.ask(job.user, name)
+        return await self._explanations.ask(job.user if job else WHOLE_QUEUE, name)
 
     async def run(self) -> None:
         while True:
@@ -151,7 +162,7 @@ class Planning:
             if self._facts:
                 return
 
-    async def _ask_planner(self, job: str) -> Explanation | None:
+    async def _ask_planner(self, job: str) -> PlannerAnswer:
         explanation = (await self._play(Round(explain=job))).explanation
         return _with_dates(explanation, self._log_follower.state.ledger)
 
@@ -188,7 +199,9 @@ class Planning:
             await results[-1]
 
 
-def _with_dates(explanation: Explanation | None, ledger: Ledger) -> Explanation | None:
+def _with_dates(explanation: PlannerAnswer, ledger: Ledger) -> PlannerAnswer:
+    if isinstance(explanation, Forecast):
+        return Forecast({job: ledger.date_of(at_s) for job, at_s in explanation.starts_s.items()})
     if not isinstance(explanation, Waiting):
         return explanation
     until_s, latest_s = explanation.until_s, explanation.latest_start_s

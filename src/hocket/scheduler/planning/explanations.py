@@ -8,12 +8,12 @@ long as the answer took. Users take turns, and all who ask about one job share o
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from hocket.model.planning import Explanation
+from hocket.model.planning import PlannerAnswer
 from hocket.scheduler.timeouts import EXPLAIN_S, now_s
 
 REST_RATIO = 4.0  # so that explanations take at most a fifth of the planner's time
 
-_Askers = set[asyncio.Future[Explanation | None]]
+_Askers = set[asyncio.Future[PlannerAnswer]]
 
 
 class Explanations:
@@ -26,7 +26,7 @@ class Explanations:
         """When the planner may next be asked, if anybody waits."""
         return self._rested_s if self._waiting else None
 
-    async def ask(self, user: str, job: str) -> Explanation | None:
+    async def ask(self, user: str, job: str) -> PlannerAnswer:
         """The planner's explanation of a job. A question whose askers have all left is dropped."""
         answer = asyncio.get_running_loop().create_future()
         askers = self._waiting.setdefault(user, {}).setdefault(job, set())
@@ -39,7 +39,7 @@ class Explanations:
             if not askers and self._waiting.get(user, {}).get(job) is askers:
                 self._remove(user, job)
 
-    async def answer_one(self, explain: Callable[[str], Awaitable[Explanation | None]]) -> None:
+    async def answer_one(self, explain: Callable[[str], Awaitable[PlannerAnswer]]) -> None:
         if not self._waiting or (began_s := now_s()) < self._rested_s:
             return
         user = next(iter(self._waiting))

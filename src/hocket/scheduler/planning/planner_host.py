@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
-from hocket.model.planning import JobAdopted, JobQueued, Policy
+from hocket.model.planning import WHOLE_QUEUE, JobAdopted, JobQueued, Policy
 from hocket.planner.warm import warm_up
 from hocket.scheduler.core.interning import interned_request
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
@@ -33,6 +33,8 @@ class PlannerHost:
             else:
                 planner.tell(fact)
         decisions = [] if round_.decide_at_s is None else planner.decide(round_.decide_at_s)
+        if round_.explain == WHOLE_QUEUE:
+            return PlannerReply(decisions, planner.busy, planner.forecast())
         explanation = planner.explain(round_.explain) if round_.explain else None
         return PlannerReply(decisions, planner.busy, explanation)
 

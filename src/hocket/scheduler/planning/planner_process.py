@@ -7,7 +7,7 @@ from msgspec import Struct, msgpack
 
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
-from hocket.model.planning import Decision, Explanation, Fact, Policy
+from hocket.model.planning import Decision, Fact, PlannerAnswer, Policy
 from hocket.scheduler.timeouts import FIRST_ROUND_S, PLANNER_HUNG_S
 
 HOST = "hocket.scheduler.planning.planner_host"  # not imported, so that a replica loads no NumPy
@@ -17,14 +17,14 @@ class Round(Struct, frozen=True):
     cluster: Cluster | None = None  # forget everything first, and plan for this
     facts: list[Fact] = []
     decide_at_s: float | None = None
-    explain: str | None = None  # a job
+    explain: str | None = None  # a job, or `WHOLE_QUEUE`
     plainly: bool = False  # with `cluster`: plan by best-fit, whatever the policy
 
 
 class PlannerReply(Struct, frozen=True):
     decisions: list[Decision]
     busy: bool
-    explanation: Explanation | None = None
+    explanation: PlannerAnswer = None
 
 
 class PlannerFailed(Exception):

@@ -20,6 +20,7 @@ from hocket.model.planning import (
     Decision,
     Explanation,
     Fact,
+    Forecast,
     JobAdopted,
     JobGone,
     JobQueued,
@@ -96,6 +97,10 @@ class Pools:
     def explain(self, name: str) -> Explanation | None:
         pool = self._pool_of.get(name)
         return pool.part.explanation_outside(pool.planner.explain(name)) if pool else None
+
+    def forecast(self) -> Forecast:
+        each = (pool.planner.forecast().starts_s for pool in self._pools.values())
+        return Forecast({job: at_s for starts_s in each for job, at_s in starts_s.items()})
 
     def _tell_of_job(self, name: str, fact: Fact) -> None:
         if (pool := self._pool_of.get(name)) and (own := pool.part.fact_within(fact)):

@@ -10,7 +10,7 @@ from msgspec import Raw, Struct
 
 from hocket.model.formats import STATE, Decoder
 from hocket.model.messages import AskStep, Flows, LogChunk, Measurement, ReadLog, StepReply
-from hocket.model.planning import Explanation
+from hocket.model.planning import PlannerAnswer
 from hocket.scheduler.timeouts import HEARTBEAT_S, PEER_SILENT_S, now_s
 
 ENTRIES_IN_STEP = 500
@@ -69,7 +69,7 @@ class Explain(Struct, frozen=True, tag=True):
 
 class Explained(Struct, frozen=True, tag=True):
     question: int
-    explanation: Explanation | None
+    explanation: PlannerAnswer
 
 
 class FetchLog(Struct, frozen=True, tag=True):

@@ -1,0 +1,50 @@
+"""Decayed usage and the settings of fair share, as the scheduler and the simulator keep them.
+
+Usage is the accelerator time that a user's jobs have held, in one pool and under one tenant. It
+includes running jobs, and outlasts finished ones. Times are uptimes, which no wrong clock moves.
+"""
+
+from msgspec import Struct
+
+from hocket.model.planning import Holder, UsageCounted
+
+DAY_S = 86_400.0
+COUNT_S = 5.0  # how often usage is brought up to date
+FORGOTTEN_S = 0.01  # of one accelerator: less usage than this is dropped
+
+
+class Use(Struct, array_like=True, gc=False):
+    decayed_s: float = 0.0  # accelerator-seconds, as of the last count
+    held: int = 0  # accelerators, now
+    correction_s: float = 0.0  # for what it has taken or given back since the last count
+
+
+class FairShare(Struct):
+    on: bool = False
+    half_life_s: float = 7 * DAY_S
+    max_wait_s: float = 3 * DAY_S  # for which a user's next job may be passed over
+    shares: dict[str, int] = {}  # by tenant; any other has 1
+    uses: dict[Holder, Use] = {}
+    counted_s: float = 0.0
+
+    def hold(self, holder: Holder, more: int, now_s: float) -> None:
+        """From now on a user holds so many more accelerators, or fewer."""
+        use = self.uses.setdefault(holder, Use())
+        use.held += more
+        use.correction_s -= more * (now_s - self.counted_s)
+
+    def count(self, now_s: float) -> list[UsageCounted]:
+        """Brings usage up to date if that is due, and returns the news for the planner."""
+        if (passed_s := now_s - self.counted_s) < COUNT_S:
+            return []
+        self.counted_s, kept = now_s, 0.5 ** (passed_s / self.half_life_s)
+        for holder, use in list(self.uses.items()):
+            new_s = max(0.0, use.held * passed_s + use.correction_s)
+            use.decayed_s, use.correction_s = use.decayed_s * kept + new_s, 0.0
+            if not use.held and use.decayed_s < FORGOTTEN_S:
+                del self.uses[holder]
+        return [self.fact()] if self.on else []
+
+    def fact(self) -> UsageCounted:
+        usage_s = {holder: use.decayed_s for holder, use in self.uses.items()}
+        return UsageCounted(self.on, self.half_life_s, self.max_wait_s, dict(self.shares), usage_s)

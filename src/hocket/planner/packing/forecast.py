@@ -1,0 +1,40 @@
+"""When waiting jobs are expected to start. Nothing is decided by this, and nothing is promised.
+
+Every job is taken to run for its expected time, and whenever accelerators are free, the foremost
+job that fits takes them. That ignores racks, held servers and later jobs, but it is nearer the
+truth than keeping the order strictly, because packing does not keep it either.
+"""
+
+import heapq
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from hocket.model.job import Request
+from hocket.planner.estimation.estimator import Estimator
+from hocket.planner.estimation.run_times import expected_left_s
+
+FORECAST = 1000  # jobs at most
+
+
+def waits_s(
+    waiting: Sequence[Request], free: int, ends: list[tuple[float, int]], estimator: Estimator
+) -> Iterator[tuple[str, float]]:
+    """`ends` has the time left and the accelerators of each running job."""
+    sizes, at_s = np.array([request.accelerators for request in waiting], float), 0.0
+    runs_s: dict[object, float] = {}
+    heapq.heapify(ends)
+    while (least := sizes.min(initial=np.inf)) < np.inf:
+        while free < least:
+            if not ends:
+                return
+            at_s, freed = heapq.heappop(ends)
+            free += freed
+        job = waiting[index := int(np.argmax(sizes <= free))]
+        kind = job.owner, job.recipe, job.accelerators, job.time_limit_s, job.ran_s
+        if kind not in runs_s:
+            runs_s[kind] = expected_left_s(estimator.samples_s(job), float(job.ran_s))
+        left_s = min(runs_s[kind], job.killed_s(0.0))
+        heapq.heappush(ends, (at_s + left_s, job.accelerators))
+        sizes[index], free = np.inf, free - job.accelerators
+        yield job.name, at_s

@@ -1,0 +1,144 @@
+"""Fair share: within a priority, the tenant that has had least goes first, and then its user.
+
+A user's *level* is their decayed usage, plus a charge in advance for their running jobs. A tenant's
+is the sum of its users' levels, divided by its shares. Levels act in three ways:
+
+- **Order.** A waiting job is charged in advance too, so users who are level take turns. A user's
+  next job is passed over only for the site's maximum wait.
+- **Claims.** Packing need not follow the order, so a higher level makes a claim much weaker.
+- **Backfill.** Small jobs need no claim to get servers. So a user who holds more than their share
+  starts nothing while others' jobs that are ahead in the order lack room.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from operator import attrgetter
+from typing import Any
+
+from hocket.model.job import Request
+from hocket.model.planning import UsageCounted
+from hocket.planner.queueing.promise import Promises, waiting_since_s
+from hocket.planner.queueing.queue import Queue, User, user_of
+from hocket.planner.slots import Slots
+
+CONSIDERED = 1000  # jobs, shared between tenants and then users, but at least one from each line
+ADVANCE_S = 3600.0  # that a job is charged in advance, or a tenth of the half-life if less
+STEEPNESS = 30.0  # a level 1% above the lowest takes about so many percent off a claim
+EXCESS = 1.1  # times their share: a user who holds more gives way
+FRESH_S = 900.0  # is added to every wait, as in a claim
+
+
+class FairShare:
+    def __init__(self, queue: Queue, promises: Promises, slots: Slots, pool: str) -> None:
+        self._queue, self._promises, self._slots, self._pool = queue, promises, slots, pool
+        self._site = UsageCounted(False, math.inf, math.inf, {}, {})
+        self._held: Counter[User] = Counter()
+        self._weights: dict[User, float] = {}
+
+    @property
+    def is_on(self) -> bool:
+        return self._site.on
+
+    def note(self, counted: UsageCounted) -> None:
+        if counted.on != self._site.on:
+            self._queue.split_by_user(counted.on)
+        self._site, self._weights = counted, {}
+
+    def hold(self, request: Request, sign: int) -> None:
+        self._held[user_of(request)] += sign * request.accelerators
+
+    def weight(self, request: Request) -> float:
+        """Of its claim, as of the last `admit`."""
+        return self._weights.get(user_of(request), 1.0) if self._weights else 1.0
+
+    def front(self, depth: int, now_s: float) -> list[Request]:
+        """The foremost jobs, in order. One may come twice."""
+        queue = self._queue
+        if not self._site.on:
+            return queue.front(depth)
+        users, jobs = Counter(tenant for tenant, _ in queue.users), list[Request]()
+        for user in queue.users:
+            jobs += queue.front(depth, CONSIDERED // len(users) // users[user[0]], user)
+        users_s, tenants_s = self._charges_s()
+        jobs = self._in_turns(sorted(jobs, key=queue.place), user_of, users_s, {})
+        jobs = self._in_turns(jobs, attrgetter("tenant"), tenants_s, self._site.shares)
+        return self._promises.next_since(queue, now_s - self._site.max_wait_s) + jobs
+
+    def admit(self, eligible: Iterable[Request], depth: int, now_s: float) -> Iterable[Request]:
+        """Of the jobs that could start, in order, those that packing may choose from."""
+        if not self._site.on:
+            return eligible
+        jobs, own = list(eligible), defaultdict[User, list[Request]](list)
+        for job in jobs:
+            own[user_of(job)].append(job)
+        for next_job, *_ in own.values():
+            if self._promises.standing(next_job.name).next_s is None:
+                self._promises.change(next_job.name, next_s=now_s)
+        self._weigh(own, now_s)
+        return self._admitted(jobs, own, depth)
+
+    def _admitted(
+        self, jobs: list[Request], own: Mapping[User, list[Request]], depth: int
+    ) -> Iterator[Request]:
+        """The first few of each line and every user's next, unless their user must give way."""
+        excessive, room = self._excessive(own), self._slots.free_accelerators
+        promised = {job.name for job in self._promises.promised(self._queue)}
+        lines: Counter[object] = Counter()
+        for job in jobs:
+            if (user := user_of(job)) not in excessive:
+                room -= job.accelerators
+            elif room < 0 and job.name not in promised:
+                continue
+            lines[line := self._queue.line_of(job)] += 1
+            if lines[line] <= depth or job is own[user][0] or job.name in promised:
+                yield job
+
+    def _excessive(self, waiting: Iterable[User]) -> set[User]:
+        """The cluster is shared out between those who have jobs, running or waiting."""
+        users = Counter(tenant for tenant, _ in {*waiting, *(+self._held)})
+        shares = {tenant: self._site.shares.get(tenant, 1) for tenant in users}
+        most = EXCESS * self._slots.largest * self._slots.width / (sum(shares.values()) or 1)
+        return {u for u in waiting if self._held[u] > most * shares[u[0]] / users[u[0]]}
+
+    @property
+    def _advance_s(self) -> float:
+        return min(ADVANCE_S, self._site.half_life_s / 10)
+
+    def _charges_s(self) -> tuple[dict[User, float], dict[str, float]]:
+        """By user and by tenant. They are added in one order, so that every leader rounds alike."""
+        users_s, tenants_s = defaultdict[User, float](float), defaultdict[str, float](float)
+        for (pool, tenant, name), used_s in self._site.usage_s.items():
+            users_s[tenant, name] += used_s * (pool == self._pool)
+        for user in sorted({*users_s, *self._held}):
+            users_s[user] += self._advance_s * self._held[user]
+            tenants_s[user[0]] += users_s[user]
+        return users_s, tenants_s
+
+    def _in_turns(
+        self,
+        jobs: list[Request],
+        whose: Callable[[Request], Any],
+        charged_s: dict[Any, float],
+        shares: Mapping[Any, int],
+    ) -> list[Request]:
+        levels, advance_s = {}, self._advance_s
+        for job in jobs:
+            levels[job.name] = -job.priority, charged_s[owner := whose(job)] / shares.get(owner, 1)
+            charged_s[owner] += advance_s * job.accelerators
+        return sorted(jobs, key=lambda job: levels[job.name])
+
+    def _weigh(self, own: Mapping[User, list[Request]], now_s: float) -> None:
+        """A claim grows with its wait. That is to count only between one user's jobs."""
+        (users_s, tenants_s), shares, least_s = (
+            self._charges_s(),
+            self._site.shares,
+            self._advance_s,
+        )
+        tenants = {t: (tenants_s[t] + least_s) / shares.get(t, 1) for t, _ in own}
+        lowest, lowest_in = min(tenants.values(), default=1.0), dict[str, float]()
+        for user in sorted(own, key=users_s.__getitem__):
+            tenant, level = user[0], users_s[user] + least_s
+            above = tenants[tenant] / lowest * level / lowest_in.setdefault(tenant, level)
+            waited_s = max(0.0, now_s - min(map(waiting_since_s, own[user]))) + FRESH_S
+            self._weights[user] = (1 + math.log(above)) ** -STEEPNESS / waited_s
