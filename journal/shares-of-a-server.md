@@ -3,8 +3,8 @@
 ## The problem
 
 Jobs on one server were kept apart by `CUDA_VISIBLE_DEVICES` alone. One job's data loaders could take every core, its leak
-could have a neighbour killed, and a script that set the variable itself could use another's accelerator. Someone who
-tried Hocket as a Slurm user named this first among the reasons not to move.
+could have a neighbour killed, and a script that set the variable itself could use another's accelerator. A trial of Hocket
+as a Slurm user found this among the reasons not to move.
 
 ## A job that asks for more than its share
 
@@ -20,7 +20,7 @@ unchanged. The price is idle accelerators, which the job is charged for and told
 gives nothing back. A property test fills servers of 1 to 16 slots with random requests, and checks that each job gets
 what it asked, and all together no more than there is.
 
-**The server's size.** At first it was only declared, as in `slurm.conf`. But then `--memory` is refused until an operator
+**The server's size.** Our first plan was only to declare it, as in `slurm.conf`. But then `--memory` is refused until an operator
 has typed two numbers, and "2,048" for a machine with 2,015 would drain it. Now agents measure, and a declaration can
 only lower that.
 
@@ -46,7 +46,7 @@ keeps a scope for `slurmstepd`.
 
 The tests run on real cgroups, with device files that they make. On a machine with both versions they cover version 1
 for cores and memory. Version 2 was tried by hand, in an emulated machine with Debian 12's kernel and systemd: the same tests, and
-then the two units, with the agent restarted under two jobs. No real accelerator has been hidden.
+then the two units, with systemd reloaded and the agent restarted under two jobs, one of them in a container by crun. No real accelerator has been hidden.
 
 ## Whose fault
 

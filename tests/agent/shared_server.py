@@ -76,6 +76,7 @@ def build_image(folder: Path) -> str:
     for command in set(subprocess.check_output([busybox, "--list"], text=True).split()):
         if command != "busybox":
             (root / command).symlink_to("busybox")
+    (root.parent / "usr").symlink_to(".")
     (root.parent / "in-the-image").touch()
     with tarfile.open(layer := folder / "image/layer.tar", "w") as archive:
         archive.add(root.parent, ".")

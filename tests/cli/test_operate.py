@@ -112,3 +112,8 @@ def test_a_server_is_added_used_and_removed(hocket: Shell, lab: Lab) -> None:
     hocket.run("server remove gpu-new")
     agent.kill()
     assert list(servers(hocket)) == ["server0", "server1"]
+
+
+def test_the_doctor_names_the_limits_that_are_not_enforced(hocket: Shell) -> None:
+    told = "on server0 and server1, jobs are not kept to their own cores, memory and devices"
+    assert told in hocket.attempt("doctor --json").out

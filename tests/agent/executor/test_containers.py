@@ -9,6 +9,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.model.batch import Batch
 from hocket.model.messages import Launch
 from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec, Window
@@ -74,6 +75,13 @@ def test_processes_run_in_one_container_as_their_user_with_all_that_a_job_gets(
     ]
     assert first[-1] == second[-1]
     assert (server.home / "out0").stat().st_uid == ALICE
+
+
+def test_a_batch_script_keeps_the_path_of_its_image(server: Server, scheduler: Scheduler) -> None:
+    batch = Batch("#!/bin/sh\necho $PATH $SLURM_JOB_ID")
+    scheduler.desire(server.job("1", "", batch=batch, process_per="job", env={"PATH": "/mine"}))
+    assert scheduler.exit_of("1").is_success, scheduler.log("1")
+    assert scheduler.log("1") == "/bin:/of/image 1\n"
 
 
 def test_a_container_is_inside_its_jobs_limits(server: Server, scheduler: Scheduler) -> None:
