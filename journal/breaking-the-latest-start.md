@@ -36,7 +36,22 @@ server fell silent.
 - No failure in 500 streams, with about 5,000 promises, nor in 200 runs of the fault simulation.
 - A new leader had the same first job and latest start in all of 200 streams. Its next starts differed
   in 5 of the 127 that had any, because it estimates run times afresh from the few runs in the log.
-  With those estimates held still they differed in 1 of 128, for a reason that was not found.
+  With those estimates held still they differed in 1 of 128, for a reason that was not found then.
+
+## What else a new leader did not know
+
+Printing both planners' state at the first decision that differed, in 1,000 streams, found four things.
+
+| hidden state | now |
+| --- | --- |
+| When a room was first kept. Each new leader waited its 30 minutes again. | It is dated from its stops, which the log has. |
+| The site's usual times. A new leader counted each run twice, under its recipe and its user's habit, and no saves or loads. | Each counts once. |
+| When a waiting job last looked for jobs to stop, which it does every two minutes. If a server comes free between two looks, another job may borrow it. | Unchanged. |
+| Run times. A running job keeps the estimate that it started with, and a new leader makes another from the last 8 runs of each recipe. | Unchanged. |
+
+With the last two held still, the next starts were the same in all 615 streams that had any. With nothing held
+still they differed in 9 of 247, so the two cures did not move that figure. Both that remain are guesses, of which either
+leader's is as good, and the first job and its latest start never differed.
 
 Still open: a job that stepped aside because servers failed takes its place back with them, and the job
 that was first meanwhile then misses its time. One of the two must, and the older promise was preferred.

@@ -522,7 +522,7 @@ failed. In each, a job had been placed while the leader's clock was days behind.
 job's limit to have passed, and counted on its servers. With no clock steps, none of 600 seeds missed a
 latest start. The log cannot tell a step from an outage, so the cure is for agents to report the time that
 is left. That is not built. [The promises](../docs/promises.md) had said that none depends on a clock, and
-now say that P14 does. The checker does not excuse it.
+then said that P14 does. The checker did not excuse it. It has since been [closed in another way](time-that-cannot-jump.md).
 
 Those 600 seeds showed two more things. In three, a start was refused in the round in which the promise was
 made, and still counted with its limit, so the promise was later than it had to be. And in one the final
