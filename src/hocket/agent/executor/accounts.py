@@ -30,7 +30,8 @@ class Accounts:
             entry = pwd.getpwnam(name)
         except KeyError:
             advice = "an operator can make one, or name another with the agent's --accounts"
-            raise HocketError(f"this server has no account {name!r} for {user}; {advice}") from None
+            lack = f"this server has no account {name!r} for user {user}"
+            raise HocketError(f"{lack}; {advice}") from None
         if entry.pw_uid in (0, self.credentials.stat().st_uid):
             raise HocketError(f"account {name!r} could read the agent's credentials")
         if entry.pw_uid < FIRST_PERSON_UID and user not in self.mapped:

@@ -19,7 +19,7 @@ from hocket.scheduler.replica import Replica
 OTHERS = "(others)"  # no tenant can have this name
 MOST_TENANTS = 200
 
-_WAITS_S = (1, 10, 60, 300, 900, 3600, 4 * 3600, 12 * 3600, 86_400, 3 * 86_400)
+_WAITS_S = (1, 10, 30, 60, 300, 900, 3600, 4 * 3600, 12 * 3600, 86_400, 3 * 86_400)
 
 
 class TenantMetrics:
