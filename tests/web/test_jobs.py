@@ -1,5 +1,6 @@
 """Finding and cancelling jobs in a real browser, on a cluster that one job fills."""
 
+import re
 from collections.abc import Iterator
 
 import pytest
@@ -7,6 +8,8 @@ from playwright.sync_api import Browser, Dialog, Page, expect
 
 from hocket.client import JobSpec
 from hocket.lab.lab import Lab, lab_cluster
+from hocket.model import routes
+from hocket.model.sharing import FairShareSettings
 from tests.waiting import eventually
 from tests.web.visiting import visit
 
@@ -82,6 +85,16 @@ def test_an_array_is_one_line_that_leads_to_its_elements(page: Page, lab: Lab) -
     expect(page.locator(".card", has_text="Details")).to_contain_text("1-300: 300 queued")
     visit(page, lab, "bob", "jobs/3")
     expect(page.locator(".card", has_text="Details")).to_contain_text("Held byits user")
+
+
+def test_estimated_starts_and_shares_are_shown(page: Page, lab: Lab) -> None:
+    with lab.client() as client:
+        client.call(routes.FAIR_SHARE, FairShareSettings(on=True))
+        eventually(lambda: "2" in client.estimated_starts())
+    visit(page, lab, "alice", "jobs?state=queued")
+    expect(page.locator("tbody")).to_contain_text(re.compile(r"in \d+m"))
+    visit(page, lab, "alice", "usage")
+    expect(page.locator(".card", has_text="Fair share")).to_contain_text("100.0%")
 
 
 def test_the_overview_draws_goodput_and_the_queue_over_time(page: Page, lab: Lab) -> None:

@@ -21,6 +21,12 @@ export const date = (momentS) => new Date(momentS * 1000).toLocaleString("sv");
 
 export const linkName = (name) => name.replace(">", " → ");
 
+export function roughly(seconds) {
+  const minutes = Math.max(1, Math.round(seconds / 60));
+  if (minutes < 90) return `${minutes}m`;
+  return minutes < 48 * 60 ? `${Math.round(minutes / 60)}h` : `${Math.round(minutes / 1440)}d`;
+}
+
 export function duration(seconds) {
   const whole = Math.max(0, Math.round(seconds));
   const two = (value) => String(Math.floor(value)).padStart(2, "0");

@@ -1,11 +1,12 @@
 // The list of jobs, with its search and filters, and the button that cancels one.
 
-import { get, post } from "./api.js";
+import { get, getRecent, post } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { card, choices, empty, jobBadge, jobLink, jobTime, poolColumn, table } from "./parts.js";
 
 const ROWS = 100;
+const ESTIMATES_FRESH_MS = 15_000;
 const UNSURE = ["unknown", "unavailable"]; // the request may have taken effect all the same
 const STATES = {
   active: "Active", queued: "Queued", held: "Held", running: "Running", finished: "Finished", all: "All",
@@ -22,7 +23,7 @@ export async function jobsPage({ state = "active", search, user, tenant, array, 
     filterForm(filters, hrefOf, (await caller).operator),
     jobs.length === 0 ? empty(refusal ?? "There are no such jobs.") : jobTable(jobs,
       { User: only("user"), Tenant: only("tenant") },
-      { Note: note, "#": (job) => cancelButton(job) || "" }),
+      { ...await estimateColumn(jobs), Note: note, "#": (job) => cancelButton(job) || "" }),
     more && h("a.more", { href: hrefOf({ before: jobs.at(-1).job }) }, "Older jobs"));
 }
 
@@ -65,6 +66,16 @@ export function jobTable(jobs, owners = { User: (job) => job.user }, moreColumns
     "Time#": jobTime,
     ...moreColumns,
   }, jobs);
+}
+
+async function estimateColumn(jobs) {
+  const waits = (job) => job.state === "queued" || job.array?.queued > 0;
+  if (!jobs.some(waits)) return {};
+  const { estimated_s: startsS } = await getRecent("starts", ESTIMATES_FRESH_MS);
+  return {
+    "Estimated start#": (job) =>
+      (waits(job) && startsS[job.job] ? `in ${format.roughly(startsS[job.job] - Date.now() / 1000)}` : null),
+  };
 }
 
 function note(job) {

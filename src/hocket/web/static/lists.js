@@ -32,7 +32,23 @@ export async function serversPage({ rack, show = "all", from = 0 }) {
 }
 
 export async function usagePage() {
-  const { rows, quotas, priority_limits: limits } = await get("usage");
+  const usage = await get("usage");
+  const shares = await get("shares");
+  return [usageCard(usage), shares.on && sharesCard(shares)];
+}
+
+function sharesCard({ rows, half_life_s: halfLifeS }) {
+  return card("Fair share", `usage halves every ${format.duration(halfLifeS)}`, table({
+    ...poolColumn(rows),
+    Tenant: (row) => row.tenant,
+    User: (row) => row.user,
+    "Share#": (row) => format.percent(row.share),
+    "Recent usage#": (row) => format.percent(row.usage),
+    "Accelerators in use#": (row) => format.number(row.held_accelerators),
+  }, rows));
+}
+
+function usageCard({ rows, quotas, priority_limits: limits }) {
   const lostShare = (row) => row.lost_accelerator_hours / (row.accelerator_hours || 1);
   return card("Usage", null, rows.length === 0 ? empty("No job has run yet.") : table({
     Tenant: ({ tenant }) => h("a.quiet", { href: jobsHref({ tenant }) }, tenant),
