@@ -87,6 +87,7 @@ class Call(Record, frozen=True):
     order: Order | None = None
     job: str = ""
     duplicate: bool = False
+    spare_slots: int = 0
     seen: Seen | None = None
     position: int = 0  # of the log, in a view of the cluster
     epoch: int = 0  # likewise
