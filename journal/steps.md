@@ -32,6 +32,21 @@ These were judged on paper, and only the last was built.
 in service, and its training would block on its own output while the scheduler was away. So a job reaches its shims directly, as in Slurm. Python 3.11 has no TLS with a
 pre-shared key, so each agent makes the same Ed25519 certificate from a secret that replicas derive for the attempt.
 
+## What it costs
+
+Three runs of `bench/run steps`, with three replicas, on a machine of 32 cores at a load of 19 to 34. Times are the range of the medians, with the
+worst of all 300 in brackets. In the flood another user reads 64 steps of `yes` on the same server.
+
+| | alone | beside the flood |
+| --- | --- | --- |
+| a keystroke's echo | 20 to 23 ms (38) | 97 to 99 ms (152) |
+| a whole step of `true` | 60 to 74 ms (86) | 253 to 254 ms (352) |
+| `status` | 3 to 5 ms (13) | 6 to 7 ms (21) |
+| the shim that has the steps | 17 MiB | 76 MiB |
+
+No agent lost its replica. Output ran at 2.7 to 3.2 MB/s through a replica, and at 56 to 75 MB/s between a job's own servers. A proxy gathers
+an agent's messages for 20 ms, which would explain both the echo and, at 64 KiB a page, the first rate. An earlier run had one `true` take 265 ms.
+
 ## What we got wrong at first
 
 - **The shim's main thread read `/proc`** to find a terminal's foreground command. A process can keep such a reader waiting, which would have put

@@ -9,6 +9,7 @@ import pytest
 from msgspec import json
 from msgspec.structs import replace
 
+from hocket.agent import timeouts
 from hocket.agent.shim import step as shim_step
 from hocket.agent.shim import step_server
 from hocket.agent.shim import steps as shim_steps
@@ -73,7 +74,7 @@ def run(scheduler: Scheduler, one: Launch = SLEEPER) -> RawStep:
 def test_the_shim_agrees_with_the_api() -> None:
     assert get_args(steps.StepSignal) == shim_steps.SIGNAL_NAMES
     assert shim_steps.SHELL == steps.SHELL
-    assert StepSpec(("ls",)).abandoned_after_s == shim_steps.ABANDONED_AFTER_S
+    assert StepSpec(("ls",)).abandoned_after_s == timeouts.ABANDONED_AFTER_S
     assert step_server.MOST_REQUEST_BYTES == steps.MAX_REQUEST_BYTES
 
 

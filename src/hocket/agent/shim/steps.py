@@ -24,7 +24,13 @@ from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import Step
-from hocket.agent.timeouts import SHIM_POLL_S, STEP_FLUSH_S, STEP_HANG_UP_S
+from hocket.agent.timeouts import (
+    ABANDONED_AFTER_S,
+    MOST_ABANDONED_AFTER_S,
+    SHIM_POLL_S,
+    STEP_FLUSH_S,
+    STEP_HANG_UP_S,
+)
 
 SHELL = "shell"
 MOST_STEPS = 64  # at once
@@ -32,7 +38,6 @@ MOST_PROCESSES = 256  # of those
 MOST_STEPS_EVER = 40_000  # since each name is remembered
 MOST_NAME_LETTERS = 32
 SIGNAL_NAMES = "SIGHUP", "SIGINT", "SIGQUIT", "SIGKILL", "SIGUSR1", "SIGUSR2", "SIGTERM", "SIGCONT"
-ABANDONED_AFTER_S, MOST_ABANDONED_AFTER_S = 120.0, 3600.0  # these and the names as in `model.steps`
 
 
 class Refusal(Exception):
