@@ -51,7 +51,8 @@ class Decoder(Generic[Message]):
         self._decoder: msgpack.Decoder[Message] = msgpack.Decoder(kind)
 
     def decode(self, data: bytes, /) -> Message:
-        self._format.check_message(self._what, data)
+        if not data or data[0] != self._format.version:
+            self._format.check_message(self._what, data)
         return self._decoder.decode(memoryview(data)[1:])
 
 

@@ -25,6 +25,7 @@ An agent's disk may be old or empty, so nothing rests on it. Instead:
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from hocket.model.formats import AGENT_PROTOCOL, Decoder
 from hocket.model.job import Outflows, Report
@@ -222,6 +223,9 @@ class Measurement(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def last_loop(self) -> int:
         return max(0, self.first_loop + len(self.burst_ms) - 1)
+
+    def without_single_loops(self) -> "Measurement":
+        return replace(self, compute_ms=(), burst_ms=())
 
 
 class Telemetry(Struct, frozen=True, tag=True):

@@ -4,7 +4,7 @@ import asyncio
 import ctypes
 import gc
 
-from hocket.scheduler.timeouts import TRIM_EVERY_S
+from hocket.scheduler.timeouts import COLLECT_EVERY_S, TRIM_EVERY_S
 
 # At Python's 700, requests in flight outlive the young collections and bring on full ones.
 ALLOCATIONS_A_COLLECTION = 5_000
@@ -24,6 +24,22 @@ def tune_memory() -> None:
     gc.set_threshold(ALLOCATIONS_A_COLLECTION)
     if _IS_GLIBC:
         _libc.mallopt(_M_MMAP_THRESHOLD, LARGEST_IN_HEAP_BYTES)
+
+
+async def pace_collector() -> None:
+    """Lets the garbage collector run for only one turn of the event loop, every few seconds.
+
+    It is set off by allocations, and walks every request in flight. So it would take most from a
+    replica that is behind, and put it further behind.
+    """
+    try:
+        while True:
+            gc.disable()
+            await asyncio.sleep(COLLECT_EVERY_S)
+            gc.enable()
+            await asyncio.sleep(0)
+    finally:
+        gc.enable()
 
 
 async def give_back_holes() -> None:

@@ -36,13 +36,18 @@ def test_a_free_job_is_reported_often_only_in_its_first_loops_under_each_plan() 
     [
         (replace(WIDE, plan=Plan(Turns(400, 0, 40))), 400, 100),
         (WIDE, 50, 100),
-        (replace(WIDE, peers=PEERS[:1]), 50, 20),
     ],
 )
-def test_timed_and_quick_jobs_are_always_reported_often_if_they_span_servers(
+def test_timed_and_quick_jobs_are_always_reported_often(
     launch: Launch, loop_ms: float, expected: int
 ) -> None:
     assert reports(Reporting(), launch, 100, loop_ms) == expected
+
+
+def test_a_job_within_one_server_is_soon_reported_rarely_however_quick_it_is() -> None:
+    reporting, launch = Reporting(), replace(WIDE, peers=PEERS[:1])
+    assert reports(reporting, launch, 15, loop_ms=50) == 3
+    assert reports(reporting, launch, 150, loop_ms=50) == 10
 
 
 def test_flows_are_sent_when_they_change_and_to_each_new_connection() -> None:

@@ -1,8 +1,9 @@
 """When an agent reports its jobs' loops and flows. Every replica has to read every report.
 
 Loops are reported with every fifth ping. They go with every ping only while the planner may act on
-them at once: in a job's first loops under a plan, and for as long as it takes turns. Flows are
-reported when they change, and to each new connection.
+them at once: in a job's first loops under a plan, and for as long as it takes turns. Most jobs are
+within one server, and no plan rests on those, so after their first reports they go with every
+fifteenth ping. Flows are reported when they change, and to each new connection.
 """
 
 import itertools
@@ -23,6 +24,8 @@ from hocket.model.messages import (
 )
 
 EARLY_REPORTS = 30
+EARLY_REPORTS_IN_ONE_SERVER = 3
+PINGS_A_RARE_REPORT = 3 * PINGS_A_FULL_REPORT
 # Of shorter loops, more might pass between full reports than one measurement holds.
 SHORT_LOOP_MS = 1.5 * 1000 * PING_EVERY_S * PINGS_A_FULL_REPORT / MAX_LOOPS
 
@@ -35,7 +38,7 @@ class _Reported(NamedTuple):
 
 class Reporting:
     def __init__(self) -> None:
-        self._pings = itertools.count(random.randrange(PINGS_A_FULL_REPORT))
+        self._pings = itertools.count(random.randrange(PINGS_A_RARE_REPORT))
         self._reported: dict[TaskId, _Reported] = {}
         self._flows: Sequence[Flows] = ()
         self._flows_s = -math.inf
@@ -47,15 +50,15 @@ class Reporting:
         self, launches: Sequence[Launch], measure: Callable[[TaskId], Measurement | None]
     ) -> tuple[Measurement, ...]:
         """The measurements to send with this ping."""
-        is_full = next(self._pings) % PINGS_A_FULL_REPORT == 0
+        ping = next(self._pings)
         known, self._reported, due = self._reported, {}, []
         for launch in launches:
             name = TaskId(launch.job, launch.attempt)
             last = self._reported[name] = known.get(name, _Reported())
-            if (is_full or _is_watched(launch, last)) and (new := measure(name)):
+            if ping % _pings_a_report(launch, last) == 0 and (new := measure(name)):
                 times = last.times + 1 if new.version == last.version else 1
                 self._reported[name] = _Reported(new.version, times, new.report.loop_ms)
-                due.append(new)
+                due.append(new if len(launch.peers) > 1 else new.without_single_loops())
         return tuple(due)
 
     def flows(self, flows: Sequence[Flows], now_s: float) -> Sequence[Flows]:
@@ -66,8 +69,10 @@ class Reporting:
         return flows
 
 
-def _is_watched(launch: Launch, last: _Reported) -> bool:
-    """Whether to report its loops with every ping. No plan rests on a job within one server."""
+def _pings_a_report(launch: Launch, last: _Reported) -> int:
+    if len(launch.peers) == 1:
+        is_new = last.times < EARLY_REPORTS_IN_ONE_SERVER
+        return PINGS_A_FULL_REPORT if is_new else PINGS_A_RARE_REPORT
     is_new = last.version != launch.version or last.times < EARLY_REPORTS
     is_timed = launch.plan.turns is not None
-    return len(launch.peers) > 1 and (is_new or is_timed or last.loop_ms < SHORT_LOOP_MS)
+    return 1 if is_new or is_timed or last.loop_ms < SHORT_LOOP_MS else PINGS_A_FULL_REPORT

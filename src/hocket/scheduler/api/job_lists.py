@@ -87,10 +87,10 @@ def _newest_first(state: State, user: str | None, key: str | None) -> Iterable[J
 def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
     return (
         _is_in(state, query.state, job)
-        and query.tenant in (None, job.spec.tenant)
-        and (not query.pool or query.pool == state.ledger.cluster.pool(job.spec.pool).name)
-        and query.name in (None, job.spec.name)
         and _is_older(query, job.id)
+        and (query.tenant is None or query.tenant == job.spec.tenant)
+        and (not query.pool or query.pool == state.ledger.cluster.pool(job.spec.pool).name)
+        and (query.name is None or query.name == job.spec.name)
         and (not query.search or _is_found(query.search, job))
     )
 

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 from collections.abc import Callable
+from contextlib import nullcontext
 from functools import partial
 from typing import Any
 
@@ -165,7 +166,7 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
             msgspec.convert(name, Name)
         if route.method == "GET":
             return msgspec.convert(dict(request.query), route.takes, strict=False)
-        async with asyncio.timeout(REQUEST_S):
+        async with nullcontext() if request.content.is_eof() else asyncio.timeout(REQUEST_S):
             body = await request.read()
         return msgspec.json.decode(body or b"{}", type=route.takes)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:

@@ -48,12 +48,16 @@ class _Share:
     def charge(self, used_s: float) -> None:
         self._paid_s = max(self._paid_s, now_s()) + used_s / THREAD_SHARE
 
+    @property
+    def overdrawn_s(self) -> float:
+        return self._paid_s - now_s() - BURST_S / THREAD_SHARE
+
     async def await_credit(self) -> None:
         """Waits until the caller is within its limit.
 
         Requests go on in the order of their arrival.
         """
-        while (overdrawn_s := self._paid_s - now_s() - BURST_S / THREAD_SHARE) > 0:
+        while (overdrawn_s := self.overdrawn_s) > 0:
             if self._in_credit.is_set():
                 self._in_credit.clear()
                 pause_s = overdrawn_s + LEAST_PAUSE_S
@@ -70,6 +74,9 @@ class Shares:
         share = self._of[caller]
         room = share.surveys if survey else share.requests
         share.charge(UNMEASURED_S)
+        if not (room.locked() or self._in_service.locked() or share.overdrawn_s > 0):
+            async with room, self._in_service:  # with no timer, since nothing has to wait
+                return await _metered(work(), share.charge)
         try:
             async with asyncio.timeout(OVER_LIMIT_WAIT_S) as waiting, room:
                 await share.await_credit()

@@ -7,42 +7,46 @@ from collections.abc import Hashable
 from functools import lru_cache
 from typing import Any
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
-from hocket.model.job import Profile, Request
+from hocket.model.job import Request
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core.records import Job
 
 WORDS_KEPT = 8192
 LONGEST_WORD = 256
 
-_OFTEN_ALIKE = set(Request.__struct_fields__) - {"name", "number", "submit_s", "declared"}
+_OFTEN_ALIKE = set(Request.__struct_fields__) - {"name", "number", "submit_s"}
 
 
 def interned(job: Job) -> Job:
-    """An equal job that shares its strings with other jobs."""
-    spec = replace(
-        job.spec,
-        command=tuple(map(_shared, job.spec.command)),
-        env={name: _shared(value) for name, value in job.spec.env.items()},
-        workdir=job.spec.workdir and _shared(job.spec.workdir),
-        tenant=_shared(job.spec.tenant),
-        pool=job.spec.pool and _shared(job.spec.pool),
-    )
-    profile = spec.declared if job.profile == spec.declared else job.profile
+    """An equal job that shares its strings and its profile with other jobs."""
+    spec = job.stored_spec
     return replace(
-        job, user=_shared(job.user), spec=spec, recipe=_shared(job.recipe), profile=profile
+        job,
+        user=_shared(job.user),
+        stored_spec=spec if isinstance(spec, bytes) else _interned_spec(spec),
+        recipe=_shared(job.recipe),
+        profile=job.profile and _first_equal(job.profile),
+    )
+
+
+def _interned_spec(spec: JobSpec) -> JobSpec:
+    return replace(
+        spec,
+        command=tuple(map(_shared, spec.command)),
+        env={name: _shared(value) for name, value in spec.env.items()},
+        workdir=spec.workdir and _shared(spec.workdir),
+        tenant=_shared(spec.tenant),
+        declared=spec.declared and _first_equal(spec.declared),
+        pool=spec.pool and _shared(spec.pool),
     )
 
 
 def interned_request(request: Request) -> Request:
     """An equal request that shares its values with others. A planner keeps one for every job."""
     alike = {name: _first_equal(getattr(request, name)) for name in _OFTEN_ALIKE}
-    declared = request.declared and _interned_profile(request.declared)
-    return replace(request, declared=declared, **alike)
-
-
-def _interned_profile(profile: Profile) -> Profile:
-    return Profile(*map(_first_equal, astuple(profile)))
+    return replace(request, **alike)
 
 
 def _shared(word: str) -> str:

@@ -23,6 +23,7 @@ from hocket.model.resources import UNMEASURED, Machine
 from hocket.model.spec import JobSpec
 from hocket.model.usage import FairShare
 from hocket.scheduler.core.array_progress import Progress
+from hocket.scheduler.core.packed_specs import unpack
 
 PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
 
@@ -46,7 +47,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     id: str
     user: str
     key: str  # of its submission
-    spec: JobSpec  # what the user asked for
+    stored_spec: JobSpec | bytes = field(name="spec")  # read it as `spec`; see `packed_specs`
     size_bytes: int  # roughly what it costs a replica to remember
     submitted_s: float
     timing: bool  # it may be given turns; its user can switch that while it runs
@@ -110,6 +111,12 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def accelerators(self) -> int:
         """Those that it reserves, and is charged for. It may use only `spec.accelerators`."""
         return self.spec.accelerators + self.spare_slots
+
+    @property
+    def spec(self) -> JobSpec:
+        """What the user asked for."""
+        stored = self.stored_spec
+        return unpack(stored) if isinstance(stored, bytes) else stored
 
     @property
     def placement(self) -> Placement:
@@ -182,7 +189,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def time_left_s(self) -> float | None:
         """The time limit of its next or present attempt."""
-        return self.spec.time_limit_s and max(0.1, self.spec.time_limit_s - self.limit_used_s)
+        limit_s = self.spec.time_limit_s
+        return limit_s and max(0.1, limit_s - self.limit_used_s)
 
     @property
     def alarm_s(self) -> float:
@@ -218,25 +226,26 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def request(self) -> Request:
+        spec, time_left_s = self.spec, self.time_left_s
         return Request(
             name=self.id,
             accelerators=self.accelerators,
             submit_s=self.queued_uptime_s,
             declared=self.profile,
-            time_limit_s=self.time_left_s and self.time_left_s + self.ran_s,
-            priority=self.spec.priority,
-            tenant=self.spec.tenant,
+            time_limit_s=time_left_s and time_left_s + self.ran_s,
+            priority=spec.priority,
+            tenant=spec.tenant,
             timing=self.timing,
             user=self.user,
             recipe=self.recipe or None,
             stoppable=self.is_stoppable,
             ran_s=self.ran_s,
             avoid=self.avoid,
-            grace_s=self.spec.grace_s,
-            save_limit_s=self.spec.save_limit_s if self.spec.stoppable else 0.0,
+            grace_s=spec.grace_s,
+            save_limit_s=spec.save_limit_s if spec.stoppable else 0.0,
             number=int(split_id(self.id)[0]),
-            pool=self.spec.pool,
-            exclude=self.spec.exclude,
+            pool=spec.pool,
+            exclude=spec.exclude,
         )
 
 

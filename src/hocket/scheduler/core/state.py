@@ -16,6 +16,7 @@ from hocket.scheduler.core.array_index import ArrayIndex
 from hocket.scheduler.core.commands import Refused, Result
 from hocket.scheduler.core.counters import ServerCounters
 from hocket.scheduler.core.interning import interned
+from hocket.scheduler.core.packed_specs import LARGEST_JOB_BYTES, pack
 from hocket.scheduler.core.records import PLACED, Job, Ledger, Server
 
 HISTORY_EVENTS = 40
@@ -111,6 +112,7 @@ class State:
             job = replace(job, history=history)
             self.changes.notes.append(f"Job {job.id} {event}.")
         old = self.jobs.get(job.id)
+        job = _stored(job)
         if old is None:
             job = self._admit(job)
         self.jobs[job.id] = job
@@ -190,7 +192,7 @@ class State:
         if not job.is_element:
             self.by_key[job.user][job.key] = job.id
         elif (array := self.jobs.get(split_id(job.id)[0])) and array.spec == job.spec:
-            return replace(job, spec=array.spec)
+            return replace(job, stored_spec=array.stored_spec)
         return interned(job)
 
     def _index_by_state(self, old: Job | None, job: Job) -> None:
@@ -235,3 +237,11 @@ class State:
     def _count_finished(self, job: Job, sign: int) -> None:
         self.finished_bytes += sign * job.size_bytes
         self.finished_bytes_of[job.user] += sign * job.size_bytes
+
+
+def _stored(job: Job) -> Job:
+    """The job with its spec packed while it is queued. An array's elements share theirs instead."""
+    spec = job.spec
+    if job.state == "queued" and not spec.array and job.size_bytes <= LARGEST_JOB_BYTES:
+        return replace(job, stored_spec=pack(spec)) if job.stored_spec is spec else job
+    return job if job.stored_spec is spec else interned(replace(job, stored_spec=spec))

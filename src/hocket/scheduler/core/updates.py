@@ -48,7 +48,7 @@ def _change(state: State, job: Job, change: JobUpdate, event: str) -> bool:
     if new == old:
         return False
     first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name)
-    job = replace(job, spec=new, as_submitted=first)
+    job = replace(job, stored_spec=new, as_submitted=first)
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:
         job = replace(job, queued_uptime_s=ledger.uptime_s)

@@ -13,6 +13,7 @@ from hocket.model.frames import frame
 from hocket.model.planning import WHOLE_QUEUE, JobAdopted, JobQueued, Policy
 from hocket.planner.warm import warm_up
 from hocket.scheduler.core.interning import interned_request
+from hocket.scheduler.memory import tune_memory
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for
 
@@ -48,6 +49,7 @@ def _as_steered(cluster: Cluster) -> Cluster:
 def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
     if policy.startswith("hocket"):
         warm_up()
+    tune_memory()
     host = PlannerHost(policy)
     while header := requests.read(4):
         round_ = msgpack.decode(requests.read(int.from_bytes(header)), type=Round)

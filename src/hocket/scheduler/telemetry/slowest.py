@@ -107,7 +107,7 @@ class Merger:
             return [self._unmerged(measurement)] if is_first else []
         self._loops.add(measurement, self.servers, self.stragglers)
         if is_first:
-            self._waiting.append(replace(measurement, compute_ms=(), burst_ms=()))
+            self._waiting.append(measurement.without_single_loops())
         ready = []
         while self._waiting and (len(self._waiting) > MOST_WAITING or self._is_complete()):
             ready.append(self._merged(self._waiting.pop(0)))

@@ -1,0 +1,32 @@
+"""The specs of queued jobs, kept as MessagePack, which takes half the memory of the objects.
+
+Most of a long queue is not looked at for hours. Code that does look at a job reads its spec several
+times in a row, so the latest few are also kept as objects.
+"""
+
+from msgspec import msgpack
+
+from hocket.model.spec import JobSpec
+
+KEPT_UNPACKED = 16
+LARGEST_JOB_BYTES = 4_000  # larger ones would take long to unpack, and gain more by interning
+
+_ENCODER, _DECODER = msgpack.Encoder(), msgpack.Decoder(JobSpec)
+_unpacked: dict[bytes, JobSpec] = {}
+
+
+def pack(spec: JobSpec) -> bytes:
+    packed = bytes(memoryview(_ENCODER.encode(spec)))  # a copy, without the encoder's spare room
+    _keep(packed, spec)
+    return packed
+
+
+def unpack(packed: bytes) -> JobSpec:
+    return _unpacked.get(packed) or _keep(packed, _DECODER.decode(packed))
+
+
+def _keep(packed: bytes, spec: JobSpec) -> JobSpec:
+    if len(_unpacked) >= KEPT_UNPACKED:
+        _unpacked.clear()
+    _unpacked[packed] = spec
+    return spec
