@@ -92,7 +92,7 @@ def test_estimated_starts_and_shares_are_shown(page: Page, lab: Lab) -> None:
         client.call(routes.FAIR_SHARE, FairShareSettings(on=True))
         eventually(lambda: "2" in client.estimated_starts())
     visit(page, lab, "alice", "jobs?state=queued")
-    expect(page.locator("tbody")).to_contain_text(re.compile(r"in \d+m"))
+    expect(page.get_by_role("cell", name=re.compile(r"^in \d+[mhd]$"))).to_be_visible()
     visit(page, lab, "alice", "usage")
     expect(page.locator(".card", has_text="Fair share")).to_contain_text("100.0%")
 

@@ -72,9 +72,10 @@ async function estimateColumn(jobs) {
   const waits = (job) => job.state === "queued" || job.array?.queued > 0;
   if (!jobs.some(waits)) return {};
   const { estimated_s: startsS } = await getRecent("starts", ESTIMATES_FRESH_MS);
+  const nowS = Date.now() / 1000;
   return {
     "Estimated start#": (job) =>
-      (waits(job) && startsS[job.job] ? `in ${format.roughly(startsS[job.job] - Date.now() / 1000)}` : null),
+      (waits(job) && job.job in startsS ? `in ${format.roughly(startsS[job.job] - nowS)}` : null),
   };
 }
 
