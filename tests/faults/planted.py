@@ -125,7 +125,7 @@ def refuse_reads_when_full(_: Path) -> None:
 # These leave each other alone, so one cluster can have them all.
 SMALL_BUGS = {
     "any-priority": Bug(
-        partial(skip, admission, "_check_priority"), "live-fence", r"permissions: .* `done`"
+        partial(skip, admission, "check_priority"), "live-fence", r"permissions: .* `done`"
     ),
     "no-probe": Bug(fence_without_looking, "live-fence", r"fences: .* `done`"),
     "keys-forgotten": Bug(
