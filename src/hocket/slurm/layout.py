@@ -1,6 +1,7 @@
 """Where the tasks of an `srun` go, and the variables that tell each of them so."""
 
 import os
+import socket
 from typing import BinaryIO, NamedTuple
 
 from hocket.model import file_patterns, hostlist
@@ -52,6 +53,8 @@ def lay_out(options: Options, shared: BinaryIO) -> list[Task]:
                 "SLURM_GPUS_ON_NODE": str(len(places)),
                 "CUDA_VISIBLE_DEVICES": ",".join(devices[place] for place in own),
             }
+            if nodes > 1:
+                variables |= _for_torchrun(hosts, node, is_first=not tasks)
             tasks.append(Task(len(tasks), node, hosts[node], common | variables))
     return tasks
 
@@ -93,6 +96,17 @@ def _take(options: Options, shape: Shape, candidates: list[int], gpus: Gpus, wid
     elif not options.keys() & {"overlap", *GPU_OPTIONS}:
         taken = gpus.take(candidates, nodes, width)
     return taken or {node: [*range(shape.gpus or width)] for node in candidates[:nodes]}
+
+
+def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]:
+    """Default options for torchrun, at a site whose servers are not reached by their host names.
+
+    Its c10d rendezvous goes by host name, so no server would take itself for the endpoint.
+    """
+    if hosts[0] == socket.gethostname():
+        return {}
+    defaults = {"PET_LOCAL_ADDR": hosts[node]} | ({"PET_RDZV_CONF": "is_host=1"} if is_first else {})
+    return {name: value for name, value in defaults.items() if name not in os.environ}
 
 
 def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> dict[str, str]:
