@@ -90,6 +90,17 @@ def test_torchrun_in_a_script_makes_one_world(
     assert_one_world(client, hocket.run(f"submit -n 4 -- sh {tmp_path}/run.sh"))
 
 
+def test_torchrun_under_srun_makes_one_world(hocket: Terminal, client: Client) -> None:
+    """As in PyTorch's own example for Slurm. No server here is reached by its host name."""
+    (hocket.folder / "job.sbatch").write_text(f"""#!/bin/bash
+#SBATCH --nodes=2 --ntasks=2 --gpus-per-task=2 --time=2
+nodes=( $( scontrol show hostnames $SLURM_JOB_NODELIST ) )
+srun {SCRIPTS}/torchrun --nnodes 2 --nproc_per_node 2 --rdzv_id $RANDOM --rdzv_backend c10d \\
+    --rdzv_endpoint ${{nodes[0]}}:29400 {SAY_RANK}
+""")
+    assert_one_world(client, hocket.run("submit job.sbatch"))
+
+
 def test_a_launcher_that_was_not_seen_refuses_to_start(hocket: Terminal, client: Client) -> None:
     job = hocket.script("-n 2", f"echo {SCRIPTS}/torchrun --standalone --no-python true | sh")
     assert client.wait(job).state == "failed"

@@ -31,7 +31,7 @@ def submit(script: str, line: str = "job.sh") -> str:
 
 
 def output(client: Client, job: str, state: str = "succeeded") -> list[str]:
-    ended = client.wait(job, 4 * DEADLINE_S)
+    ended = client.wait(job, DEADLINE_S)
     text = file.read_text() if (file := Path(f"slurm-{job}.out")).exists() else ""
     assert ended.state == state, f"{ended.reason}\n{text}"
     return text.splitlines()
@@ -90,6 +90,14 @@ def test_options_override_the_lines_and_the_old_output_is_replaced(client: Clien
     assert "hocket submit job.sh" in shell("hocket submit -- bash job.sh").stderr
 
 
+@pytest.mark.parametrize("first_line", ["#!/bin/bash -l", "#!/usr/bin/env sh", "# none"])
+def test_any_shell_has_srun(client: Client, first_line: str) -> None:
+    Path(".profile").write_text("PATH=/usr/bin:/bin")
+    Path("job.sbatch").write_text(f'{first_line}\nsrun echo "$1"\n')
+    job = printed(f"hocket submit -e HOME={Path.cwd()} job.sbatch 'two words'")
+    assert output(client, job)[-1] == "two words"
+
+
 def test_a_failed_task_fails_srun_and_is_shown_by_wait(client: Client) -> None:
     job = submit("""
         #SBATCH -N2
@@ -118,7 +126,8 @@ def test_steps_side_by_side_get_different_gpus_and_the_rest_wait(client: Client)
 def test_a_script_requeues_itself_on_its_notice_and_gets_a_new_limit(client: Client) -> None:
     job = submit("""
         #SBATCH -N2 --time=10:03 --signal=B:USR1@600
-        trap 'scontrol requeue $SLURM_JOB_ID; exit 1' USR1
+        export HOCKET_SITE=/nowhere
+        trap 'scontrol requeue $SLURM_JOB_ID; [ $SLURM_RESTART_COUNT ] && exit 1; wait' USR1
         echo run ${SLURM_RESTART_COUNT:-0}
         [ "$SLURM_RESTART_COUNT" = 2 ] && exit
         srun sleep 600 &
@@ -191,6 +200,8 @@ def test_srun_with_lightning_s_detection_of_slurm(client: Client) -> None:
         )
         assert isinstance(trainer.strategy.cluster_environment, SLURMEnvironment)
         trainer.fit(Sines(), torch.utils.data.DataLoader(torch.randn(4096, 16), batch_size=8))
+        trainer.strategy.barrier()
+        torch.distributed.destroy_process_group()  # or Gloo may abort as Python exits
         """)
     )
     script = f"""

@@ -22,7 +22,7 @@ assert executor.cluster == "slurm"
 def run(program: str, *arguments: str) -> None:
     Path("program.py").write_text(program)
     command = [sys.executable, "program.py", *arguments]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=4 * DEADLINE_S)
+    done = subprocess.run(command, capture_output=True, text=True, timeout=2 * DEADLINE_S)
     assert done.returncode == 0, done.stdout + done.stderr
 
 

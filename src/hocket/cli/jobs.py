@@ -138,9 +138,9 @@ def logs(
             print_log(read(job, node_rank, attempt), as_json)
 
 
-def exit_as(client: Client, job: JobDetail) -> None:
+def exit_as(client: Client, job: JobDetail, was_followed: bool = False) -> None:
     if job.state != "succeeded":
-        print_failure(client, job)
+        print_failure(client, job, was_followed)
         raise JobFailed(job)
 
 
@@ -177,6 +177,8 @@ def _state(job: JobSummary) -> str:
 def _job_fields(job: JobDetail) -> dict[str, object]:
     spec = job.spec
     when = "after" if job.state in FINISHED else "for"
+    each = spec.one_process_for_each()
+    processes = "and its command runs once" if each == "job" else f"one process for each {each}"
     silent = [task.server_name for task in job.tasks if task.silent]
     return {
         "Job": f"{job.job} ({job.name})" if job.name else job.job,
@@ -197,7 +199,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Recipe": job.recipe,
         "Pool": job.pool != DEFAULT_POOL and job.pool,
         "Excludes": spec.exclude,
-        "Accelerators": f"{spec.accelerators}, one process for each {spec.one_process_for_each()}",
+        "Accelerators": f"{spec.accelerators}, {processes}",
         "Reserves": job.accelerators > spec.accelerators
         and f"{job.accelerators} accelerators, for their cores or memory",
         "Per server": words.resources(job.cores, job.memory_gib),

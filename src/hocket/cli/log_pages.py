@@ -37,21 +37,24 @@ def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
         sys.stdout.buffer.flush()
 
 
-def print_failure(client: Client, job: JobDetail) -> None:
+def print_failure(client: Client, job: JobDetail, was_followed: bool) -> None:
     """Prints the last lines of the process that failed first, if one did, on standard error."""
     if job.state == "failed" and job.first_failed:
         with suppress(Refused):  # the element may have been forgotten
             job = client.status(job.first_failed)
     if job.state != "failed" or (rank := job.failed_rank) is None:
         return
+    is_alone = rank == 0 and job.spec.processes_on_a_server(job.spec.accelerators) == 1
+    if is_alone and was_followed:  # the first server's log has just ended with them
+        return
     try:
         pages = client.read_log(job.job, attempt=job.attempt, offset=-FAILURE_BYTES, rank=rank)
         text = b"".join(page.data for page in pages).decode(errors="replace")
     except Refused as refusal:
-        note(f"Rank {rank} failed first, but {refusal}.")
+        note(f"The last lines of rank {rank} cannot be shown: {refusal}.")
         return
     if lines := text.rstrip().splitlines()[-FAILURE_LINES:]:
-        note(f"Rank {rank} failed first. This is the end of `hocket logs {job.job} --rank {rank}`:")
+        note(f"This is the end of `hocket logs {job.job}{f' --rank {rank}' * (not is_alone)}`:")
         print(*lines, sep="\n", file=sys.stderr)
 
 

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 MOST_SCRIPT_LETTERS = 65_536
 
+REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
 
@@ -29,6 +30,6 @@ class Batch(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True,
     script: Annotated[str, Meta(pattern=r"^[^\x00]+$", max_length=MOST_SCRIPT_LETTERS)]
     gpus: Annotated[int, Meta(ge=1, le=1024)] | None = None  # seen on each server; none: all held
     append: bool = False  # or else the first attempt empties the job's output files
-    requeue: bool = True  # its user may send it back to the queue while it runs
+    requeue: bool = True  # it may be sent back to the queue while it runs, by itself or its user
     only_if_lost: bool = False  # it uses its restarts if a server is lost, but not if it fails
     notice: Notice | None = None

@@ -163,6 +163,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # and the Unix time when it did
     # If any process of it was killed for lack of memory: its limit, or 0 if it had none.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
+    requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`
     # The rest is set only if it was told to save before it had ended.
     save: (
         Literal[

@@ -2,9 +2,11 @@
 
 import os
 from collections.abc import Sequence
+from pathlib import Path
 
 from hocket.client import Client
 from hocket.model import hostlist
+from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.options import Syntax
 
@@ -27,6 +29,11 @@ def scontrol(arguments: Sequence[str]) -> int:
                     print(*hostlist.expand(each), sep="\n")
             except ValueError as error:
                 raise HocketError(str(error)) from None
+        case ["requeue", job] if job_ids([job]) == [os.environ.get("HOCKET_JOB")]:
+            if REQUEUE_VARIABLE not in os.environ:
+                raise HocketError("only a batch job without --no-requeue can requeue itself")
+            with Path(os.environ[REQUEUE_VARIABLE]).open("r+") as file:
+                file.write("!")
         case ["requeue" | "hold" | "release" as verb, *words]:
             with Client.for_site() as client:
                 for job in job_ids(words):

@@ -103,9 +103,11 @@ def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]
 
     Its c10d rendezvous goes by host name, so no server would take itself for the endpoint.
     """
-    if hosts[0] == socket.gethostname():
+    if hosts[0] == socket.gethostname() or hosts[0].startswith("127."):  # it knows those
         return {}
-    defaults = {"PET_LOCAL_ADDR": hosts[node]} | ({"PET_RDZV_CONF": "is_host=1"} if is_first else {})
+    defaults = {"PET_LOCAL_ADDR": hosts[node]} | (
+        {"PET_RDZV_CONF": "is_host=1"} if is_first else {}
+    )
     return {name: value for name, value in defaults.items() if name not in os.environ}
 
 

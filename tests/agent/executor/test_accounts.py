@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from hocket.agent.executor.accounts import Accounts
+from hocket.model.batch import Batch
 from hocket.model.errors import HocketError
 from hocket.site.config import Site
 from hocket.site.identity import Identity
@@ -140,3 +141,17 @@ def test_output_files_are_opened_as_the_job_s_account(
         assert scheduler.exit_of("2").detail.endswith("link': Permission denied")
         assert ((shared / "new/1").owner(), (shared / "new/1").read_text()) == ("nobody", "hi\n")
         assert (shared / "root's").read_text() == "kept"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change accounts")
+def test_a_batch_script_is_its_account_s_alone_and_cannot_change_its_folder(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    (tmp_path / "accounts.toml").write_text('alice = "nobody"')
+    unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
+    script = """stat -c '%U %a' $0; cd ${0%/*}
+        (ln -sf /etc/shadow requeue || mv bin old || mv $PWD $PWD.old || echo refused) 2>&-
+        echo >$HOCKET_REQUEUE_FILE; exec sleep 600"""
+    scheduler.desire(launch("1", batch=Batch(script), workdir="/"))
+    assert scheduler.exit_of("1").requeue
+    assert scheduler.log("1").split() == ["nobody", "700", "refused"]

@@ -18,12 +18,21 @@ def script(**batch: bool) -> JobSpec:
 def test_a_requeued_script_runs_again_only_when_all_of_it_is_gone(site: Driver) -> None:
     job = site.run(script(), 0, 1)
     site.report(1, job, Exit("time_limit"))
-    for _ in range(2):
-        assert site.refusal(commands.Requeue(job, "alice")) is None
+    assert site.refusal(commands.Requeue(job, "alice")) is None
     assert site.state_of(job) == "stopping"
     site.report(0, job, CRASH)
     assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
     assert site.refusal(commands.Requeue(job, "alice")) == "conflict"
+
+
+def test_a_script_s_own_request_counts_whatever_its_other_servers_report_first(
+    site: Driver,
+) -> None:
+    for first, second in (0, 1), (3, 2):
+        job = site.run(script(), *sorted((first, second)))
+        site.report(first, job, CRASH if first else OK)
+        site.report(second, job, replace(CRASH, requeue=True))
+        assert site.state_of(job) == "queued" and site.state.jobs[job].backoff_until_s
 
 
 def test_a_cancellation_beats_a_requeue_in_either_order(site: Driver) -> None:
@@ -40,6 +49,9 @@ def test_a_cancellation_beats_a_requeue_in_either_order(site: Driver) -> None:
 def test_a_script_may_forbid_its_requeue(site: Driver) -> None:
     job = site.run(script(requeue=False), 0, 1)
     assert site.refusal(commands.Requeue(job, "alice")) == "conflict"
+    site.report(0, job, replace(CRASH, requeue=True))
+    site.report(1, job, OK)
+    assert site.state_of(job) == "failed"
 
 
 def test_slurm_s_requeue_option_restarts_after_a_lost_server_alone(site: Driver) -> None:

@@ -1,22 +1,26 @@
 """What an agent adds to a batch job: the command that runs its script, and Slurm's variables."""
 
 import os
+import re
 import signal
 from pathlib import Path
 
 from hocket.agent.shim.batch_folder import (
     COMMANDS_FOLDER,
+    REQUEUE_FILE,
     SCRIPT_FILE,
     STEPS_FILE,
     BatchOrders,
     NoticeOrders,
 )
 from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
-from hocket.model.batch import EXPORTED_VARIABLE, STEPS_VARIABLE, Batch
+from hocket.model.batch import EXPORTED_VARIABLE, REQUEUE_VARIABLE, STEPS_VARIABLE, Batch
 from hocket.model.messages import RELEASED_ATTEMPTS, Launch
 from hocket.site.slurm_commands import command_links
 
 USUAL_INTERPRETER = "/bin/bash"
+
+_LOGIN_SHELL = re.compile(r"\S*/(ba|da|z|k)?sh (-[a-z]*l[a-z]*|--login)")
 
 # Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
 # array's element gets a number, whose end depends on both its array and its index.
@@ -30,7 +34,11 @@ def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
         number = signal.Signals[asked.signal].value
         notice = NoticeOrders(signal=number, before_s=asked.before_s, to_script=asked.to_script)
     return BatchOrders(
-        folder=str(folder), script=batch.script, commands=command_links(), notice=notice
+        folder=str(folder),
+        script=batch.script,
+        commands=command_links(),
+        notice=notice,
+        may_requeue=batch.requeue,
     )
 
 
@@ -42,6 +50,8 @@ def script_command(batch: Batch, arguments: tuple[str, ...], folder: Path) -> li
     """Reads the #! line as the kernel would, since /dev/shm may not allow programs."""
     first_line = batch.script.partition("\n")[0]
     interpreter = first_line[2:].strip().split(maxsplit=1) if first_line.startswith("#!") else []
+    if _LOGIN_SHELL.fullmatch(" ".join(interpreter)):  # whose profile may replace the PATH
+        interpreter += ["-c", f'PATH="{folder / COMMANDS_FOLDER}:$PATH"; . "$0"']
     without_rank = ["/usr/bin/env", "-u", "RANK"]  # by which the shim knows a process
     return [
         *without_rank,
@@ -68,6 +78,7 @@ def batch_variables(
     variables = {
         **{name: value for name, value in usual.items() if name.startswith("HOCKET_")},
         STEPS_VARIABLE: folder / STEPS_FILE,
+        REQUEUE_VARIABLE: folder / REQUEUE_FILE if batch.requeue else None,
         EXPORTED_VARIABLE: ",".join(spec.env),
         "CUDA_VISIBLE_DEVICES": ",".join(devices),
         **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], number),

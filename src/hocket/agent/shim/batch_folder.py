@@ -1,14 +1,17 @@
 """The folder that a batch job gets in its /dev/shm. Standard library only, for the shim.
 
-It has the job's script, a file that its sruns share, and a link for each of Slurm's commands. The
-job owns the two files, and cannot change the folder, so it is safe for root to remove.
+It has the job's script, a link for each of Slurm's commands, a file that its sruns share, and one
+to which `scontrol requeue` writes. So a job needs neither credentials nor a scheduler to ask for
+that. The job owns the three files, but cannot change the folder, so root can safely look into it
+and remove it.
 """
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import TypedDict
 
-SCRIPT_FILE, STEPS_FILE, COMMANDS_FOLDER = "script", "steps", "bin"
+SCRIPT_FILE, STEPS_FILE, REQUEUE_FILE, COMMANDS_FOLDER = "script", "steps", "requeue", "bin"
 
 
 class NoticeOrders(TypedDict):
@@ -22,6 +25,7 @@ class BatchOrders(TypedDict):
     script: str
     commands: dict[str, str]  # from the name of each link to its target
     notice: NoticeOrders | None
+    may_requeue: bool
 
 
 def make_batch_folder(batch: BatchOrders, owner: tuple[int, int] | None) -> None:
@@ -31,9 +35,15 @@ def make_batch_folder(batch: BatchOrders, owner: tuple[int, int] | None) -> None
         each.chmod(0o755)  # whatever the agent's umask
     for name, target in batch["commands"].items():
         (folder / COMMANDS_FOLDER / name).symlink_to(target)
-    for name, text, mode in (SCRIPT_FILE, batch["script"], 0o500), (STEPS_FILE, "", 0o600):
-        (folder / name).touch(0o600)
+    for name, text in (SCRIPT_FILE, batch["script"]), (STEPS_FILE, ""), (REQUEUE_FILE, ""):
+        (folder / name).touch(0o700)
         (folder / name).write_text(text, "utf-8")
-        (folder / name).chmod(mode)
         if owner:
             os.chown(folder / name, *owner)
+
+
+def asks_for_requeue(batch: BatchOrders | None) -> bool:
+    with suppress(OSError):
+        if batch and batch["may_requeue"]:
+            return Path(batch["folder"], REQUEUE_FILE).lstat().st_size > 0
+    return False

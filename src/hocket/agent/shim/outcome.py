@@ -23,6 +23,7 @@ class ExitRecord(Saved, Blame):
     code: int | None
     detail: str
     out_of_memory_gib: NotRequired[float]
+    requeue: NotRequired[bool]
 
 
 SUCCESS = ExitRecord(cause="exited", code=0, detail="")

@@ -13,6 +13,8 @@ from hocket.scheduler.core.transitions import may_stop, stop, stop_to_save
 def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
     """Stops the job, or changes the cause of its stop, if this task's exit calls for that."""
     number = job.placement.servers[task.node_rank]
+    if end.requeue and job.spec.batch and job.spec.batch.requeue and may_stop(job, "requeue"):
+        return stop(state, replace(job, suspect=None), "requeue", "it requeued itself")
     if task.node_rank and job.state == "running" and command_has_ended(state, job):
         return job  # it has succeeded, whatever became of a server that only waited for steps
     failure = _failure(task, state.server_name(number), end)

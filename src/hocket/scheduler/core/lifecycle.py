@@ -135,8 +135,6 @@ def put_task(state: State, number: int, old: Task, new: Task | None) -> None:
 
 def requeue(state: State, command: Requeue) -> Done:
     job = elements.shown(state, command.job)
-    if job.spec.batch and job.state == "stopping" and job.stop_cause in ("checkpoint", "requeue"):
-        return Done(f"Job {job.id} is already on its way back to the queue.")
     if job.spec.batch and not job.spec.stoppable:
         return _run_again(state, job, job.spec.batch, command.by)
     if not job.is_stoppable:
@@ -187,6 +185,8 @@ def _end_attempt(state: State, job: Job) -> None:
             _requeue(state, backoff.before_restart(state, job), f"is queued for restart {number}")
         case "renew":
             job = replace(job, queued_uptime_s=state.ledger.uptime_s, ran_s=0.0, limit_used_s=0.0)
+            if job.stop_cause == "requeue":  # or a script could go round as fast as the log
+                job = backoff.before_restart(state, job)
             _requeue(state, job, "is queued again, with a new time limit")
         case "requeue":
             _requeue(state, job, "is queued again")

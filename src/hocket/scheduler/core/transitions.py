@@ -62,7 +62,7 @@ OF_AN_ARRAY: dict[Event, JobState] = {
 # For each cause, the earlier ones that it may replace while the job is stopping.
 OVERRIDES: dict[StopCause, set[StopCause]] = {
     "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint", "requeue"},
-    "requeue": {"time_limit"},  # a script may ask for it in its grace period
+    "requeue": {"time_limit", "failure"},  # its other tasks may be reported first
     "time_limit": {"checkpoint", "failure"},  # other tasks crash when the first reaches its limit
     "failure": {"withdrawal", "failure"},  # a task did start after all, or a better reason is known
     "hang": set(),
