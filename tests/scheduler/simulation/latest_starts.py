@@ -11,6 +11,8 @@ the faults are over it does not fall behind.
 import math
 from collections import Counter
 
+from msgspec.structs import replace
+
 from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
 from hocket.model.planning import Standing, Start
@@ -19,6 +21,11 @@ from hocket.scheduler.core.state import State
 from tests.scheduler.sure_room import Claims, claims_in, killed_s, pool_of, sure_room_s
 
 LAUNCH_S = 2.0  # from a placement to its processes, and from their end to the next placement
+
+
+def _turn(job: Job, standing: Standing) -> tuple[float | None, float, tuple[int, str, int]]:
+    """Of jobs that became first in one round of planning, the oldest did so first."""
+    return standing.first_s, job.queued_uptime_s, id_order(job.id)
 
 
 class LatestStarts:
@@ -31,6 +38,7 @@ class LatestStarts:
         self.allows_for_refusals = False  # for a load that provokes them
         self._unheard: list[tuple[float, float, Placement]] = []  # when, its limit's end, and where
         self._avoided: dict[str, set[int]] = {}
+        self._avoided_lately: dict[str, tuple[float, set[int]]] = {}  # until when, and which
         self._promised: dict[str, Standing] = {}
         self._due_s: dict[str, float] = {}  # of each pool's first job, if the site has been calm
 
@@ -73,7 +81,7 @@ class LatestStarts:
             assert kept, "P14: a promise was changed"
         firsts: dict[str, Standing] = {}  # by pool
         promised = self._promised.values() if self._is_calm(state) else ()
-        for standing in sorted(promised, key=lambda each: (each.first_s, id_order(each.job))):
+        for standing in sorted(promised, key=lambda each: _turn(queued[each.job], each)):
             firsts.setdefault(pool_of(state, queued[standing.job]), standing)
         names = {first.job for first in firsts.values()}
         self._due_s = {name: due_s for name, due_s in self._due_s.items() if name in names}
@@ -87,6 +95,7 @@ class LatestStarts:
         """
         before, now_s = self._avoided, state.ledger.uptime_s
         self._avoided = {job.id: set(job.avoid) for job in state.by_state["queued"].values()}
+        self._avoided_lately |= {name: (now_s, some) for name, some in before.items() if some}
         waited = self._promised.keys() & before.keys()
         avoids_more = any(self._avoided[name] - before[name] for name in waited)
         priorities = {job.spec.priority for job in state.by_state["queued"].values()}
@@ -108,11 +117,19 @@ class LatestStarts:
                 claims[server].append((until_s, len(placement.slots)))
         return claims
 
+    def _as_planned(self, state: State, job: Job) -> Job:
+        """The planner may not have heard yet that the job has stopped avoiding some servers."""
+        until_s, avoided = self._avoided_lately.get(job.id, (-math.inf, set()))
+        is_recent = not job.avoid and until_s > state.ledger.uptime_s - 0.5
+        return replace(job, avoid=tuple(avoided)) if is_recent else job
+
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:
         sure_s = sure_room_s(state, job, claims_in(state))
         if job.id not in self._due_s:
             latest_s = standing.latest_start_s or math.inf
-            as_planned_s = sure_room_s(state, job, self._recent_claims(state))
+            as_planned_s = sure_room_s(
+                state, self._as_planned(state, job), self._recent_claims(state)
+            )
             bound_s = as_planned_s + state.ledger.cluster.max_delay_s + LAUNCH_S
             assert latest_s <= bound_s or not is_new, "P14: a promise is later than limits give"
             self._due_s[job.id] = latest_s if is_new else max(latest_s, sure_s)
