@@ -1,5 +1,6 @@
 """Arrays, dependencies, holds, updates and filters, on a running cluster."""
 
+import time
 from pathlib import Path
 
 from tests.cli.shell import Shell
@@ -42,6 +43,19 @@ def test_the_waiting_elements_of_a_large_array_are_listed_explained_and_cancelle
     assert listed == [f"{array}_{index}" for index in range(9999, 8499, -1)]
     hocket.run(f"cancel {array} --state pending")
     assert hocket.json(f"status {array}")["array"] == {"running": 2, "cancelled": 9998}
+
+
+def test_an_estimated_start_counts_the_whole_of_an_array_that_goes_first(hocket: Shell) -> None:
+    array = hocket.script("--array 1-400 -n 16 -t 1h", "exec sleep 600")
+    later = hocket.script("-n 16 -t 1h", "true")
+    hocket.await_state(array, "running")
+
+    def wait_s(job: str) -> float:
+        return (
+            float(eventually(lambda: hocket.json(f"why {job}")["estimated_start_s"])) - time.time()
+        )
+
+    assert wait_s(later) > 3 * wait_s(f"{array}_100")
 
 
 def test_filters_reach_only_ones_own_jobs_unless_they_name_a_user(hocket: Shell) -> None:

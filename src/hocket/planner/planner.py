@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -117,7 +117,8 @@ class Planner(ABC):
             return self._why_no_room(request)
         return self._why_waiting(request)
 
-    def forecast(self) -> Forecast:
+    def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
+        """`backlogs` says how many jobs like a waiting one will be queued right behind it."""
         return Forecast({})
 
     def in_order(self, now_s: float) -> Iterable[Request]:

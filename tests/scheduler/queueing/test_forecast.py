@@ -17,7 +17,7 @@ def test_they_are_close_once_a_recipes_run_time_is_known(size: int) -> None:
     site, spec = Site(Cluster.regular(1, 1)), JobSpec(("train",), size, time_limit_s=DAY_S)
     jobs = [site.submit(spec, Conduct(HOUR_S)) for _ in range(8 // size * 25)]
     site.run(20.5 * HOUR_S)
-    asked_s, estimated_s = site.now_s, site.planner.forecast().starts_s
+    asked_s, estimated_s = site.now_s, site.planner.forecast({}).starts_s
     assert estimated_s.keys() == set(jobs) - set(site.started_s)
     site.run(5 * HOUR_S)
     for job, at_s in estimated_s.items():
@@ -30,7 +30,7 @@ def test_they_follow_fair_share() -> None:
     site.run(60)
     [light] = submit(site, "bob")
     site.settle()
-    estimated_s = site.planner.forecast().starts_s
+    estimated_s = site.planner.forecast({}).starts_s
     assert estimated_s[light] < estimated_s[heavy[2]]
 
 
@@ -41,7 +41,7 @@ def test_a_job_that_cannot_start_has_none() -> None:
     submit(site, "alice", size=16)
     _, waiting = submit(site, "alice", 2)
     site.settle()
-    assert list(site.planner.forecast().starts_s) == [waiting]
+    assert list(site.planner.forecast({}).starts_s) == [waiting]
 
 
 def test_only_the_front_of_a_long_queue_has_them_in_every_pool() -> None:
@@ -50,4 +50,4 @@ def test_only_the_front_of_a_long_queue_has_them_in_every_pool() -> None:
         for _ in range(FORECAST + 50):
             site.submit(JobSpec(("a",), 1, pool=pool.name), Conduct(HOUR_S))
     site.settle()
-    assert len(site.planner.forecast().starts_s) == 2 * FORECAST
+    assert len(site.planner.forecast({}).starts_s) == 2 * FORECAST

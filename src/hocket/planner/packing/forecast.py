@@ -6,7 +6,8 @@ truth than keeping the order strictly, because packing does not keep it either.
 """
 
 import heapq
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain, islice, repeat
 
 import numpy as np
 
@@ -15,6 +16,12 @@ from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import expected_left_s
 
 FORECAST = 1000  # jobs at most
+
+
+def with_backlogs(waiting: Sequence[Request], backlogs: Mapping[str, int]) -> list[Request]:
+    """The foremost jobs, with a copy for each element of an array that is not yet in the queue."""
+    copies = (repeat(job, 1 + backlogs.get(job.name, 0)) for job in waiting)
+    return list(islice(chain.from_iterable(copies), FORECAST))
 
 
 def waits_s(

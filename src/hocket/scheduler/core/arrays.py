@@ -8,7 +8,7 @@ there from the start. But an element that had to wait for the array's limit is q
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.model.arrays import Indices, element_id
+from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
 from hocket.scheduler.core import elements, holds, lifecycle
 from hocket.scheduler.core.array_progress import Dropped
 from hocket.scheduler.core.records import Job
@@ -33,6 +33,18 @@ def advance(state: State, array: Job) -> bool:
     job = replace(job, queued_uptime_s=max(since_s, job.queued_uptime_s))
     holds.enqueue(state, job, "release", "is queued")
     return True
+
+
+def backlogs(state: State) -> dict[str, int]:
+    """By an array's last queued element, how many more are kept out only by `MOST_QUEUED`."""
+    found = {}
+    for name, index in state.arrays.items():
+        if len(queued := index.by_state["queued"]) >= MOST_QUEUED:
+            array = state.jobs[name]
+            room = (elements.limit_of(array) or MOST_ELEMENTS) - index.admitted
+            waiting = len(index.ready) + array.progress.unmade.count
+            found[element_id(name, max(queued))] = min(waiting, room)
+    return found
 
 
 def make_all(state: State, array: Job) -> None:

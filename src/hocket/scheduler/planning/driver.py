@@ -32,6 +32,7 @@ from hocket.model.planning import (
     Waiting,
 )
 from hocket.scheduler import timeouts
+from hocket.scheduler.core import arrays
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
@@ -163,7 +164,8 @@ class Planning:
                 return
 
     async def _ask_planner(self, job: str) -> PlannerAnswer:
-        explanation = (await self._play(Round(explain=job))).explanation
+        backlogs = arrays.backlogs(self._log_follower.state) if job == WHOLE_QUEUE else {}
+        explanation = (await self._play(Round(explain=job, backlogs=backlogs))).explanation
         return _with_dates(explanation, self._log_follower.state.ledger)
 
     def _take_new_requests(self) -> list[Fact]:

@@ -35,7 +35,7 @@ class PlannerHost:
                 planner.tell(fact)
         decisions = [] if round_.decide_at_s is None else planner.decide(round_.decide_at_s)
         if round_.explain == WHOLE_QUEUE:
-            return PlannerReply(decisions, planner.busy, planner.forecast())
+            return PlannerReply(decisions, planner.busy, planner.forecast(round_.backlogs))
         explanation = planner.explain(round_.explain) if round_.explain else None
         return PlannerReply(decisions, planner.busy, explanation)
 

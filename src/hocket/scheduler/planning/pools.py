@@ -12,7 +12,7 @@ in another, and a long queue in a full pool ties up only one job's worth of the 
 
 import heapq
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
@@ -98,8 +98,8 @@ class Pools:
         pool = self._pool_of.get(name)
         return pool.part.explanation_outside(pool.planner.explain(name)) if pool else None
 
-    def forecast(self) -> Forecast:
-        each = (pool.planner.forecast().starts_s for pool in self._pools.values())
+    def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
+        each = (pool.planner.forecast(backlogs).starts_s for pool in self._pools.values())
         return Forecast({job: at_s for starts_s in each for job, at_s in starts_s.items()})
 
     def _tell_of_job(self, name: str, fact: Fact) -> None:
