@@ -40,9 +40,9 @@ job, without end. Nor do limits run from the placement, since an outage would th
 
 ## What was seen afterwards
 
-In 2,700 seeds with about 43,000 faults and 14,400 promises, no failure came from a clock. Four seeds still fail, where the checker is
+In 3,600 seeds with about 58,000 faults and 19,200 promises, no failure came from a clock. Five seeds still fail, where the checker is
 stricter than the fine print, and it was left so.
 
-- In three, a start that was refused counted in a promise of the same round, which was therefore later than it had to be. Holding the
+- In four, a start that was refused counted in a promise of the same round, which was therefore later than it had to be. Holding the
   promise back for a round would cure that, but a change of leader in between would then lose it.
 - In one, slow messages made a launch take 2.9 s, where the checker allows 2, and the first job was late by about as much.
