@@ -47,6 +47,11 @@ worst of all 300 in brackets. In the flood another user reads 64 steps of `yes` 
 No agent lost its replica. Output ran at 2.7 to 3.2 MB/s through a replica, and at 56 to 75 MB/s between a job's own servers. A proxy gathers
 an agent's messages for 20 ms, which would explain both the echo and, at 64 KiB a page, the first rate. An earlier run had one `true` take 265 ms.
 
+## Under faults
+
+Six clients ran steps that echo up to 300 KB and exit with a random code, while replicas and agents were killed, or paused for up to 7 s. In three runs of 75 s, with
+75 faults in all, each of the 3,972 steps ran once and gave back every byte and its code. Partitions and lost disks were not tried.
+
 ## What we got wrong at first
 
 - **The shim's main thread read `/proc`** to find a terminal's foreground command. A process can keep such a reader waiting, which would have put
@@ -62,5 +67,6 @@ an agent's messages for 20 ms, which would explain both the echo and, at 64 KiB 
 ## Left undone
 
 - A client cannot attach again to a step whose last client has died. `tmux` inside the job does that.
+- `srun` works in a batch job and in `hocket exec` on one, but not in `hocket shell`.
 - Steps are not listed anywhere, and not accounted for apart from their job.
 - The shim's own work for a step, up to one core, is outside the job's limits, as is its copying of the log.

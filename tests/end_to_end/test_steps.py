@@ -89,7 +89,7 @@ def test_exec_says_what_is_wrong(client: Client) -> None:
         ([job, "--", "no-such-program"], 127, "cannot run 'no-such-program'"),
         ([job, "--workdir=/nowhere", "--", "true"], 127, "cannot enter '/nowhere'"),
         ([job, "--node-rank=1", "--", "true"], 1, "no server of node rank 1"),
-        ([queued, "--", "true"], 1, "it is queued"),
+        ([queued, "--", "true"], 1, "not running, but queued"),
     ):
         ended = hocket("exec", *words)
         assert (ended.returncode, complaint in ended.stderr.decode()) == (code, True), ended.stderr

@@ -18,7 +18,7 @@ handlers = Handlers()
 async def start(call: Call[steps.StartStep]) -> steps.Accepted:
     job = _own(call, await call.single_job())
     if job.state not in ("starting", "running"):
-        raise Refused("conflict", f"job {job.id} is not running: it is {job.state}")
+        raise Refused("conflict", f"job {job.id} is not running, but {job.state}")
     return await _pass_on(call, "start", steps.Accepted)
 
 
@@ -75,12 +75,11 @@ def _own(call: Call[steps.Where], job: Job) -> Job:
 def _find(call: Call[steps.Where], state: State) -> tuple[Job, int]:
     """The job, and the server on which the step runs."""
     job, where = _own(call, state.job(call.path["job"])), call.input
-    if where.attempt != job.attempt or not job.is_placed:
+    if where.attempt != job.attempt:
+        raise Refused("conflict", f"attempt {where.attempt} of job {job.id} is not running")
+    if not job.is_placed:
         why = f" ({job.reason})" if job.reason else ""
-        now = f"is {job.state}{why}" if where.attempt == job.attempt else f"has had {job.attempt}"
-        raise Refused(
-            "conflict", f"attempt {where.attempt} of job {job.id} is not running: it {now}"
-        )
+        raise Refused("conflict", f"job {job.id} is not running, but {job.state}{why}")
     if where.node_rank >= len(job.placement.servers):
         raise Refused("not_found", f"job {job.id} has no server of node rank {where.node_rank}")
     number = job.placement.servers[where.node_rank]
