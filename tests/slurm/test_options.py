@@ -110,7 +110,8 @@ def test_a_job_does_not_inherit_the_place_of_the_job_that_submits_it(
 ) -> None:
     for name in "SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE", "HOCKET_SITE", "DATA":
         monkeypatch.setenv(name, "1")
-    assert [name for name, value in job("-J x").env.items() if value == "1"].count("DATA") == 1
+    monkeypatch.setenv("LATIN", "caf\udce9")
+    assert job("-J x").env["DATA"] == "1"
     assert not job("-J x").env.keys() & {"SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE"}
     assert job("--export=NONE").env.keys() & {"HOCKET_SITE", "DATA"} == {"HOCKET_SITE"}
 

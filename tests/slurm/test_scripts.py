@@ -8,7 +8,7 @@ import pytest
 
 from hocket.client import Client
 from tests.installed import needs
-from tests.waiting import DEADLINE_S
+from tests.waiting import DEADLINE_S, eventually
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -145,6 +145,39 @@ def test_a_notice_reaches_the_tasks_alone_and_ends_nothing(client: Client) -> No
         echo went on
         """)
     assert output(client, job) == ["told", "told", "went on"]
+
+
+def test_a_stoppable_script_saves_on_its_signal_and_does_not_go_on(client: Client) -> None:
+    Path("train.py").write_text(
+        dedent("""
+        import os, signal, sys
+        signal.signal(signal.SIGUSR1, lambda *_: sys.exit(os.write(1, b"saved\\n") * 0))
+        if "SLURM_RESTART_COUNT" not in os.environ:
+            os.write(1, b"ready\\n")
+            signal.pause()
+        """)
+    )
+    script = """
+        #SBATCH -N2 --signal=USR1@60 -t 10
+        srun python train.py
+        echo published
+        """
+    job = submit(script, "--stoppable job.sh")
+    file = Path(f"slurm-{job}.out")
+    eventually(lambda: file.exists() and file.read_text().count("ready") == 2)
+    client.requeue(job)
+    assert output(client, job) == ["ready", "ready", "saved", "saved", "published"]
+    assert [stop.outcome for stop in client.status(job).stops] == ["saved"]
+
+
+@pytest.mark.slow
+def test_with_requeue_a_script_survives_the_loss_of_a_server(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2 --requeue
+        [ $SLURM_RESTART_COUNT ] && exec srun echo again
+        srun sh -c '[ $SLURM_PROCID = 0 ] || kill -9 $HOCKET_SHIM_PID; exec sleep 600'
+        """)
+    assert output(client, job)[-2:] == ["again", "again"]
 
 
 @pytest.mark.usefixtures("commands")

@@ -7,6 +7,7 @@ import re
 _ALWAYS = "HOCKET_SITE", "HOCKET_USER"
 # These describe the caller's own job or server.
 _NEVER = re.compile(r"(HOCKET|SLURM|SLURMD)_.*|CUDA_VISIBLE_DEVICES|HOSTNAME|_")
+_NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
 
 
 def exported(export: str) -> dict[str, str]:
@@ -17,5 +18,6 @@ def exported(export: str) -> dict[str, str]:
         name: value
         for name, value in os.environ.items()
         if name in _ALWAYS or name in items or (everything and not _NEVER.fullmatch(name))
+        if not _NOT_TEXT.search(name + value)
     }
     return variables | dict(item.split("=", 1) for item in items if "=" in item)
