@@ -59,6 +59,8 @@ def test_the_script_runs_once_and_srun_runs_its_tasks(
         srun --label --gpus-per-task=2 printenv CUDA_VISIBLE_DEVICES | sort
         srun -o 'task-%j-%s-%t' bash <<< 'echo $SLURM_PROCID'
         cat task-$SLURM_JOB_ID-3-3
+        srun -n1 yes | head -n 1
+        srun -o /dev/full echo lost
         """,
         "job.sh first",
     )
@@ -74,6 +76,8 @@ def test_the_script_runs_once_and_srun_runs_its_tasks(
         str(two),
         *("0: 0,1", "1: 2,3", "2: 0,1", "3: 2,3"),
         "3",
+        "y",
+        "srun: error: output is being lost: No space left on device",
     ]
     assert not Path(Path("script").read_text().strip()).parent.exists()
 

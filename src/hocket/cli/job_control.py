@@ -107,7 +107,7 @@ def update(
 
 
 def requeue(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Have stoppable jobs save a checkpoint now, and run again from the queue."""
+    """Send running jobs back to the queue: stoppable ones save first, and scripts begin anew."""
     _for_each(jobs, Client.requeue, site, as_json)
 
 

@@ -19,6 +19,8 @@ def run(name: str, arguments: Sequence[str]) -> int:
         return int(getattr(module, name)(arguments))
     except HocketError as error:
         message = str(error)
+    except BrokenPipeError:
+        return 128 + signal.SIGPIPE
     except OSError as error:
         message = f"{error.filename}: {error.strerror}" if error.filename else str(error)
     except KeyboardInterrupt:

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import sys
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -20,6 +21,7 @@ class Streams:
         self._patterns = {"stdout": output, "stderr": error or output}
         self._appends = options.get("open-mode", os.environ.get("SLURM_OPEN_MODE", ""))[:1] == "a"
         self._labels = "label" in options
+        self._has_complained = False
         self._by_path: dict[Path, int] = {}
         self._targets: dict[tuple[int, str], int] = {}
         self._unfinished: dict[tuple[int, str], bytes] = {}
@@ -42,7 +44,12 @@ class Streams:
         while data:
             try:
                 data = data[os.write(self._targets[task, stream], data) :]
-            except OSError:  # a full disk or a closed pipe costs output, and never the step
+            except BrokenPipeError:  # as in `srun ... | head`
+                raise
+            except OSError as error:  # a full disk costs output, and not the step
+                if not self._has_complained:
+                    print(f"srun: error: output is being lost: {error.strerror}", file=sys.stderr)
+                self._has_complained = True
                 return
 
     def finish(self, task: int) -> None:
