@@ -38,8 +38,8 @@ We first meant to map them to what Hocket had, and each mapping gave a wrong ans
 
 ## What real scripts showed
 
-All of these passed on a lab that uses loopback, and failed in one with network namespaces or with a script from the
-framework's own documents.
+Our first tests passed, on a lab that uses loopback. Then we ran scripts as people write them, on a lab with network
+namespaces, and found four faults.
 
 | script | what went wrong | now |
 | --- | --- | --- |

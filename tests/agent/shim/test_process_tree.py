@@ -10,7 +10,7 @@ def test_a_shell_s_child_is_no_handler_in_the_moment_before_it_runs_its_command(
     """Dash's child has the shell's traps until then. The moment is too short to catch it live."""
     with subprocess.Popen(["sh", "-c", "sleep 600; true"], process_group=0) as started:
         try:
-            assert (shell := read_process(started.pid))
+            shell = eventually(lambda: read_process(started.pid))
             child = eventually(lambda: next((c for c in shell.children() if not c.is_fork), None))
             trainer = child._replace(caught=1 << signal.SIGTERM - 1)
             for process, count in (trainer, 1), (trainer._replace(is_fork=True), 0):
