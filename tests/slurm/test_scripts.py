@@ -128,7 +128,8 @@ def test_steps_side_by_side_get_different_gpus_and_the_rest_wait(client: Client)
 
 
 def test_a_script_requeues_itself_on_its_notice_and_gets_a_new_limit(client: Client) -> None:
-    job = submit("""
+    job = submit(
+        """
         #SBATCH -N2 --time=10:03 --signal=B:USR1@600
         export HOCKET_SITE=/nowhere
         trap 'scontrol requeue $SLURM_JOB_ID; [ $SLURM_RESTART_COUNT ] && exit 1; wait' USR1
@@ -136,7 +137,9 @@ def test_a_script_requeues_itself_on_its_notice_and_gets_a_new_limit(client: Cli
         [ "$SLURM_RESTART_COUNT" = 2 ] && exit
         srun sleep 600 &
         wait
-        """)
+        """,
+        "--grace 1s job.sh",
+    )
     assert [line for line in output(client, job) if line.startswith("run")] == [
         f"run {number}" for number in range(3)
     ]
