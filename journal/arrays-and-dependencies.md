@@ -18,13 +18,14 @@ replica and again in every replay. Making them all a few hundred an entry was co
 or an update must be spread over entries as well, and is no longer atomic with a start.
 
 So an array is one record, and at most 100 of its elements are queued. The planner looks at only 30 jobs of a kind anyway.
-The price is that anything which reads the queue must remember the rest: counts and metrics do, and the
-planner does not know how long the backlog is.
+The price is that anything which reads the queue must remember the rest: counts, metrics and estimated starts
+all had to be taught. The planner's decisions do not know how long the backlog is.
 
 An element is named `12_3`, and has no number of its own. Reserving 10,000 numbers for each array would have let
 a user outrun the jump that a restore makes, which assumes at most 1,000 a second.
 
-On three real replicas and 1,300 agents with fake jobs, on a machine that was busy with other work, an array of
+`array_ack_s`, the slowest of six arrays on three real replicas, was 0.016 to 0.034 s in six runs.
+On three replicas and 1,300 agents with fake jobs, on a machine that was busy with other work, an array of
 10,000 was acknowledged in 10 to 18 ms, and all of it ran 7.2 to 7.5 s later. Another user's slowest
 submission meanwhile took 35 ms. **Cancelling it while all 10,000 ran is still one entry:** that was
 acknowledged in 184 to 212 ms, and the other user's slowest submission took 378 to 479 ms. There was no election.
@@ -82,3 +83,7 @@ elements had one server and were hardly ever stopping. Some now have two.
 Five of the next 430 seeds failed too. In three, a job had ended just as the promise was made and was queued for a restart. The fine
 print has that exception as well, and the checker knew it only for jobs that finished, since no earlier load had both limits and
 restarts. In two, an element that was cancelled before it had a record showed its array's time of ending. That was fixed.
+
+Then 3 of 2,000 failed, again in the checker of P14. It broke a tie between two promises by the jobs' numbers, which no
+longer give their age, and it did not know that the planner may hear late that a job has stopped avoiding a server. With that
+corrected those seeds pass, and so did 1,200 new ones: 19,236 faults, 70,697 elements, 33,648 updates and 24,593 holds.
