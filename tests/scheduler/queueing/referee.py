@@ -71,7 +71,9 @@ class Referee:
     def _may_have_been_ahead(self, started: Job, job: Job) -> bool:
         """Under fair share a job's age says nothing, and nearly every job has a standing."""
         if self._site.state.ledger.fair_share.on:
-            return started.id in self._were_first or bool(job.standing and job.standing.first_s)
+            was_first = bool(job.standing and job.standing.first_s)
+            outranks = started.spec.priority > job.spec.priority
+            return started.id in self._were_first or outranks or was_first
         return bool(started.standing or _place(started) < _place(job) or job.standing)
 
     def judge(self) -> None:

@@ -6,7 +6,7 @@ is the sum of its users' levels, divided by its shares. Levels act in three ways
 - **Order.** A waiting job is charged in advance too, so users who are level take turns. A user's
   next job is passed over only for the site's maximum wait.
 - **Claims.** Packing need not follow the order, so a higher level makes a claim much weaker.
-- **Backfill.** Small jobs need no claim to get servers. So a user who holds more than their share
+- **Backfill.** Small jobs need no claim to get servers. So a user who holds more than they are due
   starts nothing while others' jobs that are ahead in the order lack room.
 """
 
@@ -23,10 +23,12 @@ from hocket.planner.queueing.queue import Queue, User, user_of
 from hocket.planner.slots import Slots
 
 CONSIDERED = 1000  # jobs, shared between tenants and then users, but at least one from each line
-ADVANCE_S = 3600.0  # that a job is charged in advance, or a tenth of the half-life if less
-STEEPNESS = 30.0  # a level 1% above the lowest takes about so many percent off a claim
-EXCESS = 1.1  # times their share: a user who holds more gives way
+ADVANCE_S = 3600.0  # that a job is charged in advance, or a tenth of the half-life if that is less
+STEEPNESS = 10.0  # a level 1% above the lowest takes about so many percent off a claim
+EXCESS = 1.2  # times what they are due: a user who holds more gives way
 FRESH_S = 900.0  # is added to every wait, as in a claim
+
+_ByUser = Mapping[User, list[Request]]
 
 
 class FairShare:
@@ -63,7 +65,7 @@ class FairShare:
         users_s, tenants_s = self._charges_s()
         jobs = self._in_turns(sorted(jobs, key=queue.place), user_of, users_s, {})
         jobs = self._in_turns(jobs, attrgetter("tenant"), tenants_s, self._site.shares)
-        return self._promises.next_since(queue, now_s - self._site.max_wait_s) + jobs
+        return self._passed_over(now_s) + jobs
 
     def admit(self, eligible: Iterable[Request], depth: int, now_s: float) -> Iterable[Request]:
         """Of the jobs that could start, in order, those that packing may choose from."""
@@ -76,30 +78,39 @@ class FairShare:
             if self._promises.standing(next_job.name).next_s is None:
                 self._promises.change(next_job.name, next_s=now_s)
         self._weigh(own, now_s)
-        return self._admitted(jobs, own, depth)
+        return self._admitted(jobs, own, depth, now_s)
 
     def _admitted(
-        self, jobs: list[Request], own: Mapping[User, list[Request]], depth: int
+        self, jobs: list[Request], own: _ByUser, depth: int, now_s: float
     ) -> Iterator[Request]:
         """The first few of each line and every user's next, unless their user must give way."""
         excessive, room = self._excessive(own), self._slots.free_accelerators
-        promised = {job.name for job in self._promises.promised(self._queue)}
-        lines: Counter[object] = Counter()
+        owed = self._promises.promised(self._queue) + self._passed_over(now_s)
+        exempt, lines = {job.name for job in owed}, Counter[object]()
         for job in jobs:
             if (user := user_of(job)) not in excessive:
                 room -= job.accelerators
-            elif room < 0 and job.name not in promised:
+            elif room < 0 and job.name not in exempt:
                 continue
             lines[line := self._queue.line_of(job)] += 1
-            if lines[line] <= depth or job is own[user][0] or job.name in promised:
+            if lines[line] <= depth or job is own[user][0] or job.name in exempt:
                 yield job
 
-    def _excessive(self, waiting: Iterable[User]) -> set[User]:
-        """The cluster is shared out between those who have jobs, running or waiting."""
-        users = Counter(tenant for tenant, _ in {*waiting, *(+self._held)})
-        shares = {tenant: self._site.shares.get(tenant, 1) for tenant in users}
-        most = EXCESS * self._slots.largest * self._slots.width / (sum(shares.values()) or 1)
-        return {u for u in waiting if self._held[u] > most * shares[u[0]] / users[u[0]]}
+    def _passed_over(self, now_s: float) -> list[Request]:
+        return self._promises.next_since(self._queue, now_s - self._site.max_wait_s)
+
+    def _excessive(self, own: _ByUser) -> set[User]:
+        wants = defaultdict[str, Counter[User]](Counter)
+        for user in sorted({*own, *(+self._held)}):
+            wants[user[0]][user] = self._held[user] + sum(j.accelerators for j in own.get(user, ()))
+        totals = {tenant: users.total() for tenant, users in wants.items()}
+        capacity = self._slots.largest * self._slots.width
+        return {
+            user
+            for tenant, tenants_due in _shared_out(capacity, totals, self._site.shares)
+            for user, due in _shared_out(tenants_due, wants[tenant], {})
+            if self._held[user] > EXCESS * due
+        }
 
     @property
     def _advance_s(self) -> float:
@@ -128,13 +139,10 @@ class FairShare:
             charged_s[owner] += advance_s * job.accelerators
         return sorted(jobs, key=lambda job: levels[job.name])
 
-    def _weigh(self, own: Mapping[User, list[Request]], now_s: float) -> None:
+    def _weigh(self, own: _ByUser, now_s: float) -> None:
         """A claim grows with its wait. That is to count only between one user's jobs."""
-        (users_s, tenants_s), shares, least_s = (
-            self._charges_s(),
-            self._site.shares,
-            self._advance_s,
-        )
+        users_s, tenants_s = self._charges_s()
+        shares, least_s = self._site.shares, self._advance_s  # so that no level is 0
         tenants = {t: (tenants_s[t] + least_s) / shares.get(t, 1) for t, _ in own}
         lowest, lowest_in = min(tenants.values(), default=1.0), dict[str, float]()
         for user in sorted(own, key=users_s.__getitem__):
@@ -142,3 +150,14 @@ class FairShare:
             above = tenants[tenant] / lowest * level / lowest_in.setdefault(tenant, level)
             waited_s = max(0.0, now_s - min(map(waiting_since_s, own[user]))) + FRESH_S
             self._weights[user] = (1 + math.log(above)) ** -STEEPNESS / waited_s
+
+
+def _shared_out(
+    total: float, wants: Mapping[Any, int], shares: Mapping[Any, int]
+) -> Iterator[tuple[Any, float]]:
+    """What each is due: a part by their shares, and of what the others do not want."""
+    left = sum(shares.get(each, 1) for each in wants)
+    for each in sorted(wants, key=lambda each: wants[each] / shares.get(each, 1)):
+        due = min(wants[each], total * shares.get(each, 1) / left)
+        total, left = total - due, left - shares.get(each, 1)
+        yield each, due
