@@ -57,7 +57,7 @@ def run_trial(workload: Workload, fair_share: FairShare, seed: int) -> Trial:
     def ask(progress: float) -> None:
         now_s, last_s = progress * workload.to_s, next(reversed(forecasts), -ASK_S)
         if max(workload.from_s, last_s + ASK_S) <= now_s <= (workload.from_s + workload.to_s) / 2:
-            forecasts[now_s] = planner.forecast().starts_s
+            forecasts[now_s] = planner.forecast({}).starts_s
 
     result = simulate(workload, planner, seed=seed, fair_share=fair_share, on_progress=ask)
     playback = result.playback

@@ -34,6 +34,18 @@ def test_they_follow_fair_share() -> None:
     assert estimated_s[light] < estimated_s[heavy[2]]
 
 
+def test_under_fair_share_a_wide_job_is_not_put_behind_every_small_one() -> None:
+    site = fair_site(2)
+    for hours in (1, 2.5):
+        submit(site, "alice", run_s=hours * HOUR_S)
+    small = submit(site, "alice", 50)
+    site.run(60)
+    [wide] = submit(site, "bob", size=16)
+    site.settle()
+    estimated_s = site.planner.forecast({}).starts_s
+    assert estimated_s[wide] < estimated_s[small[10]]
+
+
 def test_a_job_that_cannot_start_has_none() -> None:
     site = fair_site(2, vision=1)
     site.do(commands.SetQuota("vision", 4), commands.Drain(1, "repair"))

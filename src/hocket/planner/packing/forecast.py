@@ -2,12 +2,14 @@
 
 Every job is taken to run for its expected time, and whenever accelerators are free, the foremost
 job that fits takes them. That ignores racks, held servers and later jobs, but it is nearer the
-truth than keeping the order strictly, because packing does not keep it either.
+truth than keeping the order strictly, because packing does not keep it either. Under fair share it
+nearly does, so there the jobs start in turn.
 """
 
 import heapq
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice, repeat
+from statistics import fmean
 
 import numpy as np
 
@@ -16,22 +18,28 @@ from hocket.planner.estimation.estimator import Estimator
 from hocket.planner.estimation.run_times import expected_left_s
 
 FORECAST = 1000  # jobs at most
+KINDS = 200  # of job whose run time is worked out; any other is given the mean of these
 
 
-def with_backlogs(waiting: Sequence[Request], backlogs: Mapping[str, int]) -> list[Request]:
+def with_backlogs(waiting: Iterable[Request], backlogs: Mapping[str, int]) -> list[Request]:
     """The foremost jobs, with a copy for each element of an array that is not yet in the queue."""
     copies = (repeat(job, 1 + backlogs.get(job.name, 0)) for job in waiting)
     return list(islice(chain.from_iterable(copies), FORECAST))
 
 
 def waits_s(
-    waiting: Sequence[Request], free: int, ends: list[tuple[float, int]], estimator: Estimator
+    waiting: Sequence[Request],
+    in_turn: bool,
+    free: int,
+    ends: list[tuple[float, int]],
+    estimator: Estimator,
 ) -> Iterator[tuple[str, float]]:
     """`ends` has the time left and the accelerators of each running job."""
     sizes, at_s = np.array([request.accelerators for request in waiting], float), 0.0
     runs_s: dict[object, float] = {}
     heapq.heapify(ends)
-    while (least := sizes.min(initial=np.inf)) < np.inf:
+    for turn in range(len(waiting)):
+        least = sizes[turn] if in_turn else sizes.min()
         while free < least:
             if not ends:
                 return
@@ -39,9 +47,9 @@ def waits_s(
             free += freed
         job = waiting[index := int(np.argmax(sizes <= free))]
         kind = job.owner, job.recipe, job.accelerators, job.time_limit_s, job.ran_s
-        if kind not in runs_s:
+        if kind not in runs_s and len(runs_s) < KINDS:
             runs_s[kind] = expected_left_s(estimator.samples_s(job), float(job.ran_s))
-        left_s = min(runs_s[kind], job.killed_s(0.0))
+        left_s = min(runs_s.get(kind) or fmean(runs_s.values()), job.killed_s(0.0))
         heapq.heappush(ends, (at_s + left_s, job.accelerators))
         sizes[index], free = np.inf, free - job.accelerators
         yield job.name, at_s
