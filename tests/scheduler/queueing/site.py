@@ -12,7 +12,7 @@ from hocket.model.planning import Decision, Fact, Policy, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.job_facts import reintroduce
+from hocket.scheduler.core.job_facts import with_new_requests
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.state import State
@@ -125,9 +125,8 @@ class Site:
         raise AssertionError("the planner never comes to rest")
 
     def _tell_planner(self) -> None:
-        state, facts = self.state, self._facts
-        for job in filter(None, map(state.by_state["queued"].get, self._new_requests)):
-            facts += reintroduce(job, state.ledger)
+        state = self.state
+        facts = self._facts + with_new_requests(state, self._new_requests)
         if self._generation != state.ledger.generation:
             self._generation, facts = state.ledger.generation, list(briefing(state))
             self.planner = planner_for(self._policy, state.ledger.cluster)

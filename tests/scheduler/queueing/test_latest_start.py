@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
+from hocket.model.job_control import JobUpdate
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
 from hocket.planner.packing.window import DEPTH
@@ -226,3 +227,39 @@ def test_a_job_that_a_silence_made_late_counts_from_its_launch(new_leader: bool)
         site.elect()
     first = submit(site, 2, HOUR_S)
     assert site.first() == (first, site.now_s + 2 * HOUR_S)
+
+
+def before_the_start_of(site: Site, job: str, command: commands.Command) -> None:
+    """Gets a command into the log between the planner's decision and that decision's entry."""
+    watch = site.before_commit
+
+    def race(decision: Decision) -> None:
+        watch(decision)
+        if isinstance(decision, Start) and decision.job == job:
+            site.do(command)
+
+    site.before_commit = race
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+def test_a_promise_does_not_go_on_counting_a_start_that_came_to_nothing(new_leader: bool) -> None:
+    site = Site(replace(Cluster.regular(1, 2), max_delay_s=0.0))
+    submit(site, 1, HOUR_S)
+    month = JobSpec(("train",), 8, time_limit_s=30 * DAY_S)
+    doomed = site.submit(month, Conduct(DAY_S))
+    first = site.submit(replace(month, accelerators=16), Conduct(DAY_S))
+    before_the_start_of(site, doomed, commands.Cancel(doomed, "alice"))
+    site.after_round = site.elect if new_leader else site.after_round
+    site.settle()
+    assert site.first() == (first, site.now_s + HOUR_S)
+    submit(site, 1, DAY_S)
+    assert wait_s(site, first) == HOUR_S
+
+
+def test_a_limit_that_was_shortened_just_before_the_start_is_the_one_that_counts() -> None:
+    site = Site(replace(Cluster.regular(1, 1), max_delay_s=0.0))
+    job = site.submit(JobSpec(("train",), 8, time_limit_s=30 * DAY_S, grace_s=0), Conduct(DAY_S))
+    before_the_start_of(site, job, commands.Update(job, "alice", JobUpdate(time_limit_s=HOUR_S)))
+    site.settle()
+    first = submit(site, 1, HOUR_S)
+    assert site.first() == (first, site.now_s + HOUR_S)

@@ -2,7 +2,8 @@
 
 Under any fault, a waiting job keeps what it was promised. Once the faults are over and while all
 servers are usable, a new promise is no later than limits give, and the first job starts by its
-latest start, or as soon as limits allow if faults have already put that out of reach.
+latest start, or as soon as limits allow if faults have already put that out of reach. A promise
+that counted a start which was then refused must be brought forward at once, and kept as it then is.
 
 All of that is in uptime, which is held to the simulation's true time: it never runs ahead, and once
 the faults are over it does not fall behind.
@@ -18,14 +19,21 @@ from hocket.model.plan import Placement
 from hocket.model.planning import Standing, Start
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
-from tests.scheduler.sure_room import Claims, claims_in, killed_s, pool_of, sure_room_s
+from tests.scheduler.sure_room import claims_in, killed_s, pool_of, sure_room_s
 
 LAUNCH_S = 2.0  # from a placement to its processes, and from their end to the next placement
+UNHEARD_S = 0.5  # for so long the planner may not know what the log does
+
+_Recent = tuple[float, float, Placement]  # when it was news, the end of a job's limit, and where
 
 
 def _turn(job: Job, standing: Standing) -> tuple[float | None, float, tuple[int, str, int]]:
     """Of jobs that became first in one round of planning, the oldest did so first."""
     return standing.first_s, job.queued_uptime_s, id_order(job.id)
+
+
+def _latest_s(standing: Standing) -> float:
+    return standing.latest_start_s or math.inf
 
 
 class LatestStarts:
@@ -35,8 +43,9 @@ class LatestStarts:
         self._written_s = self._uptime_s = 0.0  # of the last entry
         self._least_lag_s = -math.inf  # of the uptime behind the true time
         self._calm_lag_s = math.inf
-        self.allows_for_refusals = False  # for a load that provokes them
-        self._unheard: list[tuple[float, float, Placement]] = []  # when, its limit's end, and where
+        self._ended: list[_Recent] = []
+        self._refused: list[_Recent] = []
+        self._too_late: dict[str, float] = {}  # by job, when it was promised more than limits give
         self._avoided: dict[str, set[int]] = {}
         self._avoided_lately: dict[str, tuple[float, set[int]]] = {}  # until when, and which
         self._promised: dict[str, Standing] = {}
@@ -57,17 +66,16 @@ class LatestStarts:
             assert lag_s <= self._calm_lag_s + 0.1, "P14: the uptime fell behind"
 
     def decided(self, state: State, start: Start) -> None:
-        """As the fine print says, a start that is refused may count in a promise made with it."""
-        if self.allows_for_refusals and not (job := state.jobs[start.job]).is_placed:
+        if not (job := state.jobs[start.job]).is_placed:
             self._counts["refused starts"] += 1
             now_s = state.ledger.uptime_s
-            self._unheard.append((now_s, killed_s(job, now_s), start.placement))
+            self._refused.append((now_s, killed_s(job, now_s), start.placement))
 
     def check(self, state: State, demoted: set[str]) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
         for job in map(state.job, state.changes.ended):
             until_s = killed_s(job, job.placed_uptime_s)
-            self._unheard.append((state.ledger.uptime_s, until_s, job.placement))
+            self._ended.append((state.ledger.uptime_s, until_s, job.placement))
         before = {name: it for name, it in self._promised.items() if name not in demoted}
         queued = state.by_state["queued"]
         self._promised = {
@@ -77,14 +85,19 @@ class LatestStarts:
         }
         for name in before.keys() & queued.keys():
             old, new = before[name], self._promised.get(name, Standing(name))
-            kept = (old.first_s, old.latest_start_s) == (new.first_s, new.latest_start_s)
-            assert kept, "P14: a promise was changed"
+            assert old.first_s == new.first_s, "P14: a job lost its place"
+            assert _latest_s(new) <= _latest_s(old), "P14: a promise was put off"
+            if _latest_s(new) < _latest_s(old):
+                self._counts["latest starts brought forward"] += 1
+                if name in self._due_s:
+                    self._due_s[name] = _latest_s(new)
         firsts: dict[str, Standing] = {}  # by pool
         promised = self._promised.values() if self._is_calm(state) else ()
         for standing in sorted(promised, key=lambda each: _turn(queued[each.job], each)):
             firsts.setdefault(pool_of(state, queued[standing.job]), standing)
         names = {first.job for first in firsts.values()}
         self._due_s = {name: due_s for name, due_s in self._due_s.items() if name in names}
+        self._too_late = {name: at_s for name, at_s in self._too_late.items() if name in names}
         for first in firsts.values():
             self._check_first(state, queued[first.job], first, is_new=first.job not in before)
 
@@ -108,31 +121,35 @@ class LatestStarts:
             self._troubled_s = now_s
         return now_s > self._troubled_s + LAUNCH_S
 
-    def _recent_claims(self, state: State) -> Claims:
-        """With the ends and the refused starts that the planner may not have heard of yet."""
-        claims, lately_s = claims_in(state), state.ledger.uptime_s - 0.5
-        self._unheard = [each for each in self._unheard if each[0] > lately_s]
-        for _, until_s, placement in self._unheard:
-            for server in placement.servers:
-                claims[server].append((until_s, len(placement.slots)))
-        return claims
+    def _bound_s(self, state: State, job: Job, *news: list[_Recent]) -> float:
+        """The latest that may be promised, by a planner that lacks the last of this news."""
+        claims, lately_s = claims_in(state), state.ledger.uptime_s - UNHEARD_S
+        for some in news:
+            some[:] = [each for each in some if each[0] > lately_s]
+            for _, until_s, placement in some:
+                for server in placement.servers:
+                    claims[server].append((until_s, len(placement.slots)))
+        sure_s = sure_room_s(state, self._as_planned(state, job), claims)
+        return sure_s + state.ledger.cluster.max_delay_s + LAUNCH_S
 
     def _as_planned(self, state: State, job: Job) -> Job:
         """The planner may not have heard yet that the job has stopped avoiding some servers."""
         until_s, avoided = self._avoided_lately.get(job.id, (-math.inf, set()))
-        is_recent = not job.avoid and until_s > state.ledger.uptime_s - 0.5
+        is_recent = not job.avoid and until_s > state.ledger.uptime_s - UNHEARD_S
         return replace(job, avoid=tuple(avoided)) if is_recent else job
 
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:
-        sure_s = sure_room_s(state, job, claims_in(state))
+        sure_s, latest_s = sure_room_s(state, job, claims_in(state)), _latest_s(standing)
         if job.id not in self._due_s:
-            latest_s = standing.latest_start_s or math.inf
-            as_planned_s = sure_room_s(
-                state, self._as_planned(state, job), self._recent_claims(state)
-            )
-            bound_s = as_planned_s + state.ledger.cluster.max_delay_s + LAUNCH_S
-            assert latest_s <= bound_s or not is_new, "P14: a promise is later than limits give"
             self._due_s[job.id] = latest_s if is_new else max(latest_s, sure_s)
             self._counts["latest starts"] += 1
+            if is_new:
+                bound_s = self._bound_s(state, job, self._ended, self._refused)
+                assert latest_s <= bound_s, "P14: a promise is later than limits give"
+                self._too_late[job.id] = state.ledger.uptime_s
+        if job.id in self._too_late and latest_s <= self._bound_s(state, job, self._ended):
+            del self._too_late[job.id]
+        waited_s = state.ledger.uptime_s - self._too_late.get(job.id, math.inf)
+        assert waited_s <= UNHEARD_S, "P14: a promise still counts a start that was refused"
         late_s = sure_s - self._due_s[job.id]
         assert late_s <= LAUNCH_S, "P14: a job waits past its latest start, or may have to"

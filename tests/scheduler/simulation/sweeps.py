@@ -34,7 +34,6 @@ def simulate_sweeps(seed: int) -> Checks:
 
 class SweepWorld(LimitedWorld):
     def run(self) -> None:
-        self.checks.latest_starts.allows_for_refusals = True
         self.network.before_start = self._race
         for _ in range(60):
             self.loop.call_at(self.random.uniform(0, FAULTS_S), self._meddle)

@@ -297,7 +297,3 @@ class PooledWorld(World):
 
 class LimitedPools(PooledWorld, LimitedWorld):
     cluster = replace(PooledWorld.cluster, max_delay_s=LimitedWorld.cluster.max_delay_s)
-
-    def run(self) -> None:
-        self.checks.latest_starts.allows_for_refusals = True
-        super().run()

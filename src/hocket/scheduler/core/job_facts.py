@@ -1,10 +1,13 @@
 """What a planner is told about one job."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.model.planning import Fact, JobAdopted, JobGone, JobQueued, JobStopping, RoomKept
 from hocket.scheduler.core.records import Job, Ledger
+from hocket.scheduler.core.state import State
 
 
 def introduce(job: Job, ledger: Ledger) -> list[Fact]:
@@ -28,6 +31,16 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
 def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
     """The facts that make a planner forget a job and learn it afresh, if it has the job wrong."""
     return [JobGone(job.id, ledger.uptime_s, finished=False), *introduce(job, ledger)]
+
+
+def with_new_requests(state: State, names: Iterable[str]) -> list[Fact]:
+    """The facts for jobs whose request changed while they were queued.
+
+    They are sent only between rounds, when no start can be on its way. One may have landed since.
+    """
+    jobs = filter(None, map(state.jobs.get, names))
+    known = (job for job in jobs if job.state in ("queued", "starting", "running"))
+    return [fact for job in known for fact in reintroduce(job, state.ledger)]
 
 
 def _request(job: Job, ledger: Ledger) -> Request:

@@ -35,7 +35,7 @@ from hocket.scheduler import timeouts
 from hocket.scheduler.core import arrays
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Decided
-from hocket.scheduler.core.job_facts import reintroduce
+from hocket.scheduler.core.job_facts import with_new_requests
 from hocket.scheduler.core.records import Job, Ledger
 from hocket.scheduler.core.state import Changes
 from hocket.scheduler.planning.explanations import Explanations
@@ -169,14 +169,8 @@ class Planning:
         return _with_dates(explanation, self._log_follower.state.ledger)
 
     def _take_new_requests(self) -> list[Fact]:
-        """Facts for queued jobs whose request has changed.
-
-        They are sent only between rounds, when no start of a queued job can be on its way.
-        """
         names, self._new_requests = self._new_requests, []
-        state = self._log_follower.state
-        queued = filter(None, map(state.by_state["queued"].get, names))
-        return [fact for job in queued for fact in reintroduce(job, state.ledger)]
+        return with_new_requests(self._log_follower.state, names)
 
     def _take_measurements(self) -> list[Fact]:
         """Facts for the loops that jobs have run under their present plans.
