@@ -99,6 +99,24 @@ def test_a_late_try_does_not_undo_a_later_change(served: Served) -> None:
     assert undrain(1, "s\xe9cond") is None
 
 
+def test_a_late_try_to_cancel_by_state_spares_a_job_that_has_come_to_be_in_it(
+    served: Served,
+) -> None:
+    client = served.client("alice")
+    job = client.submit(PAIR).job
+
+    def cancel_if_held(key: str) -> str:
+        path, headers = routes.CANCEL.path.format(job=job), {routes.KEY_HEADER: key}
+        body = b'{"state": "held"}'
+        assert request(served.http(ALICE), routes.CANCEL.method, path, body, **headers)[0] == 200
+        return client.status(job).state
+
+    assert cancel_if_held("first") == "queued"
+    client.hold(job)
+    assert cancel_if_held("first") == "held"
+    assert cancel_if_held("second") == "cancelled"
+
+
 def test_nobody_gets_more_than_their_credentials_give(served: Served) -> None:
     job = served.client("alice").submit(PAIR).job
     before = served.contents()

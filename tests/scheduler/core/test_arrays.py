@@ -2,12 +2,13 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.api import Acknowledgement, Done
+from hocket.model.job_control import JobUpdate
 from hocket.model.messages import RELEASED_ATTEMPTS, Exit
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import admission, elements, snapshot
 from hocket.scheduler.core.arrays import MOST_QUEUED
-from hocket.scheduler.core.commands import Cancel, PutOnHold, Release, Restored, Submit
+from hocket.scheduler.core.commands import Cancel, PutOnHold, Release, Restored, Submit, Update
 from hocket.scheduler.core.presence import desired
 from tests.scheduler.core.driver import OK, Driver, dated_key
 from tests.scheduler.invariants import contents, loaded, validate
@@ -173,3 +174,24 @@ def test_after_a_restore_each_element_is_held_since_any_may_have_run(site: Drive
     assert not desired(site.state, 0).spared and not site.state.jobs[array].is_finished
     site.report(0, boot="new")
     assert site.state_of(array) == "cancelled"
+
+
+@pytest.mark.parametrize("limit", ["", "%1"])
+def test_an_element_that_is_given_a_higher_priority_goes_first(site: Driver, limit: str) -> None:
+    site.submit(sweep(f"0-999{limit}"))
+    site.do(Update("1_900", "admin", JobUpdate(priority=5)))
+    if limit:
+        site.do(Cancel("1_0", "alice"))
+    assert "1_900" in queued(site)
+
+
+def test_an_element_that_failed_while_its_array_was_held_avoids_that_server_only_for_a_while(
+    site: Driver,
+) -> None:
+    array = site.submit(sweep("0-1", restarts=1))
+    site.place("1_0", 0)
+    site.do(PutOnHold(array, "alice"))
+    site.report(0, "1_0", CRASH)
+    site.do(Release(array, "alice"))
+    site.wait(3600)
+    assert site.state.jobs["1_0"].avoid == ()

@@ -56,7 +56,7 @@ class Waits:
                 self._holders[job] = self._holders[job] - {by} if by_user else set()
                 waiting = (it for it in self._reached(job) if not self._shown(it).is_placed)
                 self._no_age_before_s.update(dict.fromkeys(waiting, now_s))
-            case commands.Cancel(_, _, only), None:
+            case commands.Cancel(_, _, only), None | Done():
                 pending = ("queued", "held")
                 self._cancelled |= {j for j, s in self._before.items() if not only or s in pending}
             case commands.Update() as update, Done():

@@ -90,14 +90,17 @@ class Call(Generic[Takes]):
         return number
 
     async def change(self, command: Command) -> Done:
-        """Commits a command. Retries that carry one idempotency key take effect once."""
-        if key := self.request.headers.get(KEY_HEADER):
-            target = ascii((self.request.method, self.request.raw_path, key))
-            call = json.encode((self.caller.name, target, self.input))
-            command = Once(self.caller.role, blake2b(call, digest_size=16).digest(), command)
-        result = await self.replica.write(command)
+        result = await self.replica.write(self.once(command))
         assert isinstance(result, Done)
         return result
+
+    def once(self, command: Command) -> Command:
+        """The command, such that retries that carry one idempotency key take effect once."""
+        if not (key := self.request.headers.get(KEY_HEADER)):
+            return command
+        target = ascii((self.request.method, self.request.raw_path, key))
+        call = json.encode((self.caller.name, target, self.input))
+        return Once(self.caller.role, blake2b(call, digest_size=16).digest(), command)
 
 
 def _find(given: str, count: int, name_of: Callable[[int], str]) -> int | None:

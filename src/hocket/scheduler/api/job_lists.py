@@ -53,7 +53,7 @@ async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
     state, arrays_seen = await call.replica.read(), set[str]()
 
     def listed(job: Job) -> Job | None:
-        if job.spec.array:
+        if job.is_element or job.array:
             if (array_id := split_id(job.id)[0]) in arrays_seen or array_id not in state.jobs:
                 return None
             arrays_seen.add(array_id)

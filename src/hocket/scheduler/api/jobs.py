@@ -39,7 +39,8 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
 async def cancel(call: Call[Cancellation]) -> api.JobSummary:
     job = await call.job()
     if not (job.is_finished or job.cancelled):
-        await call.replica.write(commands.Cancel(job.id, call.caller.name, call.input.state))
+        command = commands.Cancel(job.id, call.caller.name, call.input.state)
+        await call.replica.write(call.once(command) if command.only else command)
     return summary(call.replica.state, elements.shown(call.replica.state, job.id))
 
 

@@ -36,9 +36,9 @@ TENANTS_OF_A_USER = 100
 def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
     """Whether a user may take more of a shared capacity.
 
-    Nobody may hold more than is still free, so one user's flood always leaves room for others.
+    Nobody may hold more than is then left free, so one user's flood always leaves room for others.
     """
-    return held + wanted <= capacity - all_held
+    return held + wanted <= capacity - all_held - wanted
 
 
 def submit(state: State, command: Submit) -> Acknowledgement:
@@ -62,7 +62,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     if spec.tenant not in account.spent and len(account.spent) >= TENANTS_OF_A_USER:
         raise Refused("conflict", f"{user} has already used {TENANTS_OF_A_USER} tenants")
     if spec.array or spec.dependency:
-        pacing.check(state, user)
+        pacing.check(state, user, by=user)
         pacing.charge(state, user, len(dependencies.of(spec)))
         dependencies.check(state, spec, user if command.limited else None)
     _check_room(state, user, spec, size_bytes)
@@ -144,7 +144,7 @@ def _check_room(state: State, user: str, spec: JobSpec, size_bytes: int) -> None
     """An array takes the room of all its elements, though few have records yet."""
     if spec.array:
         size_bytes *= 1 + parse_array(spec.array).indices.count
-        if size_bytes > ACTIVE_BYTES:
+        if not has_room(0, size_bytes, 0, ACTIVE_BYTES):
             advice = "split it, or shorten its command and variables"
             raise Refused("too_large", f"the queue could never hold this array; {advice}")
     if not has_room(state.active_bytes_of[user], size_bytes, state.active_bytes, ACTIVE_BYTES):
@@ -200,4 +200,5 @@ def _size_bytes(spec: JobSpec) -> int:
     text_bytes += len(spec.exclude or "") + len(spec.image or "")
     if spec.array or spec.dependency:
         text_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
+        text_bytes += len(spec.dependency or "")  # which may name one job many times
     return JOB_BYTES + text_bytes + len(spec.mesh or "") + len(spec.checkpoint or "")

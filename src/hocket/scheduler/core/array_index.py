@@ -1,7 +1,7 @@
 """An index of one array's unfinished elements, of those that have records."""
 
 from bisect import bisect_left, insort
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from hocket.model.api import JobState
 from hocket.scheduler.core.records import PLACED, Job
@@ -10,7 +10,8 @@ from hocket.scheduler.core.records import PLACED, Job
 class ArrayIndex:
     def __init__(self) -> None:
         self.by_state: defaultdict[JobState, set[int]] = defaultdict(set)  # indices
-        self.ready: list[int] = []  # those that are held only for their array, in order
+        self.queued_at: Counter[int] = Counter()  # by priority
+        self.ready: list[tuple[int, int]] = []  # the turns of those held only for their array
 
     def __len__(self) -> int:
         return sum(map(len, self.by_state.values()))
@@ -20,12 +21,19 @@ class ArrayIndex:
         """How many count against the array's limit."""
         return len(self.by_state["queued"]) + sum(len(self.by_state[name]) for name in PLACED)
 
-    def note(self, index: int, old: Job | None, new: Job) -> None:
+    def note(self, old: Job | None, new: Job) -> None:
         if old:
-            self.by_state[old.state].remove(index)
+            self.by_state[old.state].remove(old.index)
+            self.queued_at[old.spec.priority] -= old.state == "queued"
             if old.is_ready:
-                del self.ready[bisect_left(self.ready, index)]
+                del self.ready[bisect_left(self.ready, turn(old, old.index))]
         if not new.is_finished:
-            self.by_state[new.state].add(index)
+            self.by_state[new.state].add(new.index)
+            self.queued_at[new.spec.priority] += new.state == "queued"
             if new.is_ready:
-                insort(self.ready, index)
+                insort(self.ready, turn(new, new.index))
+
+
+def turn(job: Job, index: int) -> tuple[int, int]:
+    """Elements join the queue by priority, and then by index."""
+    return -job.spec.priority, index

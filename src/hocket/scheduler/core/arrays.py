@@ -2,7 +2,8 @@
 
 Only a few are in the queue at a time, since the planner looks no further among jobs that are alike.
 The next enters as one is placed, and takes the array's place in the queue, just as if all had been
-there from the start. But an element that had to wait for the array's limit is queued as of now.
+there from the start. That is fair only if it waited behind its like, so each priority has its own
+few. And an element that had to wait for the array's limit is queued as of now.
 """
 
 from msgspec.structs import replace
@@ -10,11 +11,12 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
 from hocket.scheduler.core import elements, holds, lifecycle
+from hocket.scheduler.core.array_index import turn
 from hocket.scheduler.core.array_progress import Dropped
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
-MOST_QUEUED = 100  # of one array
+MOST_QUEUED = 100  # of one array and priority
 
 
 def advance(state: State, array: Job) -> bool:
@@ -23,13 +25,15 @@ def advance(state: State, array: Job) -> bool:
     if not (len(index) or unmade.count):
         _end(state, array)
         return True
-    is_full = len(index.by_state["queued"]) >= MOST_QUEUED or (limit and index.admitted >= limit)
-    waiting = index.ready[:1] + ([unmade.first] if unmade.count else [])
-    if array.state == "held" or is_full or not waiting:
+    waiting = index.ready[:1] + ([turn(array, unmade.first)] if unmade.count else [])
+    if array.state == "held" or not waiting or (limit and index.admitted >= limit):
         return False
-    was_limited = limit and index.admitted + sum(array.progress.ended.values()) >= limit
-    since_s = state.ledger.uptime_s if was_limited else array.queued_uptime_s
-    job = elements.find(state, element_id(array.id, min(waiting)))
+    minus_priority, next_index = min(waiting)
+    if index.queued_at[-minus_priority] >= MOST_QUEUED:
+        return False
+    ahead = len(index) - len(index.ready) + sum(array.progress.ended.values())
+    since_s = state.ledger.uptime_s if limit and ahead >= limit else array.queued_uptime_s
+    job = elements.find(state, element_id(array.id, next_index))
     job = replace(job, queued_uptime_s=max(since_s, job.queued_uptime_s))
     holds.enqueue(state, job, "release", "is queued")
     return True

@@ -54,6 +54,7 @@ def give_up(state: State, job: Job, reason: str) -> None:
     if job.array:
         array = arrays.drop_unmade(state, replace(job, reason=reason), reason)
         for element in elements.made(state, array, ["held"]):
+            state.changes.side_effects += 1
             give_up(state, element, reason)
     elif "restore" in job.holds:
         holds.reconsider(state, job)

@@ -33,7 +33,7 @@ def hold(state: State, job: Job, why: Hold | None) -> Job:
     if job.state == "queued" and not job.array:
         state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))
     job = replace(without_plan(_with(job, why)), room=(), standing=None, backoff_until_s=0.0)
-    job = replace(job, reason=why_held(state, job))
+    job = replace(job, avoid=(), avoid_until_s=0.0, reason=why_held(state, job))
     return move(state, job, "hold", f"is held, because {job.reason or 'its array is'}")
 
 

@@ -16,22 +16,26 @@ from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
 
-def cancel(state: State, command: commands.Cancel) -> None:
-    job, reason = elements.shown(state, command.job), f"{command.by} cancelled it"
-    states = STATES_NAMED[command.only]
+def cancel(state: State, command: commands.Cancel) -> Done | None:
+    """One by state has an answer to remember, since a late retry might find other jobs in it."""
+    job, states = elements.shown(state, command.job), STATES_NAMED[command.only]
     if job.is_finished or job.cancelled:
-        return
+        return None
     if job.array:
-        _cancel_array(state, job, states, reason)
+        _cancel_array(state, job, states, command.by)
     elif job.state in states:
-        lifecycle.cancel(state, elements.find(state, job.id), reason)
+        lifecycle.cancel(state, elements.find(state, job.id), f"{command.by} cancelled it")
+    return Done(f"What was {command.only} of job {job.id} is cancelled.") if command.only else None
 
 
-def _cancel_array(state: State, array: Job, states: frozenset[JobState], reason: str) -> None:
-    if states >= STATES_NAMED["active"]:
+def _cancel_array(state: State, array: Job, states: frozenset[JobState], by: str) -> None:
+    """Cancelling a whole array is never put off, unless unusually many of its records wait."""
+    reason, is_whole = f"{by} cancelled it", states >= STATES_NAMED["active"]
+    by_state = state.arrays[array.id].by_state
+    if not is_whole or sum(len(by_state[name]) for name in PENDING) > arrays.MOST_QUEUED:
+        pacing.check(state, array.user, by)
+    if is_whole:
         array = replace(array, cancelled=True, reason=reason, awaits=(), unmet="")
-    else:
-        pacing.check(state, array.user)
     if array.state in states:
         array = arrays.drop_unmade(state, array, reason)
     stored = states | PENDING if array.state in states else states
@@ -47,21 +51,21 @@ def reached(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:
     return found
 
 
-def pending(state: State, job_id: str, verb: str) -> Job:
+def pending(state: State, job_id: str, by: str, verb: str) -> Job:
     """The job as it is shown, if it is queued or held. An array must have such an element."""
     job = elements.shown(state, job_id)
     if job.state not in PENDING or job.cancelled:
         doing = "cancelled" if job.cancelled else job.state
         raise Refused("conflict", f"job {job.id} is {doing}, and only a waiting job can be {verb}")
     if job.array:
-        pacing.check(state, job.user)
+        pacing.check(state, job.user, by)
         if PENDING.isdisjoint(elements.counts(state, job)):
             raise Refused("conflict", f"array {job.id} has no waiting element that could be {verb}")
     return job
 
 
 def hold(state: State, command: commands.PutOnHold) -> Done:
-    job = elements.find(state, pending(state, command.job, "held").id)
+    job = elements.find(state, pending(state, command.job, command.by, "held").id)
     why: Hold = "user" if command.by == job.user else "operator"
     if why not in job.holds:
         job = holds.hold(state, job, why)

@@ -1,7 +1,7 @@
 """A limit on how fast each user changes many jobs with few commands.
 
 A command of a few bytes may change thousands of jobs, on every replica. The API's rate limit cannot
-see that cost, so it is counted here. Cancelling a whole array counts, but is never refused.
+see that cost, so it is counted here. What an operator does to a user's jobs is never refused.
 """
 
 from hocket.scheduler.core.commands import Refused
@@ -11,8 +11,8 @@ JOBS_A_SECOND = 2_000
 BURST_S = 1.0
 
 
-def check(state: State, user: str) -> None:
-    account = state.ledger.accounts.get(user)
+def check(state: State, user: str, by: str) -> None:
+    account = state.ledger.accounts.get(user) if by == user else None
     if account and account.busy_until_s > state.ledger.uptime_s + BURST_S:
         raise Refused("retry_later", f"{user} has just changed very many jobs")
 

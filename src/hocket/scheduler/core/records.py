@@ -133,7 +133,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def is_element(self) -> bool:
-        return self.spec.array is not None and not self.array
+        return "_" in self.id
 
     @property
     def index(self) -> int:

@@ -203,8 +203,8 @@ class State:
             self.queued_for[old.spec.pool] -= 1
         if job.state == "queued":
             self.queued_for[job.spec.pool] += 1
-        if job.spec.array and (index := self.arrays.get(split_id(job.id)[0])) is not None:
-            index.note(job.index, old, job)
+        if job.is_element and (index := self.arrays.get(split_id(job.id)[0])) is not None:
+            index.note(old, job)
 
     def _index_array(self, old: Job | None, array: Job) -> None:
         for record, sign in (old, -1), (array, +1):

@@ -24,7 +24,7 @@ from hocket.scheduler.core.state import State
 
 
 def update(state: State, command: Update) -> Done:
-    job, change = job_control.pending(state, command.job, "updated"), command.change
+    job, change = job_control.pending(state, command.job, command.by, "updated"), command.change
     if change == JobUpdate():
         raise Refused("malformed", "give a priority, a time limit or a name")
     waiting = job_control.reached(state, job, PENDING) if job.array else []
@@ -37,12 +37,12 @@ def update(state: State, command: Update) -> Done:
     event = f"was given {_in_words(change)} by {command.by}"
     lost_place = _change(state, elements.find(state, job.id), change, event)
     for element in waiting:
-        _change(state, element, change, event)
+        _change(state, element, change, None)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place
     return Done(f"Job {job.id} has {_in_words(change)}.{sequel}")
 
 
-def _change(state: State, job: Job, change: JobUpdate, event: str) -> bool:
+def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> bool:
     old, ledger = job.spec, state.ledger
     new = replace(old, **{name: it for name, it in asdict(change).items() if it is not None})
     if new == old:
@@ -55,6 +55,8 @@ def _change(state: State, job: Job, change: JobUpdate, event: str) -> bool:
     if is_revised := asks_more or new.priority < old.priority:
         job = replace(job, standing=None, room=(), revised=ledger.position)
     job = state.put_job(job, event)
+    if job.is_element:  # its priority bears on which element is queued next
+        state.follow_up(elements.array_of(state, job))
     if job.state == "queued" and not job.array:
         if is_revised:
             state.changes.facts += reintroduce(job, ledger)
@@ -64,9 +66,10 @@ def _change(state: State, job: Job, change: JobUpdate, event: str) -> bool:
 
 
 def _in_words(change: JobUpdate) -> str:
+    """Without the name, which a job's history would keep many times over."""
     parts = (
         change.priority is not None and f"priority {change.priority}",
         change.time_limit_s and f"a time limit of {words.duration(change.time_limit_s)}",
-        change.name is not None and f"the name {change.name!r}",
+        change.name is not None and "a new name",
     )
     return words.listing([part for part in parts if part])
