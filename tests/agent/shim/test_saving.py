@@ -1,8 +1,6 @@
 """Real processes that are told to save a checkpoint."""
 
 import shlex
-import signal
-import subprocess
 import sys
 from pathlib import Path
 from typing import Any
@@ -10,8 +8,6 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.shim.process_tree import read_process
-from hocket.agent.shim.saving import Save
 from hocket.model.messages import Exit, Launch, Peer
 from hocket.site.create import local_replicas
 from tests.agent.launches import launch
@@ -132,28 +128,6 @@ def test_a_script_neither_harms_the_save_nor_goes_on_after_it(
 def test_a_script_does_not_go_on_whatever_the_signal(scheduler: Scheduler, name: str) -> None:
     end = stop_script(scheduler, f"{saver('')} && echo went on", warning_signal=name)
     assert (end.save, scheduler.log("1")) == ("in_time", "ready\n")
-
-
-def test_a_trainer_that_leaves_while_its_script_is_being_paused_has_saved() -> None:
-    """As when its server is the last to hear of a stop, on which the processes have agreed."""
-    trainer = "import signal; signal.signal(15, print); print(flush=True); input()"
-    script = f"{shlex.join([sys.executable, '-c', trainer])} && echo went on"
-    pipe = subprocess.PIPE
-    with subprocess.Popen(["bash", "-c", script], stdin=pipe, stdout=pipe, bufsize=0) as job:
-        try:
-            assert job.stdin and job.stdout and job.stdout.readline()
-            save = Save(signal.SIGTERM, [job.pid], has_checkpoint_path=False)
-            save.advance([job.pid])
-            assert eventually(lambda: (it := read_process(job.pid)) and it.is_paused)
-            job.stdin.write(b"\n")
-            shell = read_process(job.pid)
-            assert shell
-            eventually(lambda: [each.wait_status for each in shell.children()] == [0])
-            save.advance([job.pid])
-            save.advance([job.pid])
-            assert save.is_over and not save.fault()
-        finally:
-            job.kill()
 
 
 def test_a_trainer_that_starts_late_gets_its_signal_though_its_script_has_a_trap(

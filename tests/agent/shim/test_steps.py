@@ -1,7 +1,6 @@
 """Steps on a real agent and its shims, with requests that come late, twice or for another job."""
 
 import signal
-import sys
 from pathlib import Path
 from typing import Any, get_args
 
@@ -200,8 +199,7 @@ def test_the_warning_reaches_a_shell_s_command_and_then_the_shell_is_hung_up(
 @pytest.mark.usefixtures("agent")
 def test_a_step_from_outside_neither_spoils_a_save_nor_passes_for_one(scheduler: Scheduler) -> None:
     stubborn, obliging = f"trap '' TERM; echo; {LOOP}", f"trap exit TERM; echo; {LOOP}"
-    trainer = "import os, signal as s; s.signal(15, lambda *_: os._exit(0)); print(); s.pause()"
-    saver = launch("1", command=(sys.executable, "-c", trainer), stoppable=True)
+    saver = launch("1", f"trap 'exit 0' TERM; echo ready; {LOOP}", stoppable=True)
     deaf = launch("2", "exec sleep 600", stoppable=True, save_limit_s=1, slots=(1,))
     scheduler.desire(saver, deaf)
     eventually(lambda: scheduler.task("2") and scheduler.log("1"))

@@ -101,17 +101,28 @@ class Save:
         roots = [pid for pid in children if pid in self._started or not self.has_begun]
         starts: list[Branch] = [(root,) for root in map(read_process, roots) if root]
         starts += ((*above, now) for *above, last in self._before_traps if (now := last.now()))
-        found = [
-            branch
-            for start in starts
-            for branch in find_handlers(
-                start, self._number, lambda each: each.pid in self._signalled, not self.has_begun
-            )
-        ]
+        found = [branch for start in starts for branch in self._find_below(start)]
         saving = [self._reporter(branch) for branch in self._signalled.values()]
         is_busy = any(each.pid not in self._codes and not each.is_background for each in saving)
         foreground = [b for b in found if b[0].pid in self._started and not b[-1].is_background]
         return foreground if foreground or is_busy else found
+
+    def _find_below(self, start: Branch) -> list[Branch]:
+        """A shell is found only if nothing else in its tree has been chosen.
+
+        Nothing is found while it is unclear whose a handler is. A later call will see.
+        """
+        is_first = all(branch[0].pid != start[0].pid for branch in self._chosen())
+        found = find_handlers(start, self._number, lambda it: it.pid in self._signalled, is_first)
+        return [] if any(self._may_have_inherited(branch[-1]) for branch in found) else found
+
+    def _may_have_inherited(self, process: Process) -> bool:
+        if process.pid in self._started:
+            return process.is_fork  # of the shim, whose blocked signals it has
+        return process.is_new_fork
+
+    def _chosen(self) -> tuple[Branch, ...]:
+        return *self._signalled.values(), *self._due.values()
 
     def _replaces_a_trainer(self, branch: Branch) -> bool:
         reporter = self._reporter(branch)
@@ -128,8 +139,8 @@ class Save:
 
     def _resume_idle_shells(self) -> None:
         """Those that had gone on to another command by the time that they paused."""
-        branches = *self._signalled.values(), *self._due.values()
-        for pid in self._paused.keys() - {each.pid for branch in branches for each in branch}:
+        above = {each.pid for branch in self._chosen() for each in branch[:-1]}
+        for pid in self._paused.keys() - above:
             self._paused.pop(pid).send(signal.SIGCONT)
 
     def _signal(self, branch: Branch) -> None:
