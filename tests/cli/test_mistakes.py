@@ -22,7 +22,12 @@ from tests.cli.shell import Shell
         ("submit", "say what to run"),
         ("submit job.toml", "--file job.toml"),
         ("submit --file job.toml", "job.toml: No such file"),
-        ("submit -n 0 -- true", "accelerators: expected `int` >= 1"),
+        ("submit -n 0 -- true", "accelerators: expected at least 1"),
+        ("squeue -u me", "use `hocket jobs`"),
+        ("submit --gpus=2 -- true", "use --accelerators"),
+        ("exec 1 ls -l", "put -- before the command"),
+        ("fair-share", "Choose from: on, off"),
+        ("submit tarin.sbatch", "no such script"),
         ("submit --tenant 'a b' -- true", "tenant: expected letters, digits"),
         ("submit --time-limit 5 -- true", "not a duration"),
         ("submit --signal KILL -- true", "warning_signal"),
@@ -34,6 +39,17 @@ from tests.cli.shell import Shell
 )
 def test_a_mistake_gets_one_line(offline: Shell, line: str, complaint: str) -> None:
     assert complaint in offline.refused(line)
+
+
+def test_a_script_that_could_not_be_run_is_refused_before_it_waits(offline: Shell) -> None:
+    Path("train.py").touch()
+    assert "submit `python train.py`" in offline.refused("submit train.py")
+
+
+@pytest.mark.parametrize("command", ["", "submit", "server add"])
+def test_help_shows_no_value_for_a_flag(offline: Shell, command: str) -> None:
+    text = offline.run(f"{command} --help")
+    assert "--help" in text and "<bool>" not in text
 
 
 def test_a_bad_job_file_is_named_with_its_line_and_field(offline: Shell) -> None:

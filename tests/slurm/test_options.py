@@ -130,3 +130,10 @@ def test_a_script_is_read_from_python(tmp_path: Path) -> None:
     assert is_batch_script(path)
     path.write_text("#!/bin/sh\necho\n#SBATCH -J late\n")
     assert not is_batch_script(path)
+
+
+@pytest.mark.parametrize("line", ["srun train", "cd x && A=1 srun \\", "n=$(srun hostname)"])
+def test_a_script_in_a_container_is_refused_if_it_needs_srun(line: str) -> None:
+    with pytest.raises(HocketError, match="line 2 of the script: there is no srun in a container"):
+        job("--container-image=trainer", line)
+    assert job("--container-image=trainer", "# srun train\necho no srun here").image == "trainer"

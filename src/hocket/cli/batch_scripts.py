@@ -8,6 +8,9 @@ from hocket.client import Client
 from hocket.model.errors import HocketError
 from hocket.slurm.batch import is_batch_script, job_fields, options_of, read_script, resized
 
+# The options that change how the script's lines are read.
+_SLURM_NAMES = {"pool": "partition", "array": "array", "image": "container-image"}
+
 
 def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
     """The fields of the `JobSpec`, or none if the command is not a batch script.
@@ -27,10 +30,7 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
     options = options_of(script, {})
     if "accelerators" in given:
         options = resized(options, given["accelerators"])
-    if "pool" in given:
-        options["partition"] = given["pool"]
-    if "array" in given:
-        options["array"] = given["array"]
+    options |= {name: given[field] for field, name in _SLURM_NAMES.items() if field in given}
     with Client.for_site(site) as client:
         fields = job_fields(script, command, options, client.cluster().pools, note)
     if "restarts" in given:

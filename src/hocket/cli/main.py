@@ -4,11 +4,13 @@ import sys
 from collections.abc import Sequence
 from importlib import import_module
 from keyword import iskeyword
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperCommand, TyperGroup
 
 from hocket import __version__
+from hocket.cli.hints import advice_for
 from hocket.model.errors import HocketError
 
 # By help panel, then by module: the functions, or the Typer groups, that are commands.
@@ -63,6 +65,22 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
 ENDS_WITH_A_COMMAND = {"submit", "shell"}  # whose options must not be mistaken for ours
 
 
+class _PlainFlags:
+    """Leaves out the `<bool>` that Typer's help shows beside a flag, as if it took a value."""
+
+    def format_help(self: Any, context: Any, formatter: Any) -> None:
+        for parameter in self.get_params(context):
+            if getattr(parameter, "is_flag", False):
+                parameter.metavar = ""
+        super().format_help(context, formatter)  # type: ignore[misc]
+
+
+class _Command(_PlainFlags, TyperCommand): ...
+
+
+class _Group(_PlainFlags, TyperGroup): ...
+
+
 def _print_version(asked: bool) -> None:
     if asked:
         typer.echo(f"hocket {__version__}")
@@ -90,6 +108,7 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
     ]
     asked_for = [command for command in commands if command[0] in arguments[:1]]
     app = typer.Typer(
+        cls=_Group,
         callback=hocket,
         pretty_exceptions_enable=False,
         rich_markup_mode="markdown",
@@ -99,10 +118,16 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
         function = f"{name}_" if iskeyword(name) else name.replace("-", "_")
         command = getattr(import_module(f"hocket.cli.{module}"), function)
         if isinstance(command, typer.Typer):
-            app.add_typer(command, name=name, no_args_is_help=True, rich_help_panel=panel)
+            for each in command.registered_commands:
+                each.cls = _Command
+            app.add_typer(
+                command, name=name, cls=_Group, no_args_is_help=True, rich_help_panel=panel
+            )
         else:
             settings = {"allow_interspersed_args": name not in ENDS_WITH_A_COMMAND}
-            app.command(name, rich_help_panel=panel, context_settings=settings)(command)
+            app.command(name, cls=_Command, rich_help_panel=panel, context_settings=settings)(
+                command
+            )
     return app
 
 
@@ -111,7 +136,8 @@ def run(arguments: Sequence[str]) -> int:
     try:
         return build_app(arguments)(arguments or ["--help"], "hocket", standalone_mode=False) or 0
     except typer.TyperException as error:
-        return _fail(error.format_message(), error.exit_code)
+        advice = advice_for(arguments, getattr(error, "option_name", None))
+        return _fail(advice or " ".join(error.format_message().split()), error.exit_code)
     except HocketError as error:
         return _fail(str(error), error.exit_code)
     except OSError as error:

@@ -28,6 +28,8 @@ _IN_WORDS = {
     _LINE: "one line of text",
     _VARIABLE: "the name of a variable",
 }
+_BOUND = re.compile(r"`(?:int|float)` ([<>]=?)")
+_BOUNDS = {">=": "at least", ">": "more than", "<=": "at most", "<": "less than"}
 
 Name = Annotated[str, Meta(pattern=_NAME, max_length=128)]
 Text = Annotated[str, Meta(pattern=_TEXT, max_length=32_768)]
@@ -199,6 +201,7 @@ def in_words(error: Exception) -> str:
     problem, _, field = str(error).partition(" - at `$.")
     for pattern, meaning in _IN_WORDS.items():
         problem = problem.replace(f"`str` matching regex {pattern!r}", meaning)
+    problem = _BOUND.sub(lambda found: _BOUNDS[found[1]], problem)
     return f"{field.rstrip('`')}: {problem[:1].lower()}{problem[1:]}" if field else problem
 
 

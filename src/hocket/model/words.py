@@ -63,3 +63,8 @@ def roughly(seconds: float) -> str:
     if (minutes := max(1, round(seconds / 60))) < 90:
         return f"{minutes}m"
     return f"{round(minutes / 60)}h" if minutes < 48 * 60 else f"{round(minutes / 1440)}d"
+
+
+def in_state(state: str) -> str:
+    """The rest of "job 12 ...", as in "is queued" or "has failed"."""
+    return f"has {state}" if state in ("succeeded", "failed") else f"is {state}"

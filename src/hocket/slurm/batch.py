@@ -45,8 +45,9 @@ _RIVALS = (
     {"requeue", "no-requeue"},
     {"gres", "gpus-per-node"},
 )
-_SUFFIXES = ".sbatch", ".slurm"
+SUFFIXES = ".sbatch", ".slurm"
 _DIRECTIVE = "#SBATCH"
+_RUNS_SRUN = re.compile(r"(^|[;&|(`])\s*((\w+=\S*|exec|time|if|then|else|do)\s+)*srun(\s|$)")
 
 Tell = Callable[[str], object]  # is given what the submitter should know
 
@@ -56,7 +57,7 @@ def is_batch_script(path: Path) -> bool:
         if not path.is_file():
             return False
         with path.open(errors="replace") as file:
-            return path.suffix in _SUFFIXES or bool(_directives(file.read(MOST_SCRIPT_LETTERS)))
+            return path.suffix in SUFFIXES or bool(_directives(file.read(MOST_SCRIPT_LETTERS)))
     except OSError:
         return False
 
@@ -110,6 +111,8 @@ def job_fields(
         raise HocketError(f"a batch script may have {MOST_SCRIPT_LETTERS:,} letters at most")
     if "\r\n" in script:
         raise HocketError("the script has DOS line breaks; convert it with dos2unix")
+    if options.get("container-image"):
+        _check_for_container(script)
     if "mail-user" in options or options.get("mail-type", "NONE").upper() != "NONE":
         tell("Hocket sends no mail, so --mail-type and --mail-user do nothing.")
     pool = _pool(options, pools)
@@ -149,6 +152,16 @@ def _directives(script: str) -> list[tuple[int, str]]:
         elif line.strip() and not line.lstrip().startswith("#"):
             break
     return found
+
+
+def _check_for_container(script: str) -> None:
+    """Refuses a script that would wait in the queue only to find that a container has no srun."""
+    for line_number, line in enumerate(script.splitlines(), start=1):
+        if _RUNS_SRUN.search(line.partition("#")[0]):
+            raise HocketError(
+                f"line {line_number} of the script: there is no srun in a container; leave it out "
+                "on one server, or use `hocket submit --image IMAGE --accelerators N -- COMMAND`"
+            )
 
 
 def _overridden(earlier: Options, later: Options) -> Options:

@@ -55,8 +55,8 @@ def pending(state: State, job_id: str, by: str, verb: str) -> Job:
     """The job as it is shown, if it is queued or held. An array must have such an element."""
     job = elements.shown(state, job_id)
     if job.state not in PENDING or job.cancelled:
-        doing = "cancelled" if job.cancelled else job.state
-        raise Refused("conflict", f"job {job.id} is {doing}, and only a waiting job can be {verb}")
+        doing = words.in_state("cancelled" if job.cancelled else job.state)
+        raise Refused("conflict", f"job {job.id} {doing}, and only a waiting job can be {verb}")
     if job.array:
         pacing.check(state, job.user, by)
         if PENDING.isdisjoint(elements.counts(state, job)):
@@ -102,7 +102,7 @@ def _end_holds(state: State, job: Job, command: commands.Release) -> None:
     if job.state == "held" and not job.holds:
         raise Refused("conflict", f"job {job.id} has no hold to release: {job.reason}")
     if job.state != "held":
-        raise Refused("conflict", f"job {job.id} is {job.state}, not held")
+        raise Refused("conflict", f"job {job.id} {words.in_state(job.state)}, and is not held")
     left = tuple(why for why in job.holds if why != "user") if command.by_user else ()
     if left == job.holds:
         raise Refused("forbidden", f"only an operator may release job {job.id}: {job.reason}")

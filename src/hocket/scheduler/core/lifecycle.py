@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
@@ -154,7 +155,9 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
     if not batch.requeue:
         raise Refused("conflict", f"job {job.id} was submitted with --no-requeue")
     if not (job.is_placed and may_stop(job, "requeue")):
-        raise Refused("conflict", f"job {job.id} is {job.state}, and so cannot be requeued")
+        raise Refused(
+            "conflict", f"job {job.id} {words.in_state(job.state)}, and so cannot be requeued"
+        )
     stop(state, job, "requeue", f"{by} requeued it")
     return Done(f"Job {job.id} is being stopped, and will then be queued with a new time limit.")
 
