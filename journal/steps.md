@@ -67,6 +67,5 @@ Six clients ran steps that echo up to 300 KB and exit with a random code, while 
 ## Left undone
 
 - A client cannot attach again to a step whose last client has died. `tmux` inside the job does that.
-- `srun` works in a batch job and in `hocket exec` on one, but not in `hocket shell`.
 - Steps are not listed anywhere, and not accounted for apart from their job.
 - The shim's own work for a step, up to one core, is outside the job's limits, as is its copying of the log.

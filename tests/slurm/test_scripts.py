@@ -37,6 +37,18 @@ def output(client: Client, job: str, state: str = "succeeded") -> list[str]:
     return text.splitlines()
 
 
+def test_srun_in_a_shell_gives_each_task_its_own_rank(client: Client) -> None:
+    names = "$SLURM_PROCID $RANK $LOCAL_RANK $WORLD_SIZE $PET_NODE_RANK"
+    Path("job.sh").write_text("#SBATCH -n1\necho ${WORLD_SIZE-unset}")
+    Path("typed").write_text(
+        f"echo $WORLD_SIZE; srun -n4 sh -c 'echo {names}' </dev/null | sort\n"
+        "sbatch --parsable job.sh"
+    )
+    *lines, job = printed("hocket shell -n 16 -e HOCKET_SITE -e HOCKET_USER sh <typed").splitlines()
+    assert lines == ["2", "0 0 0 4 0", "1 1 1 4 0", "2 2 0 4 1", "3 3 1 4 1"]
+    assert output(client, job) == ["unset"]
+
+
 def test_the_script_runs_once_and_srun_runs_its_tasks(
     client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -9,6 +9,7 @@ MOST_SCRIPT_LETTERS = 65_536
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
+TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # in a shell, the names of torchrun's that it was given
 
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
 

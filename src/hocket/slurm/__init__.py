@@ -1,1 +1,1 @@
-"""Slurm's commands, as far as batch scripts, submitit and Lightning use them. See docs/slurm.md."""
+"""The commands of Slurm's that scripts, submitit and Lightning use. See docs/batch-scripts.md."""

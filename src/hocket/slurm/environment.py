@@ -3,6 +3,8 @@
 import os
 import re
 
+from hocket.model.batch import TORCHRUN_VARIABLE
+
 # These find the site and the user's credentials, for a job that runs `scontrol` or `sbatch`.
 _ALWAYS = "HOCKET_SITE", "HOCKET_USER"
 # These describe the caller's own job or server.
@@ -14,10 +16,12 @@ def exported(export: str) -> dict[str, str]:
     """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA."""
     items = export.split(",")
     everything = any(item.upper() == "ALL" for item in items)
+    shells = os.environ.get(TORCHRUN_VARIABLE, "").split(",")  # these describe it too
     variables = {
         name: value
         for name, value in os.environ.items()
-        if name in _ALWAYS or name in items or (everything and not _NEVER.fullmatch(name))
+        if name in (*_ALWAYS, *items)
+        or (everything and not _NEVER.fullmatch(name) and name not in shells)
         if not _NOT_TEXT.search(name + value)
     }
     return variables | dict(item.split("=", 1) for item in items if "=" in item)

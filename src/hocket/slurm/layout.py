@@ -5,6 +5,7 @@ import socket
 from typing import BinaryIO, NamedTuple
 
 from hocket.model import file_patterns, hostlist
+from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.gpus import Gpus, Taken
 from hocket.slurm.options import Options, number
@@ -56,6 +57,9 @@ def lay_out(options: Options, shared: BinaryIO) -> list[Task]:
             if nodes > 1:
                 variables |= _for_torchrun(hosts, node, is_first=not tasks)
             tasks.append(Task(len(tasks), node, hosts[node], common | variables))
+    if TORCHRUN_VARIABLE in os.environ:
+        for task in tasks:
+            task.variables.update(_as_a_job(task, tasks[0], shape))
     return tasks
 
 
@@ -109,6 +113,23 @@ def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]
         {"PET_RDZV_CONF": "is_host=1"} if is_first else {}
     )
     return {name: value for name, value in defaults.items() if name not in os.environ}
+
+
+def _as_a_job(task: Task, first: Task, shape: Shape) -> dict[str, str]:
+    """Torchrun's variables for a task of a shell, which would otherwise get those of the shell."""
+    own, port = task.variables, os.environ["HOCKET_PORTS"].split(",")[first.node_rank]
+    variables = {
+        "RANK": task.rank,
+        "LOCAL_RANK": own["SLURM_LOCALID"],
+        "WORLD_SIZE": sum(shape.tasks),
+        "LOCAL_WORLD_SIZE": shape.tasks[int(own["SLURM_NODEID"])],
+        "PET_NPROC_PER_NODE": len(own["CUDA_VISIBLE_DEVICES"].split(",")),
+        **dict.fromkeys(["GROUP_RANK", "NODE_RANK", "PET_NODE_RANK"], own["SLURM_NODEID"]),
+        **dict.fromkeys(["GROUP_WORLD_SIZE", "PET_NNODES"], len(shape.tasks)),
+        **dict.fromkeys(["MASTER_ADDR", "PET_MASTER_ADDR"], first.host),
+        **dict.fromkeys(["MASTER_PORT", "PET_MASTER_PORT"], port),
+    }
+    return {name: str(value) for name, value in variables.items()}
 
 
 def _variables(options: Options, shape: Shape, hosts: list[str], step: int) -> dict[str, str]:

@@ -12,7 +12,7 @@ _MODULES = {"scancel": "control", "scontrol": "control"}
 
 def run(name: str, arguments: Sequence[str]) -> int:
     if list(arguments[:1]) in (["--help"], ["-h"], ["--version"], ["-V"]):
-        print(f"This is Hocket's {name}. Its docs/slurm.md lists the options that it honours.")
+        print(f"This is Hocket's {name}. Its options are listed in docs/batch-scripts.md.")
         return 0
     try:
         module = import_module(f"hocket.slurm.{_MODULES.get(name, name)}")

@@ -52,7 +52,7 @@ class Syntax:
         is_long = word.startswith("--")
         flag, has_value, value = word.partition("=") if is_long else (word[:2], word[2:], word[2:])
         if (option := self._options.get(flag)) is None:
-            raise HocketError(f"Hocket cannot honour {flag}; docs/slurm.md lists what it can")
+            raise HocketError(f"Hocket cannot honour {flag}; see docs/batch-scripts.md")
         if option.takes_value and not has_value:
             if not left:
                 raise HocketError(f"{flag} needs a value")

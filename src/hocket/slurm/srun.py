@@ -1,4 +1,4 @@
-"""`srun`, inside a batch script: runs a command's tasks on the job's servers, as Hocket's steps."""
+"""`srun`, in a batch script or a shell: runs a command's tasks on the job's servers, as steps."""
 
 import itertools
 import os
@@ -35,8 +35,10 @@ _SRUN = Syntax(_HONOURED + _NEEDLESS)
 
 def srun(arguments: Sequence[str]) -> int:
     if STEPS_VARIABLE not in os.environ:
-        advice = "use `hocket submit --follow -- COMMAND`, or `hocket shell`"
-        raise HocketError(f"Hocket's srun works only inside a batch script; {advice}")
+        raise HocketError(
+            "Hocket's srun works only inside a batch script or `hocket shell`; "
+            "to start a job and watch it, use `hocket submit --follow -- COMMAND`"
+        )
     options, command = _SRUN.parse(arguments)
     if not command:
         raise HocketError("say what to run")

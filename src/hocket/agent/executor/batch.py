@@ -1,4 +1,7 @@
-"""What an agent adds to a batch job: the command that runs its script, and Slurm's variables."""
+"""What an agent adds to a batch job: the command that runs its script, and Slurm's variables.
+
+An interactive job gets the same variables and commands, as it would from `salloc`.
+"""
 
 import os
 import re
@@ -14,11 +17,18 @@ from hocket.agent.shim.batch_folder import (
     NoticeOrders,
 )
 from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
-from hocket.model.batch import EXPORTED_VARIABLE, REQUEUE_VARIABLE, STEPS_VARIABLE, Batch
+from hocket.model.batch import (
+    EXPORTED_VARIABLE,
+    REQUEUE_VARIABLE,
+    STEPS_VARIABLE,
+    TORCHRUN_VARIABLE,
+    Batch,
+)
 from hocket.model.messages import RELEASED_ATTEMPTS, Launch
 from hocket.site.slurm_commands import command_links
 
 USUAL_INTERPRETER = "/bin/bash"
+SHELL_BATCH = Batch(script="", requeue=False)  # stands in for a script, in an interactive job
 
 _LOGIN_SHELL = re.compile(r"\S*/(ba|da|z|k)?sh (-[a-z]*l[a-z]*|--login)")
 
@@ -59,6 +69,20 @@ def script_command(batch: Batch, arguments: tuple[str, ...], folder: Path) -> li
         str(folder / SCRIPT_FILE),
         *arguments,
     ]
+
+
+def shell_variables(launch: Launch, usual: dict[str, str], folder: Path) -> dict[str, str]:
+    """A shell keeps torchrun's variables. They are named, since they are true of it alone."""
+    slurms = batch_variables(launch, SHELL_BATCH, usual, folder)
+    return (
+        usual
+        | slurms
+        | {
+            TORCHRUN_VARIABLE: ",".join(
+                ["RANK", "LOCAL_RANK", *sorted(usual.keys() - slurms.keys())]
+            )
+        }
+    )
 
 
 def batch_variables(
