@@ -60,3 +60,32 @@ teardown is still taken for a failed save, which errs on the safe side. A fourth
 
 Two fault runs of the nine schedules for stops had 61 stops and no violation. With failed saves planted
 as "saved", and with the recipe not spared, the new checker reported each.
+
+## A script whose trap is the save
+
+A script such as `trap 'save; exit 0' TERM; while :; do work; done` was misjudged in 6 of 120 saves on a loaded
+machine. With `/bin/true` as the work it was 14 of 160, at a load of 15. In all 14 the trap was signalled a second time and ran
+twice, and the save was shown as failed. In one, the command that the trap was running was killed.
+
+There were five causes. Each now has a test that holds the processes at the bad moment, one of them with `ptrace`.
+
+| cause | what it did | now |
+| --- | --- | --- |
+| Between fork and exec, a command still shows its shell's trap. | It was taken for the trainer, so its exit code could stand for the save's. | A new fork's handler is not believed, and the script is looked at again. |
+| A process's handlers were read before its program was. | `sleep` could seem to have the shell's trap. | They are read after it, and a process that is exiting is left out. |
+| A script was chosen while a process below it waited for it to pause. | The script went on, collected the trainer, and its exit code was lost. This could also hit a real trainer. | A script is chosen only if nothing in its tree has been. |
+| A script that had been signalled was never resumed, if the trainer for which it was paused had gone. | Its trap hung until the save limit. | It is resumed. |
+| The shim's own fork has the signal blocked until its exec. | It looked like a program in `sigwait`, and a job that was just starting was killed. | It is left until it has called exec. |
+
+Our first fix passed over any fork that had no children. That cured the first cause alone. And a subshell with a trap of its own has no
+children between two commands, so the script around it could get the signal in its place. Now a fork's handler counts once it
+is asleep, which no shell's child is before it has dropped its parent's traps, or has worked for 0.1 s.
+
+That made one more change necessary. Scripts used to be chosen only until the first process on the server had been signalled. One
+that must be looked at again would then have been forgotten, so each of the job's processes is now taken by itself.
+
+Afterwards, in three runs at a load of 7 to 15, all 960 saves of that script, in dash and bash, were judged rightly and ran their trap
+once. Half of them were made to fail.
+
+One window is left. A command that a script starts in the instant between our listing its children and signalling it is taken
+for part of its trap. If that is the trainer, it is not signalled, and the stop is shown as killed.
