@@ -100,6 +100,11 @@ def test_what_cannot_be_honoured_is_refused_by_name(line: str, named: str) -> No
         job(line)
 
 
+def test_an_empty_script_is_refused() -> None:
+    with pytest.raises(HocketError, match="the script is empty"):
+        job("", "\n")
+
+
 def test_times_are_read_as_slurm_reads_them() -> None:
     texts = "90", "1:30", "2:03:04", "1-2", "1-2:03", "1-2:03:04", "0", "UNLIMITED"
     assert list(map(time_limit_s, texts)) == [5400, 90, 7384, 93_600, 93_780, 93_784, None, None]

@@ -132,7 +132,10 @@ def _await_shell(client: Client, job: str) -> Step:
         except StillRunning:
             note(f"Job {job} is queued, and `hocket why {job}` says why. Ctrl-C cancels it.")
             step = client.attach(job)
-        note(f"Job {job} has started on {client.status(job).tasks[0].server_name}.")
+        detail = client.status(job)
+        note(f"Job {job} has started on {detail.tasks[0].server_name}.")
+        if detail.spec.image and detail.tasks[1:]:
+            note(f"A container has no srun. `hocket exec {job} --node-rank N` reaches the others.")
         return step
     except KeyboardInterrupt:
         client.cancel(job)

@@ -109,6 +109,10 @@ def job_fields(
     """The fields of the `JobSpec`. `command` is the script's name and its arguments."""
     if len(script) > MOST_SCRIPT_LETTERS:
         raise HocketError(f"a batch script may have {MOST_SCRIPT_LETTERS:,} letters at most")
+    if not script.strip():
+        raise HocketError("the script is empty")
+    if "\0" in script:
+        raise HocketError("this is a program, and not a script")
     if "\r\n" in script:
         raise HocketError("the script has DOS line breaks; convert it with dos2unix")
     if options.get("container-image"):

@@ -41,11 +41,11 @@ function sharesCard({ rows, half_life_s: halfLifeS }) {
   return card("Fair share", `usage halves every ${format.duration(halfLifeS)}`, table({
     ...poolColumn(rows),
     Tenant: (row) => row.tenant,
-    User: (row) => row.user,
+    User: (row) => row.user || "all",
     "Share#": (row) => format.percent(row.share),
     "Recent usage#": (row) => format.percent(row.usage),
     "Accelerators in use#": (row) => format.number(row.held_accelerators),
-  }, rows));
+  }, rows), h("p.caption", "A tenant's percentages are of its pool, and a user's are of their tenant."));
 }
 
 function usageCard({ rows, quotas, priority_limits: limits }) {

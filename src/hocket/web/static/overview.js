@@ -92,10 +92,15 @@ async function turnsCard(links, cluster) {
     !cluster.timing && h("p.warning", "Timing is switched off for the whole cluster."));
 }
 
+// An array that runs is listed for its elements that do not.
+const asWaiting = (job) => ({ ...job, state: "queued" });
+
 function queueCard({ jobs }, cluster) {
   return card("Longest in the queue",
     h("a", { href: "#/jobs?state=queued" }, `${format.number(cluster.jobs.queued ?? 0)} queued`),
-    jobs.length > 0 ? jobTable(jobs) : empty("No job that you may see is queued."));
+    jobs.length > 0
+      ? jobTable(jobs.map(asWaiting))
+      : empty("No job that you may see is queued."));
 }
 
 function replicasCard(cluster) {
