@@ -54,6 +54,7 @@ def test_the_tutorial_can_be_followed(tmp_path: Path) -> None:
         "It shares rack1>spine0 and spine0>rack1 with job 3.",
         "Job 4 was submitted",
         "Job 4 succeeded",
+        "seed 3 on node 1",
         "new fans",
     ):
         assert expected in printed
