@@ -99,10 +99,4 @@ def _with_id(client: Client, job: str) -> Iterator[JobSummary]:
     if not detail.array:
         yield detail
         return
-    elements: list[JobSummary] = []
-    more = True
-    while more:
-        before = elements[-1].job if elements else None
-        page = client.jobs(JobQuery(array=job, before=before, limit=JOBS_A_PAGE))
-        elements, more = elements + page.jobs, page.more
-    yield from reversed(elements)
+    yield from reversed([*client.all_jobs(JobQuery(array=job, limit=JOBS_A_PAGE))])

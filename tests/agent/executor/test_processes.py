@@ -13,7 +13,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.shim.shim import signal_targets
+from hocket.agent.shim.children import signal_targets
 from hocket.agent.shim.tags import name_glob
 from hocket.model.messages import Exit, Peer
 from hocket.site.config import Site

@@ -13,7 +13,7 @@ from hocket.agent import timeouts
 from hocket.agent.shim import step as shim_step
 from hocket.agent.shim import step_server
 from hocket.agent.shim import steps as shim_steps
-from hocket.agent.shim.shim import STOP
+from hocket.agent.shim.signals import STOP
 from hocket.model import steps
 from hocket.model.api import Problem
 from hocket.model.messages import AskStep, Launch, Peer, StepVerb

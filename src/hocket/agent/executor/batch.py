@@ -30,6 +30,7 @@ from hocket.site.slurm_commands import command_links
 USUAL_INTERPRETER = "/bin/bash"
 SHELL_BATCH = Batch(script="", requeue=False)  # stands in for a script, in an interactive job
 
+_FIRST_LINE_LETTERS = 255  # the kernel reads no more
 _LOGIN_SHELL = re.compile(r"\S*/(ba|da|z|k)?sh (-[a-z]*l[a-z]*|--login)")
 
 # Scripts do sums with SLURM_JOB_ID, and Lightning takes its port from the last four digits. So an
@@ -58,7 +59,7 @@ def path_with_commands(path: str | None, folder: Path) -> str:
 
 def script_command(batch: Batch, arguments: tuple[str, ...], folder: Path) -> list[str]:
     """Reads the #! line as the kernel would, since /dev/shm may not allow programs."""
-    first_line = batch.script.partition("\n")[0]
+    first_line = batch.script[:_FIRST_LINE_LETTERS].partition("\n")[0]
     interpreter = first_line[2:].strip().split(maxsplit=1) if first_line.startswith("#!") else []
     if _LOGIN_SHELL.fullmatch(" ".join(interpreter)):  # whose profile may replace the PATH
         interpreter += ["-c", f'PATH="{folder / COMMANDS_FOLDER}:$PATH"; . "$0"']

@@ -40,7 +40,7 @@ from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import Log
-from hocket.agent.shim.shim import SAVE, STOP
+from hocket.agent.shim.signals import SAVE, STOP
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S

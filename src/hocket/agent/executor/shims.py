@@ -32,6 +32,7 @@ from hocket.agent.shim.orders import (
 )
 from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.shm import new_tmpfs
+from hocket.agent.shim.signals import SIGNALS
 from hocket.agent.shim.tags import (
     SHARED_MEMORY,
     key_path,
@@ -161,7 +162,7 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
         {**os.environ, "PYTHONPATH": str(Path(hocket.__file__).parents[1])},
         file_actions=[(os.POSIX_SPAWN_DUP2, ours, its) for its, ours in files.items()],
         setsid=True,
-        setsigmask=shim.SIGNALS,
+        setsigmask=SIGNALS,
     )
     try:
         return pid, os.pidfd_open(pid)

@@ -73,6 +73,7 @@ async def listen_for_steps(launch: Launch, open_socket: OpenSocket) -> socket.so
         )
         listener = await open_socket(*found[0][:3])
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, port > 0)  # shims keep it
         try:
             listener.bind(found[0][4])
         except OSError as error:

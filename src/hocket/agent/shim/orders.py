@@ -49,6 +49,7 @@ class Orders(TypedDict):
     interactive: Json | None  # a `model.spec.Interactive`
     batch: BatchOrders | None
     step_key: str  # with which the job's own processes start steps, if they may
+    kept_port: int | None  # which no job may take, since later ones need it for their steps
     log_folder: str
     record_file: str  # the record's copy on disk, for after a reboot
     time_limit_s: float | None

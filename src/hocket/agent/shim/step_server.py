@@ -16,7 +16,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 
 from hocket.agent.shim.orders import LISTENER, TMPFS, Json, Orders
@@ -44,9 +44,24 @@ def serving(steps: Steps, orders: Orders) -> Iterator[None]:
         servers.append(_Server(listener, partial(steps.answer, is_own=True), key))
         orders["environment"]["HOCKET_SHIM_PID"] = str(os.getpid())
         orders["environment"]["HOCKET_STEP_PORT"] = str(listener.getsockname()[1])
-    yield
+    with _keeping(orders["kept_port"]):
+        yield
     for server in servers:
         server.close()
+
+
+def _keeping(port: int | None) -> ExitStack:
+    """Keeps other accounts from binding a port, but not our own.
+
+    A job that had used it could leave it unusable for a minute, and so fail the next one.
+    """
+    stack = ExitStack()
+    for family in (socket.AF_INET, socket.AF_INET6) if port else ():
+        with suppress(OSError, OverflowError):
+            holder = stack.enter_context(socket.socket(family))
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+            holder.bind(("", port))
+    return stack
 
 
 def _listen_unnamed(folder: int) -> socket.socket:

@@ -9,7 +9,6 @@ refusal, or in the forked process. Standard library only, for the shim.
 """
 
 import binascii
-import os
 import signal
 import threading
 import time
@@ -22,6 +21,7 @@ from typing import NamedTuple
 
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
+from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import Step
 from hocket.agent.timeouts import (
@@ -120,7 +120,7 @@ class Steps:
         with self.lock:
             waiting = self._to_start.pop(0) if self._to_start else None
             if self._to_start:
-                _wake_main_thread()
+                wake_main_thread()
         if waiting:
             name, body, is_own, outcome = waiting
             try:
@@ -170,7 +170,7 @@ class Steps:
             if self._is_closed:
                 raise Refusal("conflict", "the job is ending")
             self._to_start.append(_Waiting(name, body, is_own, outcome))
-        _wake_main_thread()
+        wake_main_thread()
         if error := outcome.get():
             raise error
         return {}
@@ -187,6 +187,8 @@ class Steps:
         patience_s = float(spec.get("abandoned_after_s", ABANDONED_AFTER_S))
         if not (0 < len(name) <= MOST_NAME_LETTERS and 0 < patience_s <= MOST_ABANDONED_AFTER_S):
             raise ValueError("its name or its `abandoned_after_s` is out of bounds")
+        if spec.get("terminal") and len(processes) > 1:
+            raise ValueError("a step with a terminal has one process")
         self._check_room(len(processes))
         step = Step(self.lock, is_own, patience_s)
         why = "the job is ending"
@@ -223,7 +225,7 @@ class Steps:
     def _end(self, name: str, why: str) -> None:
         self._over[name] = why
         self._steps[name].hang_up()
-        _wake_main_thread()
+        wake_main_thread()
 
 
 def _pass_to(step: Step, verb: str, body: Json) -> Json:
@@ -240,10 +242,6 @@ def _pass_to(step: Step, verb: str, body: Json) -> Json:
         key = str(body.get("key") or "")[:MOST_NAME_LETTERS]
         step.signal(signal.Signals[wanted], body.get("process"), key)
     return {}
-
-
-def _wake_main_thread() -> None:
-    os.kill(os.getpid(), signal.SIGCHLD)
 
 
 def _in_thread(work: Callable[[int], None], number: int) -> None:

@@ -1,0 +1,135 @@
+"""A shim's children: starting the task's processes, reaping them, and signalling all that are left.
+
+The shim is a subreaper, so every orphan of the job becomes its child, however it was forked. When
+the kernel says that it has no children, and that the task's cgroup is empty, the job is gone: that
+is the proof on which slots are freed. All this is for the shim's main thread.
+"""
+
+import os
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.container import Container
+from hocket.agent.shim.orders import Orders, owner_of
+from hocket.agent.shim.outcome import ExitRecord, describe_exit
+from hocket.agent.shim.saving import Save
+from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.shim.spawn import CANNOT_RUN, become_job
+from hocket.agent.shim.steps import Steps
+from hocket.agent.timeouts import SHIM_POLL_S
+
+_NO_CONTAINER = 125
+
+
+class Children:
+    def __init__(self, orders: Orders, steps: Steps) -> None:
+        self.cgroup = Cgroup(orders["cgroup"]) if orders["cgroup"] else None
+        self.running: dict[int, str] = {}  # the job's own processes: by id, its RANK
+        self.runtime = 0  # the id of the process that keeps the job's container, if any
+        self.failure: ExitRecord | None = None  # the first
+        self.save: Save | None = None  # which is told of every exit
+        self.are_told_to_end = False
+        self._orders = orders
+        self._steps = steps
+        self._complaints, self._complain = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+
+    def start(self) -> dict[int, int]:
+        """Starts the container and the processes. Returns the pipes of their output, by rank."""
+        if command := self._orders["container"]:
+            orders: Orders = {**self._orders, "command": command}
+            self._container = Container(lambda out: become_job(orders, {}, (None, out, out), None))
+            self.runtime = self._container.pid
+        pipes = {}
+        for variables in self._orders["processes"] if self._orders["interactive"] is None else ():
+            pipes[int(variables["RANK"])], output = os.pipe()
+            if owner := owner_of(self._orders):
+                os.fchown(output, *owner)  # so that it can open /dev/stdout
+            if (pid := os.fork()) == 0:
+                become_job(self._orders, variables, (None, output, output), self._complain)
+            os.close(output)
+            self.running[pid] = variables["RANK"]
+        return pipes
+
+    def workers(self) -> set[int]:
+        """The running processes that do the job's work: its own, and those of its own steps."""
+        return self.running.keys() | self._steps.pids(own=True)
+
+    def of_the_job(self) -> set[int]:
+        """All but the container runtime, and the steps that were started from outside."""
+        return _children() - self._steps.pids(own=False) - {self.runtime}
+
+    def reap(self) -> bool:
+        """Reaps dead children. False once no descendant is left, but the container runtime.
+
+        It returns in good time, even if the job makes orphans faster than they can be reaped.
+        """
+        until_s = time.monotonic() + SHIM_POLL_S
+        while True:
+            with self._steps.lock:  # under which no other thread signals a reaped process's id
+                try:
+                    pid, wait_status = os.waitpid(-1, os.WNOHANG)
+                except ChildProcessError:
+                    return False
+                if pid == 0:
+                    return not self.runtime or _children() != {self.runtime}
+                self._steps.collected(pid, code := os.waitstatus_to_exitcode(wait_status))
+            self._collected(pid, code)
+            if time.monotonic() > until_s:
+                wake_main_thread()  # for the rest
+                return True
+
+    def warn(self, warned: set[int]) -> None:
+        """Gives the job's warning to each target that is not in the set yet, and adds it."""
+        for target in signal_targets() - warned - {self.runtime, -self.runtime}:
+            send(target, self._orders["warning_signal"])
+            send(target, signal.SIGCONT)
+            warned.add(target)
+
+    def kill(self) -> None:
+        """Returns once they are all gone."""
+        self.runtime = 0
+        while self.reap() or (self.cgroup and not self.cgroup.is_empty()):
+            if self.cgroup:
+                self.cgroup.kill()
+            for target in signal_targets() | _children():  # a child may keep changing its group
+                send(target, signal.SIGKILL)
+            signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
+
+    def _collected(self, pid: int, code: int) -> None:
+        if pid == self.runtime:
+            self.runtime, why = 0, f"its container failed ({self._container.last_words()})"
+            self.failure = self.failure or ExitRecord(
+                cause="exited", code=_NO_CONTAINER, detail=why
+            )
+        if self.save:
+            self.save.collected(pid, code)
+        rank = self.running.pop(pid, None)
+        if rank is not None and code and not self.failure:
+            self.failure = self._describe(rank, code)
+            if self.failure["cause"] == "exited" and not self.are_told_to_end:
+                self.failure["rank"], self.failure["failed_s"] = int(rank), time.time()
+
+    def _describe(self, rank: str, code: int) -> ExitRecord:
+        with suppress(BlockingIOError):
+            complaint = os.read(self._complaints, 4096).decode(errors="replace").partition("\n")[0]
+            return ExitRecord(cause="spawn_failed", code=CANNOT_RUN, detail=complaint)
+        return describe_exit(rank, code)
+
+
+def signal_targets() -> set[int]:
+    """Each child's group, negated as for kill(2), or the child alone while it is still in ours."""
+    groups = {child: os.getpgid(child) for child in _children()}
+    return {child if group == os.getpgrp() else -group for child, group in groups.items()}
+
+
+def send(target: int, number: int) -> None:
+    with suppress(ProcessLookupError, PermissionError):
+        os.kill(target, number)
+
+
+def _children() -> set[int]:
+    """The main thread's children. It forks the job, and the kernel hands it the orphans."""
+    return {int(pid) for pid in Path("/proc/thread-self/children").read_text().split()}

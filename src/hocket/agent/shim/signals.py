@@ -1,0 +1,27 @@
+"""The signals that a shim takes. They are blocked from birth, and its main thread waits for them.
+
+STOP: warn the job, wait, then kill what is left. SAVE: first let its training processes write a
+checkpoint, and say in the outcome how that went. SIGTERM, which a shutdown sends, is like STOP, but
+the job then counts as lost however well it exits, and the shim does not linger.
+"""
+
+import os
+import signal
+
+STOP = signal.SIGUSR1
+SAVE = signal.SIGUSR2
+SIGNALS = (signal.SIGCHLD, STOP, SAVE, signal.SIGTERM)
+
+
+def await_signal(limit_s: float) -> int | None:
+    caught = signal.sigtimedwait(SIGNALS, limit_s)
+    return caught.si_signo if caught else None
+
+
+def waiting_orders() -> set[int]:
+    """The orders to end the task that have come, and that the main thread has yet to take."""
+    return {number for number in signal.sigpending() if number in (STOP, SAVE, signal.SIGTERM)}
+
+
+def wake_main_thread() -> None:
+    os.kill(os.getpid(), signal.SIGCHLD)
