@@ -10,7 +10,9 @@ import random
 import shutil
 import sys
 import tempfile
+from itertools import chain
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -25,6 +27,8 @@ from tests.faults.schedules import (
     FORGETTING,
     HOSTILE,
     SCHEDULES,
+    SHARING,
+    SHARING_RESTORED,
     TRUSTING,
     WAIVES,
     WITH_CGROUPS,
@@ -36,9 +40,10 @@ from tests.faults.tally import tally
 
 FLEET = 3000
 SHOWN = 40
+SHARED_SITE: dict[str, Any] = {"sharing": True, "jobs_per_s": 3.0, "gangs": 3}
 
 
-def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
+def plan(seed: int, clusters: int, minutes: float, cgroups: bool) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The fleet needs the machine to itself."""
     apart = {"16", "half-join", "snapshot-deaths"}.union(
         RANDOM,
@@ -50,15 +55,15 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
         FENCING,
         TRUSTING,
         FALSE_WORD,
+        SHARING,
+        SHARING_RESTORED,
     )
     named = [name for name in SCHEDULES if name not in apart] * 2
     random.Random(seed).shuffle(named)
     of_three = [Campaign(named[n::clusters], seed + n, 60 * minutes) for n in range(clusters)]
-    if has_cgroups():
+    if cgroups:
         schedules = [*WITH_CGROUPS * 2, *of_three[0].schedules]
         of_three[0] = replace(of_three[0], schedules=schedules, cgroups=True)
-    else:
-        print(f"Left out for want of cgroups: {', '.join(WITH_CGROUPS)}", file=sys.stderr)
     of_five = Campaign(
         [
             *("1", "3", "13-empty", "13-old", "14", "15", "half-join"),
@@ -76,9 +81,24 @@ def plan(seed: int, clusters: int, minutes: float) -> list[list[Campaign]]:
     trusted = [*TRUSTING * 2, "13-empty", "snapshot-deaths"]
     trusting = Campaign(trusted, seed + clusters + 6, trust_disks=True)
     misled = Campaign([*FALSE_WORD], seed + clusters + 7)
+    also = ["1", "3", "4", "13-old", "14", "15", "agent-restarts", "rolling-restart"]
+    shared = Campaign([*SHARING * 2, *also], seed + clusters + 8, 60 * minutes, **SHARED_SITE)
+    restored = Campaign([*SHARING_RESTORED] * 2, seed + clusters + 9, **SHARED_SITE)
     large = Campaign(["16"], seed, fleet=FLEET)
-    special = [operated, forgetting, proxied, attacked, fenced, trusting, misled]
+    special = [operated, forgetting, proxied, attacked, fenced, trusting, misled, shared, restored]
     return [[*of_three, of_five, *special], [large]]
+
+
+def only(names: list[str], seed: int, replicas: int | None, cgroups: bool) -> Campaign:
+    """Just these schedules, on the kind of cluster that they share in a whole run.
+
+    Other mixes are refused, since what one schedule needs or waives can break another's checks.
+    """
+    for campaign in chain(*plan(seed, 1, 1.0, cgroups and not set(WITH_CGROUPS).isdisjoint(names))):
+        if set(names) <= {*campaign.schedules, *RANDOM * bool(campaign.random_for_s)}:
+            campaign = replace(campaign, schedules=names, seed=seed, random_for_s=0.0)
+            return replace(campaign, replicas=replicas or campaign.replicas)
+    sys.exit(f"No one cluster can play {', '.join(names)} here. Run them apart.")
 
 
 def main() -> int:
@@ -88,22 +108,20 @@ def main() -> int:
     add("--minutes", type=float, default=10.0, help="random schedules fill the time that is left")
     add("--clusters", type=int, default=3, help="of three replicas, beside one of five")
     add("--only", nargs="+", choices=SCHEDULES, help="play just these, on one cluster")
-    add("--replicas", type=int, default=3, help="with --only")
+    add("--replicas", type=int, help="with --only")
+    add("--part", type=int, nargs="+", help="run just the clusters with these numbers, together")
+    add("--no-cgroups", action="store_true", help="even if this machine has them")
     add("--keep", action="store_true", help="keep the records even if all is well")
     add_tiny(parser, only=["1"], seed=0)
     options = parser.parse_args()
-    rounds = plan(options.seed, options.clusters, options.minutes)
+    if not (cgroups := has_cgroups() and not options.no_cgroups):
+        print(f"Left out for want of cgroups: {', '.join(WITH_CGROUPS)}", file=sys.stderr)
+    rounds = plan(options.seed, options.clusters, options.minutes, cgroups)
     if options.only:
-        fleet = FLEET * ("16" in options.only)
-        history_s = SHORT_HISTORY_S if FORGETTING.keys() & options.only else None
-        only = Campaign(options.only, options.seed, replicas=options.replicas, fleet=fleet)
-        only = replace(
-            only, cgroups=has_cgroups() and not set(WITH_CGROUPS).isdisjoint(options.only)
-        )
-        if set(FENCING).intersection(options.only):
-            only = replace(only, fence_after_s=SHORT_SILENCE_S)
-        only = replace(only, trust_disks=not set(TRUSTING).isdisjoint(options.only))
-        rounds = [[replace(only, history_s=history_s, two_proxies="lost-proxy" in options.only)]]
+        rounds = [[only(options.only, options.seed, options.replicas, cgroups)]]
+    elif options.part:
+        campaigns = [campaign for together in rounds for campaign in together]
+        rounds = [[campaigns[number] for number in options.part]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
     result = run(rounds, folder)
@@ -128,7 +146,7 @@ def run(rounds: list[list[Campaign]], folder: Path) -> dict[str, object]:
     histories = [read_history(each / "records") for each in folders]
     violations, unfinished = [], [f"cluster {n} broke off" for n, code in enumerate(codes) if code]
     for number, (campaign, history) in enumerate(zip(campaigns, histories, strict=True)):
-        waives = WAIVES | FORGETTING | FALSE_WORD
+        waives = WAIVES | FORGETTING | FALSE_WORD | SHARING_RESTORED
         waived = {promise for name in campaign.schedules for promise in waives.get(name, ())}
         violations += [f"cluster {number}: {what}" for what in judge(history, waived)]
         played = {episode.name for episode in history.episodes if not episode.missed}

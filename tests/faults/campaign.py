@@ -19,14 +19,14 @@ from tests.faults.clients import PYTHON_PATH
 from tests.faults.health import await_recovery
 from tests.faults.load import Load
 from tests.faults.node import HISTORY_VARIABLE, PROXIES_VARIABLE
-from tests.faults.records import Episode
+from tests.faults.records import SLOTS, Episode
 from tests.faults.rig import Missed, Rig, expect
 from tests.faults.saboteur import Saboteur
 from tests.faults.schedules import SCHEDULES
 from tests.faults.schedules.scene import BRIEF, UNTIL_CANCELLED_S, Scene
+from tests.faults.shared_load import SharedLoad, with_two_pools
 
 SERVERS_A_RACK = 2
-SLOTS = 4
 RANDOM = ["random", "random", "minority"]
 TRIES = 3  # at a schedule whose situation does not arise; every try is judged
 
@@ -53,6 +53,9 @@ class Campaign(Struct, frozen=True):
     two_proxies: bool = False  # in each replica, however few the servers
     fence_after_s: float | None = None  # of silence; none: there is no power command
     trust_disks: bool = False
+    sharing: bool = (
+        False  # it has two pools and fair share, and arrays, holds and steps in its load
+    )
 
 
 def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
@@ -69,6 +72,7 @@ def _run(campaign: Campaign, folder: Path) -> None:
     end_s = time.monotonic() + campaign.random_for_s
     racks = (campaign.servers + campaign.fleet) // SERVERS_A_RACK
     cluster = lab_cluster(racks, SERVERS_A_RACK, accelerators_per_server=SLOTS)
+    cluster = with_two_pools(cluster) if campaign.sharing else cluster
     rig = Rig(
         folder, cluster, campaign.replicas, campaign.servers, campaign.bug, campaign.fence_after_s
     )
@@ -82,7 +86,8 @@ def _run(campaign: Campaign, folder: Path) -> None:
             replica.environment[PROXIES_VARIABLE] = str(cluster.servers)
     for agent in rig.lab.agents if campaign.cgroups else ():
         agent.command.append("--cgroups")
-    load = Load(rig.clients, campaign.seed, campaign.jobs_per_s, campaign.gangs)
+    kind = SharedLoad if campaign.sharing else Load
+    load = kind(rig.clients, campaign.seed, campaign.jobs_per_s, campaign.gangs)
     scene = Scene(rig, load, Saboteur(rig), random.Random(campaign.seed))
     scene.faults.restart(*rig.lab.nodes)
     expect("the cluster to come up", lambda: not rig.ailing(), READY_TIMEOUT_S)

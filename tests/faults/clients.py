@@ -1,5 +1,6 @@
 """Real clients, each of whose calls is written down with its answer."""
 
+import shlex
 import sys
 import time
 from collections.abc import Callable
@@ -12,6 +13,7 @@ import msgspec
 import hocket
 from hocket.client import Client, OutcomeUnknown, Refused
 from hocket.model import api, routes
+from hocket.model.batch import Batch
 from hocket.model.job import Profile
 from hocket.model.spec import JobSpec
 from hocket.site.cluster_file import load_cluster
@@ -30,9 +32,9 @@ class Clients:
 
     def __init__(self, site: Site, records: Path) -> None:
         self.replicas = len(site.replicas)
-        self._records = records
+        self.records = records
         self._file = RecordFile(records / "clients.jsonl")
-        self._slots = load_cluster(site.cluster_file).accelerators_per_server
+        self.layout = load_cluster(site.cluster_file)
         tls, urls = client_context(site, site.person()), [one.api_url for one in site.replicas]
         self.operator = Client(urls, tls, ANY_REPLICA_S)
         self.of_replica = [Client([url], tls, ONE_REPLICA_S) for url in urls]
@@ -44,7 +46,7 @@ class Clients:
             key,
             replica,
             lambda client: msgspec.structs.asdict(client.call(routes.SUBMIT, submission)),
-            order,
+            order=order,
         )
 
     def submission(self, key: str, order: Order) -> api.Submission:
@@ -56,25 +58,33 @@ class Clients:
     def cancel(self, key: str, job: str, replica: int | None = None) -> Call:
         return self._call("cancel", key, replica, lambda client: _shown(client.cancel(job)))
 
-    def release(self, key: str, job: str) -> Call:
-        def ask(client: Client) -> dict[str, Any]:
-            client.call(routes.RELEASE, api.Input(), job=job)
-            return {}
+    def hold(self, key: str, job: str) -> Call:
+        return self._change("hold", key, lambda client: client.hold(job))
 
-        return self._call("release", key, None, ask)
+    def release(self, key: str, job: str) -> Call:
+        return self._change("release", key, lambda client: client.release(job))
+
+    def update(self, key: str, job: str, time_limit_s: float) -> Call:
+        def ask(client: Client) -> object:
+            return client.update(job, time_limit_s=time_limit_s)
+
+        return self._change("update", key, ask, time_limit_s=time_limit_s)
 
     def find(self, key: str) -> Call:
         return self._call("find", key, None, partial(_find, key))
 
     def switch(self, key: str, job: str, on: bool) -> Call:
-        def ask(client: Client) -> dict[str, Any]:
-            client.set_timing(on, job)
-            return {}
-
-        return self._call("switch", key, None, ask)
+        return self._change("switch", key, lambda client: client.set_timing(on, job))
 
     def cluster(self, replica: int) -> Call:
         return self._call("cluster", "", replica, _standing)
+
+    def _change(self, verb: Verb, key: str, make: Callable[[Client], object], **asked: Any) -> Call:
+        def ask(client: Client) -> dict[str, Any]:
+            make(client)
+            return {}
+
+        return self._call(verb, key, None, ask, **asked)
 
     def _call(
         self,
@@ -82,7 +92,7 @@ class Clients:
         key: str,
         replica: int | None,
         ask: Callable[[Client], dict[str, Any]],
-        order: Order | None = None,
+        **asked: Any,
     ) -> Call:
         client = self.operator if replica is None else self.of_replica[replica]
         within_s = ANY_REPLICA_S if replica is None else ONE_REPLICA_S
@@ -93,18 +103,20 @@ class Clients:
             answer = {"outcome": "refused", "code": refusal.code}
         except OutcomeUnknown:
             answer = {"outcome": "unknown"}
-        answer |= {"within_s": within_s, "replica": replica, "order": order}
+        answer |= {"within_s": within_s, "replica": replica, **asked}
         call = Call(verb, key, sent_s, time.monotonic(), **answer)
         self._file.append(call)
         return call
 
     def _spec(self, key: str, order: Order) -> JobSpec:
-        arguments = (str(self._records), msgspec.json.encode(order).decode())
+        arguments = (str(self.records), msgspec.json.encode(order).decode())
         gang = order.servers > 1
         profile = order.claims or Profile(order.loop_ms, probe.BURST_SHARE, probe.GBPS)
-        return JobSpec(
+        slots = self.layout.pool(order.pool).accelerators_per_server
+        limit = f"%{order.at_once}" * bool(order.at_once)
+        spec = JobSpec(
             (sys.executable, "-S", "-m", probe.__name__, *arguments),
-            accelerators=order.servers * self._slots if gang else order.processes,
+            accelerators=order.servers * slots if gang else order.processes,
             process_per="server" if gang else "accelerator",
             env={"PYTHONPATH": PYTHON_PATH},
             pattern="ring",
@@ -117,8 +129,23 @@ class Clients:
             grace_s=1.0,
             stoppable=order.stoppable,
             save_limit_s=SAVE_LIMIT_S,
-            checkpoint=f"{self._records}/checkpoint-{key}" if order.names_checkpoint else None,
+            checkpoint=f"{self.records}/checkpoint-{key}" if order.names_checkpoint else None,
+            array=f"0-{order.elements - 1}{limit}" if order.elements else None,
+            dependency=",".join(map(":".join, order.after)) or None,
+            hold=order.hold,
+            time_limit_s=order.time_limit_s,
+            pool=order.pool,
+            exclude=",".join(map(self.layout.server_name, order.exclude)) or None,
         )
+        return _through_srun(spec) if order.srun else spec
+
+
+def _through_srun(spec: JobSpec) -> JobSpec:
+    as_rank = shlex.quote('RANK=$SLURM_PROCID LOCAL_WORLD_SIZE=1 exec "$@"')
+    script = f"#!/bin/sh\nsrun --ntasks-per-node=1 sh -c {as_rank} sh {shlex.join(spec.command)}\n"
+    return msgspec.structs.replace(
+        spec, command=("script",), process_per="job", batch=Batch(script)
+    )
 
 
 def _standing(client: Client) -> dict[str, Any]:
@@ -134,8 +161,10 @@ def _find(key: str, client: Client) -> dict[str, Any]:
 
 def _shown(job: api.JobSummary) -> dict[str, Any]:
     seen = Seen(job.state, job.attempt, job.cancelled, job.reason, job.hung_since_s is not None)
+    seen = msgspec.structs.replace(seen, elements=job.array)
     if isinstance(job, api.JobDetail):
         servers = tuple(task.server for task in job.tasks)
         plan = {"version": job.version, "turns": job.plan.turns, "profile": job.profile}
-        seen = msgspec.structs.replace(seen, servers=servers, stops=job.stops, **plan)
+        waits = {"holds": job.holds, "time_limit_s": job.spec.time_limit_s}
+        seen = msgspec.structs.replace(seen, servers=servers, stops=job.stops, **plan, **waits)
     return {"job": job.job, "seen": seen}

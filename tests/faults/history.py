@@ -12,21 +12,27 @@ from msgspec.structs import replace
 
 from hocket.agent.core.events import AuditedLaunch
 from hocket.agent.core.state import HANDED_BACK
+from hocket.model.api import FINISHED
 from tests.faults.records import (
     Call,
     Challenge,
+    Charged,
     Episode,
+    Exec,
     Exited,
     Fault,
     FaultKind,
     Lingered,
     Looped,
+    Order,
     Record,
     Saved,
+    Seen,
     Setting,
     Setup,
     Signalled,
     Started,
+    Stepped,
     SwitchedOff,
     Verdict,
     Window,
@@ -57,7 +63,11 @@ class History:
     def __init__(self, records: Iterable[Record | Verdict]) -> None:
         by_type: dict[type, list[Any]] = grouped(records, type)
         self.setup: Setup = by_type[Setup][0]
-        self.calls: list[Call] = sorted(by_type[Call], key=lambda call: call.answered_s)
+        calls = [*by_type[Call], *_for_elements(by_type[Call])]
+        self.calls: list[Call] = sorted(calls, key=lambda call: call.answered_s)
+        self.execs: list[Exec] = by_type[Exec]
+        self.signs_of_step = grouped(by_type[Stepped], lambda sign: str(sign.name))
+        self.charges: list[Charged] = by_type[Charged]
         self.challenges: list[Challenge] = by_type[Challenge]
         self.settings: list[Setting] = by_type[Setting]
         self.faults: list[Fault] = by_type[Fault]
@@ -72,6 +82,24 @@ class History:
         for call in self.calls:
             if call.verb == "submit" and call.outcome == "done":
                 self.acknowledged.setdefault(call.key, call)
+
+    @cached_property
+    def orders(self) -> dict[str, Order]:
+        """By key: what was first sent under it."""
+        return {call.key: call.order for call in reversed(self.calls) if call.order}
+
+    @cached_property
+    def key_of(self) -> dict[str, str]:
+        return {call.job: call.key for call in self.calls if call.job}
+
+    def elements(self, key: str) -> list[str]:
+        """The keys of an array's elements, or else just the job's own."""
+        count = self.orders[key].elements if key in self.orders else 0
+        return [element_of(key, index) for index in range(count)] or [key]
+
+    def end_of(self, key: str) -> Seen | None:
+        views = (call.seen for call in self.calls_of[key] if call.seen)
+        return next((seen for seen in views if seen.state in FINISHED), None)
 
     @cached_property
     def ordered_to(self) -> dict[tuple[str, int], set[int]]:
@@ -125,6 +153,24 @@ def grouped(items: Iterable[Item], label: Callable[[Item], Label]) -> dict[Label
     return groups
 
 
+def element_of(key_or_job: str, index: int) -> str:
+    return f"{key_or_job}_{index}"
+
+
+def _for_elements(calls: list[Call]) -> Iterator[Call]:
+    """An array's submission, cancellation and update are also those of each of its elements.
+
+    So an element has a key of its own here, and every checker takes it for a job like any other.
+    """
+    sizes = {call.key: call.order.elements for call in calls if call.order}
+    for call in calls:
+        if call.verb in ("submit", "cancel", "update"):
+            order = call.order and replace(call.order, elements=0)
+            for index in range(sizes.get(call.key, 0)):
+                key, job = element_of(call.key, index), call.job and element_of(call.job, index)
+                yield replace(call, key=key, job=job, order=order, seen=None)
+
+
 def _processes(signs: list[_Sign]) -> list[Process]:
     processes = {one.process: Process(one, one.at_s) for one in signs if isinstance(one, Started)}
     for sign in signs:
@@ -148,6 +194,9 @@ def read_history(folder: Path) -> History:
     records += _read(folder / "clients.jsonl", Call)
     records += _read(folder / "challenges.jsonl", Challenge)
     records += _read(folder / "settings.jsonl", Setting)
+    records += _read(folder / "steps.jsonl", Exec)
+    records += read_step_signs(folder)
+    records += _read(folder / "usage.jsonl", Charged)
     records += read_power_offs(folder)
     origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
     for name, kinds in ("processes", _Sign), ("audit", Verdict):
@@ -169,6 +218,10 @@ def read_starts(folder: Path, key: str = "") -> list[Started]:
 def has_looped(folder: Path, started: Started) -> bool:
     line = f'"Looped", "process": "{started.process}"'
     return line.encode() in _whole_lines(folder / f"processes-{started.server}.jsonl")
+
+
+def read_step_signs(folder: Path) -> list[Stepped]:
+    return _read(folder / "stepped.jsonl", Stepped)
 
 
 def read_power_offs(folder: Path) -> list[SwitchedOff]:

@@ -22,6 +22,8 @@ MOST_UNFINISHED = 80
 GANG_SERVERS = 3  # in racks of two, so that gangs must share links
 TRIES = 4
 
+Habit = tuple[Callable[[], object], float]  # and about how many seconds it waits each time
+
 
 @dataclass
 class Job:
@@ -43,14 +45,11 @@ class Load:
         self._draws = random.Random(seed)
         self._submit_every_s = SUBMITTERS / jobs_per_s
         self._stopping = threading.Event()
-        self._pool = ThreadPoolExecutor(SUBMITTERS + READERS + 3)
+        self._pool = ThreadPoolExecutor(len(self._habits()))
         self._threads: list[Future[None]] = []
 
     def start(self) -> None:
-        habits = [(self._submit_small, self._submit_every_s)] * SUBMITTERS
-        habits += [(self._read_a_job, 0.08)] * READERS
-        habits += [(self._submit_gang, 0.2), (self._switch, 1.0), (self._read_cluster, 0.1)]
-        self._threads = [self._pool.submit(self._repeat, *habit) for habit in habits]
+        self._threads = [self._pool.submit(self._repeat, *habit) for habit in self._habits()]
 
     def stop(self) -> None:
         self._stopping.set()
@@ -104,6 +103,11 @@ class Load:
         jobs = list(self.unfinished.values())
         return [job for job in jobs if job.steady and job.order.servers > 1]
 
+    def _habits(self) -> list[Habit]:
+        habits: list[Habit] = [(self._submit_small, self._submit_every_s)] * SUBMITTERS
+        habits += [(self._read_a_job, 0.08)] * READERS
+        return [*habits, (self._submit_gang, 0.2), (self._switch, 1.0), (self._read_cluster, 0.1)]
+
     def _track(self, call: Call, order: Order, steady: bool) -> None:
         self._unsettled.pop(call.key, None)
         if call.key not in self.jobs:
@@ -116,7 +120,7 @@ class Load:
 
         list(self._pool.map(ask, list(jobs.values())))
 
-    def _repeat(self, habit: Callable[[], None], every_s: float) -> None:
+    def _repeat(self, habit: Callable[[], object], every_s: float) -> None:
         while not self._stopping.wait(self._draws.uniform(0.5, 1.5) * every_s):
             habit()
 
@@ -143,6 +147,18 @@ class Load:
             self._see_through(Order(life_s, GANG_SERVERS, loop_ms=loop_ms, restarts=restarts))
 
     def _see_through(self, order: Order) -> None:
+        if (job := self._persist(order)) is None:
+            return
+        draws, key = self._draws, job.key
+        self.look(job, self._any_replica())
+        if (chance := draws.random()) < 0.08:
+            time.sleep(draws.choice([0.0, 0.05, 0.3]))
+            self.clients.cancel(key, job.job, self._any_replica())
+            self.look(job, self._any_replica())
+        elif chance < 0.12:
+            self.clients.submit(key, replace(order, changed=chance < 0.10), self._any_replica())
+
+    def _persist(self, order: Order) -> Job | None:
         """Submits a job, with retries.
 
         A refused key is never sent again, and some unknown ones are not, to see if they run.
@@ -153,15 +169,7 @@ class Load:
             call = self.submit(order, key, replica, steady=True)
             if call.outcome != "unknown" or draws.random() < 0.2:
                 break
-        if call.outcome != "done":
-            return
-        self.look(self.jobs[key], self._any_replica())
-        if (chance := draws.random()) < 0.08:
-            time.sleep(draws.choice([0.0, 0.05, 0.3]))
-            self.clients.cancel(key, call.job, self._any_replica())
-            self.look(self.jobs[key], self._any_replica())
-        elif chance < 0.12:
-            self.clients.submit(key, replace(order, changed=chance < 0.10), self._any_replica())
+        return self.jobs.get(key)
 
     def _read_a_job(self) -> None:
         if jobs := list(self.unfinished.values()):

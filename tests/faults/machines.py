@@ -20,11 +20,20 @@ from hocket.site.cluster_file import load_cluster
 from hocket.site.config import ReplicaAddress, load_site
 from hocket.site.create import create_site
 from tests.faults import checkers, health
-from tests.faults.campaign import SERVERS_A_RACK, SLOTS
+from tests.faults.campaign import SERVERS_A_RACK
 from tests.faults.clients import Clients
 from tests.faults.history import read_history
 from tests.faults.load import Load
-from tests.faults.records import Episode, Fault, FaultKind, RecordFile, Setup, Window, WindowKind
+from tests.faults.records import (
+    SLOTS,
+    Episode,
+    Fault,
+    FaultKind,
+    RecordFile,
+    Setup,
+    Window,
+    WindowKind,
+)
 from tests.faults.tally import tally
 
 SLACK_S = 0.1

@@ -24,12 +24,13 @@ BURST_SHARE = 0.4
 GBPS = 0.1
 LINGER_EVERY_S = 0.1
 LOCKS_LIMIT = 10
+HUNG_UP = 2  # an exit code that excuses no failure
 
 
 class Probe:
     def __init__(self, records: str, order: dict[str, Any]) -> None:
         self._records, self._order = records, order
-        self._key = os.environ["HOCKET_KEY"]
+        self._key = "_".join(filter(None, map(os.getenv, ("HOCKET_KEY", "HOCKET_ARRAY_INDEX"))))
         self._attempt, self._rank, self._server = map(
             _number, ("HOCKET_ATTEMPT", "RANK", "HOCKET_SERVER")
         )
@@ -38,14 +39,16 @@ class Probe:
         self._file = os.open(f"{records}/processes-{self._server}.jsonl", append)
 
     def run(self) -> NoReturn:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM, signal.SIGHUP])
         if self._order.get("unmarked"):
             resource.setrlimit(LOCKS_LIMIT, (0, 0))
         self._announce()
         if self._order.get("orphan") and os.fork() == 0:
             self._linger()
         signal.signal(signal.SIGTERM, self._warned)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+        if self._order.get("srun"):  # which hangs up its other steps if it loses one
+            signal.signal(signal.SIGHUP, lambda *_: self._exit(HUNG_UP))
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM, signal.SIGHUP])
         if self._order.get("mute"):
             os.environ["LOCAL_RANK"] = str(RINGS)  # a gate with no ring reports nothing
         if self._rank or not self._order.get("uneven"):
@@ -54,7 +57,7 @@ class Probe:
 
     def _warned(self, number: int, _: object) -> None:
         if not self._order.get("stoppable"):
-            self._exit(128 + number)
+            self._exit(1 if self._order.get("time_limit_s") else 128 + number)
         self._write("Signalled")
         if not self._order.get("deaf"):
             self._save()

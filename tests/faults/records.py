@@ -3,9 +3,12 @@
     clients.jsonl       what clients sent and got
     challenges.jsonl    single tries at single replicas, most of which must be refused
     settings.jsonl      what operators set, and what they were then shown
+    steps.jsonl         the steps that clients started, and what came of each
+    usage.jsonl         what fair share was shown to have charged each tenant
     faults.jsonl        what was done to the cluster, and what had to hold meanwhile
     power.jsonl         what the power command switched off
     processes-N.jsonl   what the jobs' processes on server N wrote about themselves
+    stepped.jsonl       what the processes of steps wrote about themselves
     audit-N.jsonl       what the agent of server N accepted and rejected
     origin-N            on separate machines, the Unix time at which N's monotonic clock was 0
 
@@ -20,12 +23,15 @@ import msgspec
 from msgspec import Struct, field
 
 from hocket.agent.core.events import AuditedLaunch
-from hocket.model.api import JobState, JobStop
+from hocket.model.api import Hold, JobState, JobStop
 from hocket.model.job import Profile
 from hocket.model.plan import Turns
 from hocket.model.spec import DEFAULT_TENANT
 
 SAVE_LIMIT_S = 8.0  # of every stoppable job
+SLOTS = 4  # of a server in the default pool
+
+DependencyKind = Literal["afterok", "afternotok", "afterany"]
 
 
 class Record(Struct, frozen=True, tag=True, omit_defaults=True):
@@ -55,6 +61,14 @@ class Order(Struct, frozen=True, omit_defaults=True):
     changed: bool = False  # it is sent under a key that has already made another job
     claims: Profile | None = None  # it declares this, in place of the truth
     mute: bool = False  # it never reports its real loops
+    elements: int = 0  # it is an array of so many
+    at_once: int = 0  # an array's limit
+    after: tuple[tuple[DependencyKind, str], ...] = ()  # each with a job's id
+    hold: bool = False
+    time_limit_s: float | None = None  # it takes the warning as a failure, and exits with 1
+    pool: str | None = None
+    exclude: tuple[int, ...] = ()
+    srun: bool = False  # it is a batch script, whose steps are its processes
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):
@@ -70,9 +84,14 @@ class Seen(Struct, frozen=True, omit_defaults=True):
     profile: Profile | None = None
     servers: tuple[int, ...] = ()
     stops: tuple[JobStop, ...] = ()
+    elements: dict[JobState, int] | None = None  # of an array
+    holds: tuple[Hold, ...] = ()
+    time_limit_s: float | None = None
 
 
-Verb = Literal["submit", "status", "find", "cancel", "release", "switch", "cluster"]
+Verb = Literal[
+    "submit", "status", "find", "cancel", "hold", "release", "update", "switch", "cluster"
+]
 
 
 class Call(Record, frozen=True):
@@ -91,6 +110,7 @@ class Call(Record, frozen=True):
     seen: Seen | None = None
     position: int = 0  # of the log, in a view of the cluster
     epoch: int = 0  # likewise
+    time_limit_s: float | None = None  # that an update asked for
 
 
 ChallengeKind = Literal[
@@ -178,6 +198,43 @@ class Exited(Record, frozen=True):
     process: str
     at_s: float
     code: int  # over 128 if it was told to stop
+
+
+class Exec(Record, frozen=True):
+    """A step as its client saw it, from before its start until its last event."""
+
+    name: str
+    key: str
+    sent_s: float
+    ended_s: float
+    outcome: Literal["ended", "refused", "unknown", "lost"]
+    code: int | None = None
+    stdout: tuple[int, int] = (0, 0)  # how many bytes, and their CRC
+    stderr: tuple[int, int] = (0, 0)
+
+
+class Stepped(Record, frozen=True):
+    """A sign of life from a step's process, or from its orphan."""
+
+    name: str
+    at_s: float
+    what: Literal["started", "echoed", "exited", "lingered"]
+    key: str
+    attempt: int
+    server: int
+    slots: tuple[int, ...]
+    echoed_bytes: int = 0
+
+
+class Charged(Record, frozen=True):
+    """What fair share has charged a tenant in all pools, as one answer showed it."""
+
+    tenant: str
+    sent_s: float
+    answered_s: float
+    accelerator_s: float
+    held: int = 0
+    on: bool = True
 
 
 class SwitchedOff(Record, frozen=True):
@@ -272,6 +329,7 @@ class Setup(Record, frozen=True):
     rack_of: tuple[int, ...]
     slack_s: float = 0.0  # how far apart the clocks of separate machines may be
     fencing: bool = False  # the replicas have a power command, and nobody fences by hand
+    pool_of: tuple[str | None, ...] = ()  # by server; none, or no entry, for the default pool
 
 
 class RecordFile:

@@ -60,7 +60,8 @@ class Rig:
         self.records = folder / "records"
         (self.records / "locks").mkdir(parents=True)
         self.journal = RecordFile(self.records / "faults.jsonl")
-        self.journal.append(Setup(cluster.rack_of, fencing=bool(fence_after_s)))
+        pool_of = tuple(cluster.pools[n].name if n else None for n in cluster.pool_numbers)
+        self.journal.append(Setup(cluster.rack_of, fencing=bool(fence_after_s), pool_of=pool_of))
         self.network = network.Network(replicas)
         addresses = [ReplicaAddress(network.host_of(number)) for number in range(replicas)]
         self.lab = lab = Lab(

@@ -32,7 +32,8 @@ RUNNING_S = 0.05  # between the stops of a stutter
 PLANNER = planner_process.HOST
 PROXY = proxy.__name__
 
-Part = Literal["scheduler", "member", "machine"]  # of a replica; the last is both, and the proxies
+# Of a replica. Its machine is the first two, and the proxies.
+Part = Literal["scheduler", "member", "planner", "machine"]
 Amnesia = Literal["old disk", "empty disk"]
 
 
@@ -287,6 +288,8 @@ class Saboteur:
     def _parts(self, replica: int, part: Part) -> list[psutil.Process]:
         """A scheduler that is halted alone still has proxies, which shake hands for it."""
         node = self._lab.replicas[replica]
+        if part == "planner":
+            return self._children(node, PLANNER)
         scheduler = [] if part == "member" else self._process_of(node)
         proxies = self.proxies(replica) if part == "machine" else []
         return scheduler + proxies + ([] if part == "scheduler" else self._rig.member(replica))

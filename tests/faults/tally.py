@@ -11,6 +11,7 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
     faults = [fault for history in histories for fault in history.faults]
     episodes = [episode for history in histories for episode in history.episodes]
     calls = [call for history in histories for call in history.calls]
+    orders = [history.orders[key] for history in histories for key in history.acknowledged]
     timed = [versions for history in histories for versions in _timed_gangs(history)]
     progress_s = [until_a_new_job_runs_s(h, e.healed_s) for h in histories for e in h.episodes]
     failovers_s = [failover_s(h, window) for h in histories for window in h.windows("failover")]
@@ -22,6 +23,12 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
         "stops": sum(len(history.told_to_save) for history in histories),
         "timed_jobs": len(timed),
         "plan_changes": sum(len(versions) - 1 for versions in timed),
+        "elements": sum("_" in key for history in histories for key in history.acknowledged),
+        "dependent_jobs": sum(bool(order.after) for order in orders),
+        "jobs_with_exclusions": sum(bool(order.exclude) for order in orders),
+        "srun_jobs": sum(order.srun for order in orders),
+        "holds_and_updates": Counter(c.outcome for c in calls if c.verb in ("hold", "update")),
+        "steps": Counter(step.outcome for history in histories for step in history.execs),
         "healings": len(episodes),
         "slowest_progress_s": _most(progress_s),
         "slowest_recovery_s": _most([one.recovered_s - one.healed_s for one in episodes]),

@@ -11,7 +11,10 @@ from tests.faults.checkers import (
     power,
     progress,
     settings,
+    sharing,
+    steps,
     stops,
+    waits,
 )
 from tests.faults.history import History
 
@@ -29,6 +32,10 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "P11": progress.work_proceeds,
     "P12": progress.others_undisturbed,
     "P13": stops.stops_lose_nothing,
+    "P15": waits.waits_are_kept,
+    "P16": sharing.jobs_keep_to_their_servers,
+    "steps": steps.steps_belong_to_their_attempts,
+    "shares": sharing.usage_is_charged_once,
     "saves": stops.saves_are_real,
     "holds": plans.holds_are_bounded,
     "permissions": fine_print.permissions_hold,

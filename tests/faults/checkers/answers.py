@@ -14,10 +14,11 @@ from typing import Any
 from hocket.model.api import FINISHED
 from tests.faults.checkers.deadlines import LATE_ANSWER_S
 from tests.faults.checkers.plans import accepts_on
+from tests.faults.checkers.waits import is_doomed
 from tests.faults.history import History, grouped
 from tests.faults.records import Call
 
-_STAGES = ("starting", "running", "stopping", "queued", "held")  # of one attempt; then finished
+_STAGES = ("starting", "running", "stopping", "queued")  # of one attempt; then finished
 
 
 def refused_never_runs(history: History) -> Iterator[str]:
@@ -78,7 +79,8 @@ def _untruths(history: History, key: str, answered: list[Call]) -> Iterator[str]
             continue
         if call.verb == "cancel" and not (seen.cancelled or seen.state in FINISHED):
             yield f"was {seen.state} and not cancelled in the answer to its cancellation"
-        if seen.cancelled and not any(cancel.sent_s < call.answered_s for cancel in cancels):
+        is_asked = any(cancel.sent_s < call.answered_s for cancel in cancels)
+        if seen.cancelled and not (is_asked or is_doomed(history, key, call.answered_s)):
             yield "was shown as cancelled before anyone had asked"
         if seen.cancelled and any(p.started.attempt > seen.attempt for p in processes):
             yield "began a new attempt after it was cancelled"
@@ -91,6 +93,8 @@ def _untruths(history: History, key: str, answered: list[Call]) -> Iterator[str]
 def _progress(call: Call) -> tuple[int, int]:
     assert call.seen
     state = call.seen.state
+    if state == "held" or (call.seen.elements and state not in FINISHED):
+        state = "queued"  # P15 judges when a job may be held, and what an array shows
     return call.seen.attempt, len(_STAGES) if state in FINISHED else _STAGES.index(state)
 
 

@@ -86,7 +86,7 @@ def not_refused(history: History, kind: ChallengeKind, *refusals: str) -> list[C
 
 def _halts_a_scheduler(fault: Fault) -> bool:
     halts = fault.kind in ("pause", "stutter", "power cut")
-    return halts and not fault.detail.startswith("member")
+    return halts and not fault.detail.startswith(("member", "planner"))
 
 
 def tell(challenge: Challenge) -> str:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from hocket.model.api import FINISHED
 from hocket.model.messages import RELEASED_ATTEMPTS
 from tests.faults.checkers.deadlines import TOLERATING_S
+from tests.faults.checkers.waits import is_doomed
 from tests.faults.history import History, Process, grouped
 from tests.faults.records import Call, FaultKind, Seen
 
@@ -33,10 +34,13 @@ def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
     assert order
     last_attempt = [p for p in history.processes_of[key] if p.started.attempt == end.attempt]
     codes = [process.exited.code for process in last_attempt if process.exited]
+    is_asked = any(call.verb == "cancel" for call in history.calls_of[key])
     match end.state:
+        case _ if order.elements:
+            pass  # P15 holds an array's end to those of its elements
         case "succeeded" if codes != [0] * (order.servers * order.processes):
             return f"is said to have succeeded, but its processes ended with {codes}"
-        case "cancelled" if not any(call.verb == "cancel" for call in history.calls_of[key]):
+        case "cancelled" if not (is_asked or is_doomed(history, key)):
             return "is said to be cancelled, but nobody asked"
         case "failed" if end.attempt <= order.restarts:
             return f"failed with restarts left: {end.reason}"

@@ -21,6 +21,7 @@ from tests.faults.schedules import (
     operators,
     servers,
     settings,
+    sharing,
     stops,
     stores,
     vouching,
@@ -116,6 +117,13 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "late-power-off": fencing.late_power_off,
     "back-before-fence": fencing.back_before_the_fence,
     "broken-power": fencing.broken_power_command,
+    "array-and-failovers": sharing.array_and_failovers,
+    "dependencies-in-outage": sharing.dependencies_in_outage,
+    "racing-holds": sharing.racing_holds,
+    "only-server-lost": sharing.only_server_lost,
+    "step-and-restarts": sharing.step_and_restarts,
+    "step-and-lost-server": sharing.step_and_lost_server,
+    "array-and-restore": sharing.array_and_restore,
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
@@ -146,6 +154,13 @@ HOSTILE = ["flood", "fence-behind-logs", "mistyped-tenant", "flush-history", "fl
 
 # Its promise holds only with cgroups, which need root.
 WITH_CGROUPS = ["forged-tags"]
+
+# They need a cluster with two pools, fair share, and the load that goes with those.
+SHARING = [
+    *("array-and-failovers", "dependencies-in-outage", "racing-holds"),
+    *("only-server-lost", "step-and-restarts", "step-and-lost-server"),
+]
+SHARING_RESTORED = {"array-and-restore": {"P1", "P9", "P10", "P15", "shares"}}
 
 # They need a cluster with a power command.
 FENCING = [
