@@ -33,6 +33,7 @@ from tests.faults.records import (
     Verdict,
     Window,
 )
+from tests.faults.test_sharing_checkers import CASES
 
 Line = Record | Verdict
 
@@ -326,4 +327,4 @@ def test_what_is_allowed_passes(
 
 
 def test_every_checker_is_shown_to_fail() -> None:
-    assert {promise for promise, *_ in BAD} == set(CHECKERS)
+    assert {promise for promise, words, *_ in (*BAD, *CASES) if words} == set(CHECKERS)

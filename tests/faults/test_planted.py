@@ -10,6 +10,7 @@ from tests.faults.campaign import Campaign, launch
 from tests.faults.checkers import judge
 from tests.faults.history import read_history
 from tests.faults.planted import BUGS, SMALL_BUGS
+from tests.faults.planted_in_sharing import SHARING_BUGS
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
 from tests.waiting import eventually
 
@@ -34,6 +35,21 @@ def test_bugs_in_the_fine_print_are_caught(tmp_path: Path) -> None:
         history_s=SHORT_HISTORY_S,
     )
     expect_violations(campaign, [bug.violation for bug in SMALL_BUGS.values()], tmp_path / "run")
+
+
+@pytest.mark.slow
+@pytest.mark.usefixtures("sandbox")
+def test_bugs_in_sharing_are_caught(tmp_path: Path) -> None:
+    campaign = Campaign(
+        list(dict.fromkeys(bug.schedule for bug in SHARING_BUGS.values())),
+        seed=0,
+        servers=12,
+        jobs_per_s=1.0,
+        gangs=0,
+        bug=",".join(SHARING_BUGS),
+        sharing=True,
+    )
+    expect_violations(campaign, [bug.violation for bug in SHARING_BUGS.values()], tmp_path / "run")
 
 
 def expect_violations(campaign: Campaign, patterns: Collection[str], folder: Path) -> None:

@@ -95,11 +95,14 @@ def _shown_holds(history: History, key: str, order: Order) -> Iterator[str]:
     confirmed = _confirmed_holds(history, key, Order() if index else order)
     tried = [*confirmed, *_tried(history, key, "hold")]
     releases = [call for call in _tried(history, key, "release") if call.outcome == "done"]
+    kin = {array, *history.elements(key)} - {key}  # an element's array, or an array's elements
+    with_kin = (index and order.hold) or any(_tried(history, each, "hold") for each in kin)
     for call in history.calls_of[key]:
         if not (call.verb == "status" and (seen := call.seen)) or seen.cancelled:
             continue
         in_force = (hold for hold in confirmed if hold.answered_s < call.sent_s)
-        is_held = (seen.state == "held" and seen.holds) or seen.state in FINISHED
+        is_waiting = "queued" not in seen.elements if seen.elements else seen.state == "held"
+        is_held = (is_waiting and seen.holds) or seen.state in FINISHED
         if not is_held and any(not _may_be_released(history, h, call.answered_s) for h in in_force):
             yield f"was shown as {seen.state}, with holds {seen.holds}, after a confirmed hold"
         released_s = max(
@@ -110,8 +113,7 @@ def _shown_holds(history: History, key: str, order: Order) -> Iterator[str]:
             and (hold.outcome == "unknown" or hold.answered_s >= released_s)
             for hold in tried
         )
-        with_array = index and (order.hold or _tried(history, array, "hold"))
-        is_explained = may_be_held or (not seen.holds and (order.after or with_array))
+        is_explained = may_be_held or (not seen.holds and (order.after or with_kin))
         is_restored = "restore" in seen.holds and _has_gone_back(history)
         if seen.state == "held" and not (is_explained or is_restored):
             yield f"was shown as held, though nothing held it: {seen.reason}"

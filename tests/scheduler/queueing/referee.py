@@ -42,6 +42,7 @@ class Referee:
         if job is None or pool_of(state, job) != self._pool:
             return
         if isinstance(decision, Start):
+            self._judge_quota(job)
             found = self._claims if self._starts else claims_in(state)
             self._starts.append((job, found))
             if decision.standing and decision.standing.first_s is not None:
@@ -53,6 +54,17 @@ class Referee:
                 self.excuse()
         elif isinstance(decision, Standing) and decision.latest_start_s is not None:
             self._judge_promise(job, decision.latest_start_s)
+
+    def _judge_quota(self, started: Job) -> None:
+        """A quota excuses the first job's wait, so no job from behind it may use that up."""
+        state, first = self._site.state, self._first
+        if first is None or first.id not in state.by_state["queued"] or first.id == started.id:
+            return
+        if (tenant := first.spec.tenant) == started.spec.tenant and not self._must_yield(
+            first, started
+        ):
+            room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
+            assert first.accelerators + started.accelerators <= room, "P14: its quota was taken"
 
     def _judge_promise(self, job: Job, latest_start_s: float) -> None:
         """Jobs that started in this round count against it only if they were ahead of it."""
@@ -109,9 +121,10 @@ class Referee:
         state, spec = self._site.state, job.spec
         needed = state.ledger.cluster.pool(spec.pool).servers_for(spec.accelerators)
         quota = state.ledger.quotas.get(spec.tenant, math.inf)
+        queued = state.by_state["queued"].values()
         claimed = sum(
             other.spec.accelerators
-            for other in state.by_state["queued"].values()
+            for other in queued
             if other.spec.tenant == spec.tenant and other.spec.accelerators <= quota
             if self._rank(other) < self._rank(job)
         )
@@ -123,7 +136,7 @@ class Referee:
 
         return (
             (successor is not None and self._rank(successor) < self._rank(job))
-            or any(map(outranks_and_excludes_most, state.by_state["queued"].values()))
+            or (successor is None and any(map(outranks_and_excludes_most, queued)))
             or len(open_to(state, job)) < needed
             or state.held_by[spec.tenant] + claimed + spec.accelerators > quota
         )

@@ -13,6 +13,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
+from hocket.planner.planner import Planner
 from hocket.planner.queueing.promise import Promise, Promises
 from hocket.scheduler.core import commands
 from tests.scheduler.queueing.referee import Referee
@@ -148,9 +149,17 @@ def keep_rooms(patch: pytest.MonkeyPatch) -> None:
     patch.setattr(Promise, "is_at_latest_start", False)
 
 
+def let_later_jobs_take_the_quota(patch: pytest.MonkeyPatch) -> None:
+    within = Planner.within_quota
+    patch.setattr(Planner, "within_quota", lambda planner, request, _=0: within(planner, request))
+
+
 @pytest.mark.parametrize(
     "plant",
-    [forget_the_grace, let_any_job_start, let_any_job_share_a_server, forget_standings, keep_rooms],
+    [
+        *(forget_the_grace, let_any_job_start, let_any_job_share_a_server, forget_standings),
+        *(keep_rooms, let_later_jobs_take_the_quota),
+    ],
 )
 def test_a_planted_bug_is_caught(
     plant: Callable[[pytest.MonkeyPatch], None], monkeypatch: pytest.MonkeyPatch

@@ -20,6 +20,8 @@ from tests.planner.test_learning import seen
 from tests.scheduler.queueing.site import HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_hostile_streams import Adversary
 
+RETRYING_SEEDS = 379, 546, 688  # in which it matters when a job last looked for jobs to stop
+
 
 def what_follows(
     seed: int, new_leader: bool, kind: type[Adversary] = Adversary
@@ -42,7 +44,7 @@ def what_follows(
     return first, starts
 
 
-def hold_still(monkeypatch: pytest.MonkeyPatch) -> None:
+def hold_still(monkeypatch: pytest.MonkeyPatch, retries: bool = True) -> None:
     """Two things that are not in the log are held still.
 
     A new leader estimates run times afresh, and it does not know when a waiting job last looked for
@@ -53,15 +55,16 @@ def hold_still(monkeypatch: pytest.MonkeyPatch) -> None:
         return np.geomspace(0.1, 1, SAMPLES) * min(HOUR_S, request.time_limit_s or HOUR_S)
 
     monkeypatch.setattr(RunTimes, "samples_s", samples_s)
-    monkeypatch.setattr(mover, "RETRY_S", 0.0)
-    monkeypatch.setattr(mover, "URGENT_RETRY_S", 0.0)
+    if retries:
+        monkeypatch.setattr(mover, "RETRY_S", 0.0)
+        monkeypatch.setattr(mover, "URGENT_RETRY_S", 0.0)
 
 
-@pytest.mark.parametrize("seed", [*range(20), 379, 546, 688])
+@pytest.mark.parametrize("seed", [*range(20), *RETRYING_SEEDS])
 def test_it_has_the_same_first_job_and_latest_start_and_starts_the_same_jobs(
     seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    hold_still(monkeypatch)
+    hold_still(monkeypatch, retries=seed in RETRYING_SEEDS)
     assert what_follows(seed, new_leader=True) == what_follows(seed, new_leader=False)
 
 

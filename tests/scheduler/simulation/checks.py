@@ -186,7 +186,8 @@ class Checks:
             )
             assert done or job.state != "succeeded", "P13: a job succeeded with work left to do"
             failures = sum((job_id, n + 1) not in self._stopped for n in range(job.attempt))
-            failed = job.state == "failed" and job.stop_cause != "time_limit"
+            is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
+            failed = job.state == "failed" and not is_out_of_time
             assert not failed or failures > job.spec.restarts, "P13: a restart was lost"
         self.counts["stops"] = len(self._stopped)
         assert self.refused.isdisjoint(job.key for job in self.truth.jobs.values()), "P8"

@@ -22,6 +22,7 @@ from hocket.scheduler.core.state import State
 from tests.scheduler.sure_room import claims_in, killed_s, pool_of, sure_room_s
 
 LAUNCH_S = 2.0  # from a placement to its processes, and from their end to the next placement
+RECONNECTING_S = 15.0  # from the last fault until every agent is back
 UNHEARD_S = 0.5  # for so long the planner may not know what the log does
 
 _Recent = tuple[float, float, Placement]  # when it was news, the end of a job's limit, and where
@@ -40,6 +41,8 @@ class LatestStarts:
     def __init__(self, counts: Counter[str]) -> None:
         self._counts = counts
         self._calm, self._troubled_s = False, 0.0
+        self._faulty_s = 0.0
+        self._outranked_s: dict[str, float] = {}  # by job, when it last was
         self._written_s = self._uptime_s = 0.0  # of the last entry
         self._least_lag_s = -math.inf  # of the uptime behind the true time
         self._calm_lag_s = math.inf
@@ -92,7 +95,8 @@ class LatestStarts:
                 if name in self._due_s:
                     self._due_s[name] = _latest_s(new)
         firsts: dict[str, Standing] = {}  # by pool
-        promised = self._promised.values() if self._is_calm(state) else ()
+        promised = self._not_outranked(state) if self._is_calm(state) else []
+        self._check_launches(state)
         for standing in sorted(promised, key=lambda each: _turn(queued[each.job], each)):
             firsts.setdefault(pool_of(state, queued[standing.job]), standing)
         names = {first.job for first in firsts.values()}
@@ -101,25 +105,37 @@ class LatestStarts:
         for first in firsts.values():
             self._check_first(state, queued[first.job], first, is_new=first.job not in before)
 
-    def _is_calm(self, state: State) -> bool:
-        """A server that a job must newly avoid, after it became first, counts as failed.
+    def _not_outranked(self, state: State) -> list[Standing]:
+        """A higher priority in its own pool may break a job's promise."""
+        queued, now_s = state.by_state["queued"], state.ledger.uptime_s
+        for job in map(queued.__getitem__, self._promised):
+            rivals = (one for one in queued.values() if pool_of(state, one) == pool_of(state, job))
+            if any(rival.spec.priority > job.spec.priority for rival in rivals):
+                self._outranked_s[job.id] = now_s
+        return [
+            standing
+            for name, standing in self._promised.items()
+            if now_s > self._outranked_s.get(name, -math.inf) + LAUNCH_S
+        ]
 
-        A higher priority may break a promise too.
-        """
+    def _is_calm(self, state: State) -> bool:
+        """A server that a job must newly avoid, after it became first, counts as failed."""
         before, now_s = self._avoided, state.ledger.uptime_s
         self._avoided = {job.id: set(job.avoid) for job in state.by_state["queued"].values()}
         self._avoided_lately |= {name: (now_s, some) for name, some in before.items() if some}
         waited = self._promised.keys() & before.keys()
         avoids_more = any(self._avoided[name] - before[name] for name in waited)
-        priorities = {job.spec.priority for job in state.by_state["queued"].values()}
-        if (
-            not self._calm
-            or avoids_more
-            or len(priorities) > 1
-            or not all(server.usable for server in state.servers)
-        ):
+        if not self._calm or avoids_more or not all(server.usable for server in state.servers):
             self._troubled_s = now_s
         return now_s > self._troubled_s + LAUNCH_S
+
+    def _check_launches(self, state: State) -> None:
+        """A launch that the log calls late puts off latest starts, so it needs a fault."""
+        if not self._calm:
+            self._faulty_s = state.ledger.uptime_s
+        for job in state.placed():
+            is_excused = job.placed_uptime_s < self._faulty_s + RECONNECTING_S
+            assert is_excused or not job.late_launch_s, "P14: a launch counts as late for no reason"
 
     def _bound_s(self, state: State, job: Job, *news: list[_Recent]) -> float:
         """The latest that may be promised, by a planner that lacks the last of this news."""

@@ -1,0 +1,135 @@
+"""Hand-made histories of arrays, dependencies, holds, pools, fair share and steps."""
+
+import zlib
+from collections.abc import Sequence
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.api import JobState
+from tests.faults.checkers import CHECKERS
+from tests.faults.history import History
+from tests.faults.records import (
+    Call,
+    Charged,
+    Exec,
+    Exited,
+    Looped,
+    Order,
+    Record,
+    Seen,
+    Setup,
+    Started,
+    Stepped,
+    Verb,
+    Window,
+)
+from tests.faults.step_probe import EVERY, code_of, input_of
+
+ENDING = Window("ending", 100.0, 101.0)
+
+
+def submit(job: str, **order: Any) -> Call:
+    return Call("submit", job, 1.0, 1.1, order=Order(**order), job=job)
+
+
+def ran(job: str, from_s: float, to_s: float, code: int = 0, server: int = 0) -> list[Record]:
+    return [Started(job, from_s, job, job, 1, 0, server, (server,), (0,)), Exited(job, to_s, code)]
+
+
+def shown(job: str, at_s: float, state: JobState, **more: Any) -> Call:
+    return Call("status", job, at_s, at_s + 0.01, job=job, seen=Seen(state, **more))
+
+
+def asked(verb: Verb, at_s: float, **more: Any) -> Call:
+    return Call(verb, "1", at_s, at_s + 0.01, **more)
+
+
+def sign(at_s: float, what: Any) -> Stepped:
+    return Stepped("step", at_s, what, "1", 1, 0, (0,))
+
+
+def taken(data: bytes) -> tuple[int, int]:
+    return len(data), zlib.crc32(data)
+
+
+JOB = [submit("1"), *ran("1", 2, 5)]
+PARENT = [*JOB, shown("1", 6, "succeeded")]
+NOT_OK = [*PARENT, submit("2", after=(("afternotok", "1"),))]
+OK = [*PARENT, submit("2", after=(("afterok", "1"),))]
+GIVEN_UP = shown("2", 100.5, "cancelled", cancelled=True)
+ARRAY = [submit("1", elements=2, at_once=1), *ran("1_0", 2, 3), shown("1_0", 3.5, "succeeded")]
+ENDED_ARRAY = [*ARRAY, *ran("1_1", 4, 5, code=1), shown("1_1", 6, "failed")]
+ONE_EACH = {"succeeded": 1, "failed": 1}
+HOLD, RELEASE = asked("hold", 1.2), asked("release", 1.5)
+SHORT, UPDATE = submit("1", time_limit_s=4.0), asked("update", 1.2, time_limit_s=9.0)
+SENT = input_of("step")
+STEP = Exec("step", "1", 2.5, 4.0, "ended", code_of("step"), taken(SENT), taken(SENT[::EVERY]))
+SIGNS = [sign(2.6, "started"), sign(3.9, "exited")]
+CHARGED = Charged("default", 102.0, 102.1, 4.0)
+
+# The checker, what it must say, and the history. With no words it must say nothing.
+CASES: list[tuple[str, str, Sequence[Record]]] = [
+    ("P15", "", [*OK, *ran("2", 5.5, 7)]),
+    ("P15", "before job 1 had ended", [*OK, *ran("2", 4, 7)]),
+    ("P15", "before job 1 had ended", [*OK, *ran("2", 5.5, 7), shown("1", 5.6, "running")]),
+    ("P15", "afternotok:1 was not met", [*NOT_OK, *ran("2", 7, 8)]),
+    ("P9", "", [*NOT_OK, GIVEN_UP]),
+    ("P9", "before anyone had asked", [*OK, GIVEN_UP]),
+    ("P9", "before anyone had asked", [*NOT_OK, shown("2", 3, "cancelled", cancelled=True)]),
+    ("P1", "nobody asked", [*OK, GIVEN_UP, ENDING]),
+    ("P1", "1_1 is said to have succeeded", [*ARRAY, shown("1_1", 100.5, "succeeded"), ENDING]),
+    ("P2", "2 times", [*ARRAY, Started("again", 4, "1_0", "1_0", 1, 0, 0, (0,), (0,))]),
+    ("P15", "", [*ENDED_ARRAY, shown("1", 7, "failed", elements=ONE_EACH)]),
+    ("P15", "over its limit", [*ARRAY, *ran("1_1", 2.5, 4)]),
+    ("P15", "ended as succeeded", [*ENDED_ARRAY, shown("1", 7, "succeeded", elements=ONE_EACH)]),
+    ("P15", "before its last", [*ENDED_ARRAY, shown("1", 4.5, "failed", elements=ONE_EACH)]),
+    ("P15", "has 2 elements", [*ARRAY, shown("1", 4, "running", elements={"running": 1})]),
+    ("P15", "while it was held", [*ENDED_ARRAY, HOLD, shown("1_1", 1.5, "held", attempt=0)]),
+    ("P15", "", [*JOB, HOLD, RELEASE]),
+    ("P15", "", [*JOB, replace(HOLD, outcome="unknown")]),
+    ("P15", "while it was held", [*JOB, HOLD]),
+    ("P15", "while it was held", [*JOB, asked("hold", 3.0)]),
+    ("P15", "while it was held", [*JOB, asked("hold", 1.8), RELEASE]),
+    ("P15", "while it was held", [submit("1", hold=True), *ran("1", 2, 5)]),
+    ("P15", "after a confirmed hold", [submit("1"), HOLD, shown("1", 2, "queued")]),
+    ("P15", "nothing held it", [submit("1"), shown("1", 2, "held")]),
+    (
+        "P15",
+        "nothing held it",
+        [submit("1"), HOLD, RELEASE, shown("1", 2, "held", holds=("user",))],
+    ),
+    ("P15", "", [SHORT, UPDATE, shown("1", 9, "succeeded", time_limit_s=9.0)]),
+    ("P15", "a limit of 4.0", [SHORT, UPDATE, shown("1", 2, "queued", time_limit_s=4.0)]),
+    ("P15", "old time limit", [SHORT, UPDATE, shown("1", 9, "failed", reason="its time limit")]),
+    ("P15", "beyond its", [SHORT, replace(UPDATE, outcome="refused"), shown("1", 9, "succeeded")]),
+    ("P16", "", [submit("1", pool="narrow", exclude=(0,)), *ran("1", 2, 5, server=1)]),
+    ("P16", "outside its pool", [submit("1"), *ran("1", 2, 5, server=1)]),
+    ("P16", "that it excludes", [submit("1", exclude=(0,)), *ran("1", 2, 5)]),
+    ("shares", "", [*PARENT, ENDING, CHARGED]),
+    ("shares", "as off", [replace(CHARGED, on=False)]),
+    ("shares", "usage fell", [Charged("default", 9.0, 9.1, 5.0), CHARGED]),
+    ("shares", "still charged", [*PARENT, ENDING, replace(CHARGED, held=1)]),
+    ("shares", "was charged 6", [*PARENT, ENDING, replace(CHARGED, accelerator_s=6.0)]),
+    ("shares", "was charged 2", [*PARENT, ENDING, replace(CHARGED, accelerator_s=2.0)]),
+    ("steps", "", [*PARENT, STEP, *SIGNS, sign(5.5, "lingered")]),
+    ("steps", "started 2 times", [*JOB, *SIGNS, sign(3.0, "started")]),
+    ("steps", "shown as over", [*PARENT, *SIGNS, sign(6.5, "lingered")]),
+    ("steps", "shown as over", [*JOB, *SIGNS, shown("1", 3, "running", attempt=2)]),
+    ("steps", "on its slot", [*JOB, *SIGNS, *ran("2", 3, 4)]),
+    ("steps", "was refused", [*JOB, *SIGNS, replace(STEP, outcome="refused")]),
+    ("steps", "told to end", [*ran("1", 2, 2.4, code=143), STEP, *SIGNS]),
+    ("steps", "which it did not", [*JOB, *SIGNS, replace(STEP, code=code_of("step") + 1)]),
+    ("steps", "which it did not", [*JOB, STEP]),
+    ("steps", "ran on", [*JOB, *SIGNS, Exec("step", "1", 2.5, 3.0, "lost"), Looped("1", 4.0, 1)]),
+    ("steps", "not the ones", [*JOB, *SIGNS, replace(STEP, stdout=taken(SENT[1:]))]),
+    ("steps", "with only", [*JOB, *SIGNS, replace(STEP, stdout=taken(SENT[:-1]))]),
+]
+
+
+@pytest.mark.parametrize(("checker", "words", "records"), CASES)
+def test_a_history_is_judged(checker: str, words: str, records: Sequence[Record]) -> None:
+    history = History([Setup((0, 0), pool_of=(None, "narrow")), *records])
+    said = "\n".join(CHECKERS[checker](history))
+    assert words in said if words else not said
