@@ -3,7 +3,7 @@
 import json
 import os
 import subprocess
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -68,7 +68,7 @@ def start_steps_beside_the_shim_too(_: Path) -> None:
 
 def garble_steps(before: bytes, after: bytes) -> Plant:
     def plant(_: Path) -> None:
-        ask = vars(runner)["ask_shim"]  # as it is by now
+        ask: Callable[..., Awaitable[bytes]] = vars(runner)["ask_shim"]  # as it is by now
 
         async def garbled_ask(*arguments: Any) -> bytes:
             return (await ask(*arguments)).replace(before, after)

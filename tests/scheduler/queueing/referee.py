@@ -25,6 +25,7 @@ class Referee:
         self._site, self._pool = site, pool
         self._first: Job | None = None
         self._due_s = math.inf
+        self._quota: float | None = None  # the first job's, unless a job ahead has since used some
         self._first_s: dict[str, float] = {}  # by job, as the log had it after the last round
         self._starts: list[tuple[Job, Claims]] = []  # in this round, each with what it found
         self._were_first: set[str] = set()  # of those
@@ -39,10 +40,11 @@ class Referee:
     def decided(self, decision: Decision) -> None:
         state = self._site.state
         job = state.jobs.get(getattr(decision, "job", ""))
+        if job and self._first and isinstance(decision, Start):
+            self._note_use_of_quota(job, self._first)
         if job is None or pool_of(state, job) != self._pool:
             return
         if isinstance(decision, Start):
-            self._judge_quota(job)
             found = self._claims if self._starts else claims_in(state)
             self._starts.append((job, found))
             if decision.standing and decision.standing.first_s is not None:
@@ -55,16 +57,9 @@ class Referee:
         elif isinstance(decision, Standing) and decision.latest_start_s is not None:
             self._judge_promise(job, decision.latest_start_s)
 
-    def _judge_quota(self, started: Job) -> None:
-        """A quota excuses the first job's wait, so no job from behind it may use that up."""
-        state, first = self._site.state, self._first
-        if first is None or first.id not in state.by_state["queued"] or first.id == started.id:
-            return
-        if (tenant := first.spec.tenant) == started.spec.tenant and not self._must_yield(
-            first, started
-        ):
-            room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
-            assert first.accelerators + started.accelerators <= room, "P14: its quota was taken"
+    def _note_use_of_quota(self, started: Job, first: Job) -> None:
+        if started.spec.tenant == first.spec.tenant and self._rank(started) < self._rank(first):
+            self._quota = None
 
     def _judge_promise(self, job: Job, latest_start_s: float) -> None:
         """Jobs that started in this round count against it only if they were ahead of it."""
@@ -105,6 +100,7 @@ class Referee:
         if name is None:
             return
         job = self._first = queued[name]
+        self._quota = site.state.ledger.quotas.get(job.spec.tenant, math.inf)
         assert job.standing and job.standing.first_s, "P14: the log does not know who is first"
         sure_s = sure_room_s(site.state, job, claims_in(site.state))
         if latest_s is None:
@@ -117,7 +113,10 @@ class Referee:
         assert site.now_s <= self._due_s + SLACK_S, "P14: a job waits past its latest start"
 
     def _must_yield(self, job: Job, successor: Job | None) -> bool:
-        """It is outranked, too few servers are left, or its tenant's quota holds it back."""
+        """It is outranked, too few servers are left, or its tenant's quota holds it back.
+
+        Not if jobs from behind it have taken that quota.
+        """
         state, spec = self._site.state, job.spec
         needed = state.ledger.cluster.pool(spec.pool).servers_for(spec.accelerators)
         quota = state.ledger.quotas.get(spec.tenant, math.inf)
@@ -134,11 +133,12 @@ class Referee:
             is_rival = pool_of(state, other) == self._pool and other.spec.priority > spec.priority
             return is_rival and excludes_most(state, other)
 
+        is_over_quota = state.held_by[spec.tenant] + claimed + spec.accelerators > quota
         return (
             (successor is not None and self._rank(successor) < self._rank(job))
             or (successor is None and any(map(outranks_and_excludes_most, queued)))
             or len(open_to(state, job)) < needed
-            or state.held_by[spec.tenant] + claimed + spec.accelerators > quota
+            or (is_over_quota and (claimed > 0 or quota != self._quota))
         )
 
     def _rank(self, job: Job) -> tuple[int, float]:
