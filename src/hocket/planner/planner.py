@@ -137,6 +137,10 @@ class Planner(ABC):
     def _could_fit(self, request: Request) -> bool:
         if request.exclude:
             return self.slots.could_hold(request)
+        return self._is_small_enough(request)
+
+    def _is_small_enough(self, request: Request) -> bool:
+        """Its exclusions aside, which are too slow to read for every job in the queue."""
         return request.accelerators <= self.slots.largest * self.slots.width
 
     def _amend(self, name: str, **fields: bool) -> None:
@@ -162,7 +166,7 @@ class Planner(ABC):
 
     def _why_waiting(self, request: Request) -> Waiting:
         """It has room, and is within its quota."""
-        first = next(filter(self._may_start, self.queue))
+        first = next(filter(self._may_start, self.queue.front(1)), request)
         return Waiting("new") if first is request else Waiting("behind", behind=first.name)
 
     def _why_running(self, job: Job) -> Running:
