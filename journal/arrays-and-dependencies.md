@@ -75,7 +75,7 @@ was rejected for that reason.
 failed with a promise that was later than limits gave. In those that were traced, the planner had counted a job whose start was then
 dropped or refused, in a promise made in the same round. That exception was already in the fine print, but the
 checker had never needed it. Taking such promises back would let a user keep another's promise out of the log for ever, so
-the checker now allows for it, in this load only.
+at first the checker allowed for it. Such a promise is now [brought forward](breaking-the-latest-start.md#a-promise-that-counted-a-refused-start).
 
 The planted bug that leaves stopping elements out of an array's limit was not caught at first, because
 elements had one server and were hardly ever stopping. Some now have two.

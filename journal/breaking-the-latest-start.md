@@ -55,3 +55,23 @@ leader's is as good, and the first job and its latest start never differed.
 
 Still open: a job that stepped aside because servers failed takes its place back with them, and the job
 that was first meanwhile then misses its time. One of the two must, and the older promise was preferred.
+
+## A promise that counted a refused start
+
+A job often becomes first because the one ahead of it has just been started, so its promise counts a start that is not yet in
+the log. If that start was refused, or its job was held or cancelled, the promise stayed later than limits gave, by as much as
+that job's limit. That failed 4 seeds in 3,600 of the fault simulation, and 18 in 60 where changes were aimed at starts.
+
+| option | |
+| --- | --- |
+| Promise in the next round | Jobs that start meanwhile are bound by nothing in the log, so a new leader would promise later still. |
+| Drop the promise with the start | A user whose starts keep being dropped could keep another's promise out of the log. |
+| Always promise no more than limits now give, plus the delay | Every early end would leave packing less freedom, and add an entry. It was not measured. |
+| Do that for the first 15 s | Chosen. It needs only `first_s`, which the log has, so a new leader does the same. |
+
+The checker had allowed no change to a promise. It now allows none but an earlier time, which must then be kept, and a promise
+that counted a refused start must be right within 0.5 s. Without the cure that failed 4 of 24 seeds with sweeps. With it, P14 held in 300 new
+seeds each with limits, pools and sweeps: 8,812 refused starts, and 2,584 promises brought forward, many for jobs that
+merely ended early. On six sites without stops, with one seed each, goodput was the same to 0.1 point.
+
+One of the 900 failed P9 instead. The final comparison came 1.2 ms after a commit that no replica had yet heard of.

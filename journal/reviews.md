@@ -190,5 +190,45 @@ whose own flows share a link in every loop has the slowed loop as its profile: 5
 a true 500, at 0.6, 0.7 and 0.9 of a link. The loops inferred for placing it were 462, 490 and 544 ms.
 One place gives only a bound on a job's rate, so neither is within 2% there.
 
-**Count of rounds so far:** 11, 16 and 9; then 4, 1 and 10 in three parts of one round; then 6; then 4. So
-the next round should be expected to find more.
+## Arrays, dependencies, pools and fair share
+
+Reviewed against P1 to P16: all that changed since 0e53f0e in the scheduler, the model and the planner's queue.
+Arrays, dependencies, holds, updates and exclusions were attacked. Fair share, quotas across pools, spare slots, uptime
+and the dashboard's cancel were only read.
+
+**12 bugs, of which 5 break a promise or a stated rule.** Each is fixed, and has a test that failed before.
+
+1. One held array could take all the room in the queue, and every other user was then refused. The rule that leaves
+   as much free as a user holds had not counted the submission itself, which used to be small.
+2. P14: one `why` read the exclusions of every waiting job. With 20,000 that took 12 s, and at 20 s a planner is taken to
+   have hung, so one user could have had best-fit stand in. It now takes 0.03 s. Best-fit read them all too.
+3. P14: if a limit was shortened between the decision to start a job and its entry, the planner kept the old one
+   for the whole run. A job was promised 30 days where limits gave an hour.
+4. A cancellation by state had no idempotency key, so a late try could cancel a job that the first had spared.
+5. An array's elements gathered age outside the queue, behind others whose priority their user had lowered. They
+   could then pass everybody.
+
+The other seven:
+
+1. A higher priority did nothing for an element beyond the first hundred.
+2. An element that failed while its array was held avoided that server for good.
+3. A user who used up their pace of changes had an operator's hold of their array refused too.
+4. One entry could end any number of arrays whose elements all had records, by cancellations or by one failed
+   dependency. A user has room for about 110,000 such elements, and 10,000 take up to 160 ms.
+5. Each new name of an array was kept in the history of every element, forty times over, and was not counted as room.
+6. Nor was a dependency that named one job 4,000 times.
+7. The front of the queue can have more lists of exclusions than the planner remembered. With three open tenants that had
+   quotas, one user made every decision take 2 s, and with twelve 5.6 s. After the first, they now take 0.02 and 0.11 s.
+
+**Looked for and not found.** 150 random runs of 450 commands each, with restores and a history of a few jobs, had no entry
+that raised, no replica that differed after a snapshot, and no job that never ended. Ten are in `make test`. No route
+showed or changed another user's job.
+
+**Tests that had been replaced.**
+
+| test | verdict |
+| --- | --- |
+| the simulation's P14 allows for refused starts, with sweeps and pools | Was weaker. The planner now [mends such a promise](breaking-the-latest-start.md#a-promise-that-counted-a-refused-start), and the checker requires that in every load. |
+
+**Count of rounds so far:** 11, 16 and 9; then 4, 1 and 10 in three parts of one round; then 6; then 4; then 12, with 5 against
+a promise. So the next round should be expected to find more.

@@ -44,5 +44,5 @@ In 3,600 seeds with about 58,000 faults and 19,200 promises, no failure came fro
 stricter than the fine print, and it was left so.
 
 - In four, a start that was refused counted in a promise of the same round, which was therefore later than it had to be. Holding the
-  promise back for a round would cure that, but a change of leader in between would then lose it.
+  promise back for a round would cure that, but a change of leader in between would then lose it. It is now [brought forward](breaking-the-latest-start.md#a-promise-that-counted-a-refused-start) instead.
 - In one, slow messages made a launch take 2.9 s, where the checker allows 2, and the first job was late by about as much.

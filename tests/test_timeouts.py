@@ -18,6 +18,7 @@ RULES = (
     "scheduler/api/shares.py",
     "scheduler/core/",
     "scheduler/telemetry/representative.py",
+    "scheduler/telemetry/trends.py",
     "scheduler/transport/rate_limiter.py",
 )
 

@@ -151,7 +151,7 @@ class Planning:
     async def _explain_until(self, tick_s: float) -> None:
         """Answers `why` questions until the next tick, or until there are new facts.
 
-        Or until there is news. A planner that is never idle still answers now and then.
+        A planner that is never idle still answers now and then.
         """
         while self._is_current():
             await self._explanations.answer_one(self._ask_planner)
