@@ -16,7 +16,7 @@ from hocket.planner.compiled import Floats
 from hocket.planner.traffic.belief import Belief
 from hocket.planner.traffic.cuts import cuts_of, weight
 from hocket.planner.traffic.matrix import Matrix
-from hocket.planner.traffic.prior import Chances
+from hocket.planner.traffic.prior import Chances, resized
 
 MEASURED, MODELLED = 0.03, 0.12  # errors of a rate and of a limit, in logarithms
 STRAY = 0.02  # how likely a burst is to be slow for some other reason
@@ -51,7 +51,7 @@ def _limit(
     """The logarithm of the most that the links allowed, and how far off that may be."""
     if speed.limit_gbps:
         return math.log(speed.limit_gbps), 2 * MEASURED
-    cuts = cuts_of(matrix, np.frombuffer(speed.racks, np.uint8).astype(np.int64))
+    cuts = cuts_of(resized(matrix, len(speed.racks)), np.frombuffer(speed.racks, np.uint8).astype(np.int64))
     fullest = cuts[weight(cuts, lumpiness).argmax()]
     load = max(1e-9, float(weight(fullest, 1.3 * lumpiness)))
     luck = 0.3 * (1 - fullest[0] / load)

@@ -29,6 +29,7 @@ from hocket.planner.traffic.belief import Belief
 from hocket.planner.traffic.cuts import cuts_of
 from hocket.planner.traffic.matrix import Matrix
 
+K_DOUBT = 1.0
 MOSTLY = 0.9  # of a job's bytes must be on known spines for its route to be exact
 MANY = 2  # flows for each spine, from which a rack's links count as evenly loaded
 MOST_PINS = 1024  # beyond which unlikely matrices get none
@@ -64,6 +65,8 @@ class Router:
         even = not routed and self._is_even(belief.likeliest, servers)
         if even:
             flows = flows._replace(spine=np.where(flows.spine == UNSET, SPREAD, flows.spine))
+        if K_DOUBT and not belief.is_sure:
+            flows = self._with_doubt(flows, belief, servers)
         way, exact = self._route(gbps, flows, servers), routed and belief.is_sure
         return Paths(servers, flows, way, pins, exact, timeable=routed or even)
 
@@ -95,6 +98,13 @@ class Router:
             by_pair = map(tuple, spines.reshape(-1, self._fabric.flows_per_pair).tolist())
             pins.update(zip(self._pairs(flows, servers, new), by_pair, strict=True))
         return self.expected(gbps, belief, servers, pins)
+
+    def _with_doubt(self, flows: Flows, belief: Belief, servers: Ints) -> Flows:
+        """Ranks suit the likeliest matrix, so on average more leaves each rack than it would send."""
+        piece_of = np.unique(self._fabric.rack_of[servers], return_inverse=True)[1]
+        mean = belief.bands @ belief.cuts(piece_of)[..., 0]
+        more = (mean / cuts_of(belief.likeliest, piece_of)[:, 0].clip(1e-3)).clip(1.0, 4.0)
+        return flows._replace(share=flows.share * more[piece_of[flows.source]] ** K_DOUBT)
 
     def _route(self, gbps: float, flows: Flows, servers: Ints, how: int = HASH) -> Route:
         return route(self._fabric, self._loads, gbps, flows, servers, how)

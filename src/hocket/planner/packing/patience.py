@@ -11,6 +11,7 @@ from typing import NamedTuple
 from hocket.planner.packing.window import Entry, Window
 from hocket.planner.queueing.promise import Promise, waiting_since_s
 
+K_SMOOTH = 0.5
 SLIGHT = 0.01  # of a job's time
 PATIENCE = 1.0  # a job waits this many times what a place would cost it
 LONGEST_RUN_S = 12 * 3600.0  # that counts for this
@@ -38,5 +39,7 @@ def patience_of(entry: Entry, held_s: float | None, window: Window, promise: Pro
     until_s = promise.overdue_s if request.name == promise.first.name else math.inf
     if window.room_for_all or request.priority > window.entries[-1].request.priority:
         since_s = min(since_s, waiting_since_s(request))
+        if K_SMOOTH and window.room_for_all:
+            return Patience(since_s, K_SMOOTH * run_s, until_s)
         until_s = min(until_s, since_s + min(BRIEFLY_S, BRIEFLY * run_s))
     return Patience(since_s, PATIENCE * run_s, until_s)

@@ -39,11 +39,11 @@ def _first_guess() -> dict[Layout, float]:
         ("all_to_all", HEAVY),  # experts
         ("chain", 1 - HEAVY),  # a pipeline
     ]
-    for size in (2, 4, 8):
+    for size in (2, 4, 8, 16):
         for collective, share in kinds:
-            guess[Layout(collective, size, share, share > 0.5)] = 0.045
-            guess[Layout(collective, size, share, share < 0.5)] = 0.045 * TURNED
-        guess[Layout("ring", size, 0.5, False)] = 0.045 * TURNED  # two rings, equally heavy
+            guess[Layout(collective, size, share, share > 0.5)] = 0.034
+            guess[Layout(collective, size, share, share < 0.5)] = 0.034 * TURNED
+        guess[Layout("ring", size, 0.5, False)] = 0.034 * TURNED  # two rings, equally heavy
     return guess
 
 
