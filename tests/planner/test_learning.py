@@ -145,6 +145,24 @@ def test_probed_spines_suit_a_new_job_whichever_pattern_it_has(
     assert max(link_shares(cluster, servers, mesh_of(pattern, 32, stages), pins).values()) <= 1
 
 
+@pytest.mark.parametrize("alike", [True, False])
+def test_another_users_command_counts_as_far_as_such_commands_have_been_alike(alike: bool) -> None:
+    estimator = new_estimator(one_spine(4, 4))
+    for number in range(10):
+        sent_bytes = REPORT.sent_bytes / (1 if alike else number + 1)
+        job = unknown(str(number), 2, user=f"user{number}")
+        assert estimator.learn_profile(job, replace(REPORT, sent_bytes=sent_bytes), None, 1.0)
+    assert estimator.profile(unknown("new", 2))[1] == ("remembered" if alike else "guess")
+
+
+def test_a_job_that_its_links_held_back_is_taken_to_be_faster_at_another_size_too() -> None:
+    estimator, first = new_estimator(one_spine(4, 4)), unknown("first", 8)
+    held_back = replace(REPORT, sent_bytes=REPORT.sent_bytes / 4)  # 100 Gbit/s
+    estimator.learn_profile(first, held_back, None, np.inf)
+    estimator.learn_speed(first, held_back, tuple(range(8)), limit_gbps=100.0)
+    assert estimator.features(unknown("larger", 16)).gbps > 150
+
+
 def test_a_job_that_reached_its_limit_teaches_a_run_time_and_no_save_time() -> None:
     driver = Driver(one_spine(1, 1))
     driver.tell(JobQueued(Request("a", 8, time_limit_s=HOUR_S, user="ann", recipe="r")))

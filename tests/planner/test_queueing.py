@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile, Request
+from hocket.model.mesh import mesh_of
 from hocket.model.planning import (
     JobQueued,
     LinkChanged,
@@ -99,6 +100,31 @@ def test_a_job_does_not_wait_when_there_is_nothing_to_wait_for() -> None:
     driver = Driver(one_spine(2, 2))
     driver.adopt("stranger", (0, 2), loop(1300, 0.6))
     assert driver.tell(JobQueued(Request("new", 16, declared=loop(300, 0.6))))
+
+
+def test_a_small_job_does_not_break_up_a_hole_that_an_older_one_would_fill() -> None:
+    driver = Driver(one_spine(4, 8))
+    for rack in range(4):
+        driver.adopt(str(rack), range(8 * rack, 8 * rack + 8), None)
+    driver.tell(
+        JobQueued(Request("whole rack", 64)), JobQueued(Request("small", 8, 1.0, time_limit_s=60.0))
+    )
+    assert [start.job for start in driver.end("0", after_s=60)] == ["whole rack"]
+    assert [start.job for start in driver.end("1", after_s=60)] == ["small"]
+
+
+@pytest.mark.parametrize(("waited_s", "first"), [(60, "frugal"), (6 * 3600, "wasteful")])
+def test_a_job_that_would_waste_its_servers_must_have_waited_longer(
+    waited_s: int, first: str
+) -> None:
+    driver = Driver(one_spine(2, 4))
+    driver.adopt("running", range(8), None)
+    driver.tell(
+        JobQueued(Request("wasteful", 64, 0.0, loop(500), 3600.0, mesh=mesh_of("all_to_all", 8)))
+    )
+    frugal = Request("frugal", 64, waited_s, loop(500), 3600.0, mesh=mesh_of("ring", 8))
+    driver.tell(JobQueued(frugal), after_s=waited_s)
+    assert [start.job for start in driver.end("running", after_s=60)] == [first]
 
 
 def test_a_tenant_at_its_quota_holds_up_nobody_else() -> None:

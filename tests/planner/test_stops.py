@@ -22,10 +22,11 @@ from tests.planner.driver import Driver, loop, one_spine
 from tests.planner.test_learning import seen
 
 HOUR_S = 3600.0
+SLOTS = tuple(range(8))
 
 
 def run(driver: Driver, request: Request, servers: Iterable[int]) -> None:
-    placement = Placement(tuple(servers), tuple(range(8)))
+    placement = Placement(tuple(servers), SLOTS)
     driver.tell(JobAdopted(request, placement, driver.now_s, Plan(), request.declared))
 
 
@@ -87,7 +88,7 @@ def test_a_job_is_not_stopped_for_its_equal() -> None:
 
 def test_a_smaller_job_gives_way_if_idle_servers_would_cost_more_than_its_stop() -> None:
     driver = full()
-    driver.end("fixed", after_s=HOUR_S)
+    driver.end("fixed", after_s=12 * HOUR_S)  # so the others are expected to run on for long
     driver.tell(JobQueued(Request("larger", 16, driver.now_s)))
     assert driver.stops == [Stop("single", "room", for_job="larger")]
     assert save(driver, "single") == ["larger"]
@@ -138,6 +139,25 @@ def test_a_job_that_turned_out_to_be_a_grid_is_moved_into_columns() -> None:
     assert all(servers[rank] // 8 == servers[rank + 8] // 8 for rank in range(8))
     driver.tell(seen("grid", servers, "grid", 2), after_s=HOUR_S)
     assert len(driver.stops) == 1
+
+
+def test_a_job_that_no_move_helps_is_soon_left_alone() -> None:
+    """Every move is made to end in the same poor place, so the next looks as worth while."""
+    driver = Driver(Cluster.regular(2, 8, routing="sprayed"))
+    request = Request("grid", 128, declared=loop(500), time_limit_s=99 * HOUR_S, stoppable=True)
+    run(driver, request, range(16))
+    for half_hour in range(1, 21):
+        stops, servers = len(driver.stops), sorted(driver.placements["grid"].servers)
+        driver.tell(seen("grid", servers, "grid", 2), after_s=HOUR_S / 2 + 1)
+        if len(driver.stops) > stops:
+            again = replace(request, ran_s=half_hour * HOUR_S / 2, stops=stops + 1)
+            driver.tell(JobGone("grid", driver.now_s + 30, finished=False), after_s=30)
+            driver.tell(
+                JobAdopted(
+                    again, Placement(tuple(range(16)), SLOTS), driver.now_s, Plan(), again.declared
+                )
+            )
+    assert 2 <= len(driver.stops) <= 10
 
 
 def test_a_job_whose_stop_was_refused_can_end() -> None:

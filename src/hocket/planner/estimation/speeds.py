@@ -51,7 +51,8 @@ def _limit(
     """The logarithm of the most that the links allowed, and how far off that may be."""
     if speed.limit_gbps:
         return math.log(speed.limit_gbps), 2 * MEASURED
-    cuts = cuts_of(resized(matrix, len(speed.racks)), np.frombuffer(speed.racks, np.uint8).astype(np.int64))
+    racks = np.frombuffer(speed.racks, np.uint8).astype(np.int64)
+    cuts = cuts_of(resized(matrix, len(racks)), racks)
     fullest = cuts[weight(cuts, lumpiness).argmax()]
     load = max(1e-9, float(weight(fullest, 1.3 * lumpiness)))
     luck = 0.3 * (1 - fullest[0] / load)

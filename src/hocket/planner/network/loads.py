@@ -50,6 +50,13 @@ def no_loads(racks: int, lanes: int, most_senders: int, rows: int) -> Loads:
     )
 
 
+def of_racks(loads: Loads, racks: Ints) -> Loads:
+    """A copy, as if there were only these racks and their jobs stayed."""
+    jobs = loads.jobs.copy()
+    jobs[:, LEFT_S] = 1.0
+    return Loads._make((jobs, *(by_rack[racks] for by_rack in loads[1:-1]), loads.scratch))
+
+
 @compiled
 def enter(loads: Loads, row: int, racks: Ints, sent: Floats) -> None:
     for piece, rack in enumerate(racks):

@@ -29,9 +29,9 @@ from hocket.planner.traffic.belief import Belief
 from hocket.planner.traffic.cuts import cuts_of
 from hocket.planner.traffic.matrix import Matrix
 
-K_DOUBT = 1.0
 MOSTLY = 0.9  # of a job's bytes must be on known spines for its route to be exact
 MANY = 2  # flows for each spine, from which a rack's links count as evenly loaded
+MOST_DOUBT = 4.0  # times the likeliest matrix's load on a rack's links
 MOST_PINS = 1024  # beyond which unlikely matrices get none
 
 Pins = dict[tuple[int, int], tuple[int, ...]]  # the spines, by source and destination server
@@ -65,7 +65,7 @@ class Router:
         even = not routed and self._is_even(belief.likeliest, servers)
         if even:
             flows = flows._replace(spine=np.where(flows.spine == UNSET, SPREAD, flows.spine))
-        if K_DOUBT and not belief.is_sure:
+        if not belief.is_sure:
             flows = self._with_doubt(flows, belief, servers)
         way, exact = self._route(gbps, flows, servers), routed and belief.is_sure
         return Paths(servers, flows, way, pins, exact, timeable=routed or even)
@@ -89,7 +89,7 @@ class Router:
         """
         pins: Pins = {}
         how = PACK if rate_known and belief.is_sure else BALANCE
-        for matrix in belief.chances if self._fabric.steering == CHOSEN else ():
+        for matrix in _in_order_of_need(belief) if self._fabric.steering == CHOSEN else ():
             flows = self._pinned(matrix, servers, pins)
             new = flows.spine == UNSET
             if pins and len(pins) + new.sum() // self._fabric.flows_per_pair > MOST_PINS:
@@ -100,11 +100,11 @@ class Router:
         return self.expected(gbps, belief, servers, pins)
 
     def _with_doubt(self, flows: Flows, belief: Belief, servers: Ints) -> Flows:
-        """Ranks suit the likeliest matrix, so on average more leaves each rack than it would send."""
+        """Ranks suit the likeliest matrix, so any other sends more. Count the mean of them all."""
         piece_of = np.unique(self._fabric.rack_of[servers], return_inverse=True)[1]
         mean = belief.bands @ belief.cuts(piece_of)[..., 0]
-        more = (mean / cuts_of(belief.likeliest, piece_of)[:, 0].clip(1e-3)).clip(1.0, 4.0)
-        return flows._replace(share=flows.share * more[piece_of[flows.source]] ** K_DOUBT)
+        more = (mean / cuts_of(belief.likeliest, piece_of)[:, 0].clip(1e-3)).clip(1.0, MOST_DOUBT)
+        return flows._replace(share=flows.share * more[piece_of[flows.source]])
 
     def _route(self, gbps: float, flows: Flows, servers: Ints, how: int = HASH) -> Route:
         return route(self._fabric, self._loads, gbps, flows, servers, how)
@@ -127,6 +127,12 @@ class Router:
         cuts = cuts_of(matrix, np.unique(self._fabric.rack_of[servers], return_inverse=True)[1])
         flows, _, _ = flows_in(cuts[cuts[:, 0].argmax()], self._fabric.flows_per_pair)
         return flows >= MANY * self._fabric.width
+
+
+def _in_order_of_need(belief: Belief) -> list[Matrix]:
+    """After the likeliest, those of few pairs: one of many is hardly hurt by the others' pins."""
+    likeliest, *others = belief.chances
+    return [likeliest, *sorted(others, key=lambda each: len(each.share) / belief.chances[each])]
 
 
 def _mostly_set(flows: Flows) -> bool:

@@ -11,12 +11,12 @@ from typing import NamedTuple
 from hocket.planner.packing.window import Entry, Window
 from hocket.planner.queueing.promise import Promise, waiting_since_s
 
-K_SMOOTH = 0.5
 SLIGHT = 0.01  # of a job's time
 PATIENCE = 1.0  # a job waits this many times what a place would cost it
 LONGEST_RUN_S = 12 * 3600.0  # that counts for this
 BRIEFLY = 0.02  # of its run: the most that a job waits if there is room for all, or it has priority
 BRIEFLY_S = 900.0  # and never longer than this
+A_WHILE = 0.25  # in place of those if it is larger than a rack, and has no priority
 
 
 class Patience(NamedTuple):
@@ -37,9 +37,9 @@ def patience_of(entry: Entry, held_s: float | None, window: Window, promise: Pro
     request, run_s = entry.request, min(window.features(entry).run_s, LONGEST_RUN_S)
     since_s = window.now_s if held_s is None else held_s
     until_s = promise.overdue_s if request.name == promise.first.name else math.inf
-    if window.room_for_all or request.priority > window.entries[-1].request.priority:
-        since_s = min(since_s, waiting_since_s(request))
-        if K_SMOOTH and window.room_for_all:
-            return Patience(since_s, K_SMOOTH * run_s, until_s)
-        until_s = min(until_s, since_s + min(BRIEFLY_S, BRIEFLY * run_s))
+    outranks = request.priority > window.entries[-1].request.priority
+    if outranks or window.room_for_all:
+        since_s, briefly_s = min(since_s, waiting_since_s(request)), min(BRIEFLY_S, BRIEFLY * run_s)
+        is_hurried = outranks or not window.spans_racks(entry)
+        until_s = min(until_s, since_s + (briefly_s if is_hurried else A_WHILE * run_s))
     return Patience(since_s, PATIENCE * run_s, until_s)

@@ -240,6 +240,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             recipe=self.recipe or None,
             stoppable=self.is_stoppable,
             ran_s=self.ran_s,
+            stops=self.stops[-1].number if self.stops and self.ran_s else 0,
             avoid=self.avoid,
             grace_s=spec.grace_s,
             save_limit_s=spec.save_limit_s if spec.stoppable else 0.0,
