@@ -70,11 +70,14 @@ def run(seed: int, most_loops: int) -> dict[str, float]:
         loops = min(most_loops, LOOPS_TO_LEARN - LOOPS_TO_RECOGNISE)
         trial.run(timing=True, until=at_least(loops))
         reported = reported_spines(one for job in jobs for one in trial.flows(job).outflows)
-        paths = [reported.get(flow) == spine for flow, spine in counters.spines().items()]
+        spines = counters.spines()
+        paths = [reported.get(flow) == spine for flow, spine in spines.items()]
+        errors = [_loop_errors(trial, job, _forced_burst_ms(trial, job, spines)) for job in jobs]
         return {
             "paths_right": fmean(paths),
             "patterns_right": fmean(patterns),
-            "loop_error": max(_loop_error(trial, job) for job in jobs),
+            "loop_error": max(in_place for in_place, _ in errors),
+            "unhindered_loop_error": max(unhindered for _, unhindered in errors),
             "flows": len(paths),
             "agent_cpu_percent": max(agent.cpu_percent() for agent in agents),
             "agent_mib": max(agent.memory_info().rss for agent in agents) / 2**20,
@@ -104,15 +107,34 @@ def _truth(trial: Trial, job: Emulation) -> Matrix:
     return matrix
 
 
-def _loop_error(trial: Trial, job: Emulation) -> float:
-    """The error of a job's learned loop. The true one leaves collisions out, as a profile does."""
+def _forced_burst_ms(trial: Trial, job: Emulation, spines: dict[Flow, int]) -> float:
+    """The least that a job's bursts can take, if its own flows overload a link. Otherwise 0."""
+    gbps = defaultdict[tuple[str, int, int], float](float)
+    for (source, destination), share in _truth(trial, job).items():
+        if (spine := spines.get((source, destination))) is not None:
+            gbps["up", CLUSTER.rack_of[source], spine] += share * job.profile.gbps
+            gbps["down", CLUSTER.rack_of[destination], spine] += share * job.profile.gbps
+    load = max(gbps.values(), default=0.0) / GBPS
+    return load * job.profile.burst_ms if load > 1 else 0.0
+
+
+def _loop_errors(trial: Trial, job: Emulation, forced_ms: float) -> tuple[float, float]:
+    """The error of a job's learned loop: on its own links, and on links that are fast enough.
+
+    Both leave collisions with other jobs out, as a profile does. They differ only for a job that
+    overloads a link by itself. It never makes a faster burst, so nothing can show that it could.
+    """
     record, profile = trial.record(job), trial.status(job).profile
     assert record
+    if profile is None:
+        return 1.0, 1.0
     loops = record.loops[1:]
     burst_ms = fmean(loop.burst_ms for loop in loops)
     unhindered_ms = min(quantiles((loop.burst_ms for loop in loops), n=10)[0], job.profile.burst_ms)
-    true_ms = fmean(loop.compute_ms for loop in loops) + unhindered_ms
-    learned_ms = profile.iteration_ms if profile else 0.0
+    compute_ms = fmean(loop.compute_ms for loop in loops)
+    true_ms, learned_ms = compute_ms + unhindered_ms, profile.iteration_ms
     hindered = f"its bursts took {burst_ms / job.profile.burst_ms:.2f} times their length"
     print(f"{job.name}: a loop of {true_ms:.1f} ms learned as {learned_ms:.1f}; {hindered}")
-    return abs(learned_ms / true_ms - 1)
+    true_here_ms = compute_ms + max(unhindered_ms, forced_ms)
+    learned_here_ms = profile.compute_ms + max(profile.burst_ms, forced_ms)
+    return abs(learned_here_ms / true_here_ms - 1), abs(learned_ms / true_ms - 1)
