@@ -46,7 +46,7 @@ that a buffer for one read from a socket would not cost two system calls (d1587a
 servers grew by 16, 26 and 23 MiB in 30 minutes, no better than with nothing, and two at 3,000 by 7 and
 18. In two of the three the leader's heap was 13 to 19 MiB larger than its followers'. So it is now 128 KiB,
 with a trim each minute, which is the last row above (99ec06e). [The soaks
-since](../docs/scale.md#the-soak) are with that, and at 12,000 servers grew by 0 to 3 MiB in their last
+since](scale-results.md#the-soak) are with that, and at 12,000 servers grew by 0 to 3 MiB in their last
 15 minutes.
 
 Another allocator, such as jemalloc, would be one more thing for every site to install. We did not try one.

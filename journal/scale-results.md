@@ -1,0 +1,135 @@
+# Earlier results of `bench/run scale`
+
+[The scale page](../docs/scale.md) has the present figures, and says what each means. These are the ones
+that it had before, newest first.
+
+## After reports were made cheaper
+
+**At 12,000 servers, `ack_p99_ms` and `replica_mib` meet their targets only on a quiet machine,** and
+the second only just. These are alternate runs on a virtual machine of 32 cores, with three seeds, before
+and after [reports were made cheaper](cheaper-reports.md). The planner changed too. The
+machine's host was busy at times, so the first row says how long its processors waited for it in each
+run of about 300 s. **Misses** are bold. No run broke a promise that it checks.
+
+| | target | c5e9024 | bd2459a |
+| --- | --- | --- | --- |
+| waited for the host, s | | 2, 28, 33 | 21, 3, 50 |
+| `acks_per_s`, of 3,000 offered | 2,000 | 2,876, 2,535, 2,586 | 2,023, **1,608**, **1,870** |
+| their p99, s | | 1.5, 15, 13 | 19, 50, 23 |
+| `ack_p99_ms`, at 500 a second | 50 | 29, **89**, **127** | **232**, **172**, **992** |
+| the busiest replica meanwhile, cores | | 0.61, 0.75, 0.75 | 0.77, 0.75, 0.80 |
+| running jobs that got a new plan meanwhile | | 0, 1, 2 | 4, 0, 2 |
+| `most_queued` | 100,000 | 100,000 in each | 100,000 in each |
+| `replica_mib` with that queue | 1,024 | 1,023, **1,086**, **1,028** | **1,163**, **1,148**, **1,163** |
+| of which the planner | | 340, 343, 341 | 428, 405, 398 |
+
+The other parts have had one or two runs each:
+
+| | target | 3,000 | 12,000 |
+| --- | --- | --- | --- |
+| `failover_s` | 3 | 1.8 | 1.8 |
+| `converged_s` | 5 | 3.65 | 4.2 |
+| `storm_s` | 5, and 15 | 4.0 | 12.0 |
+| `disturbed_jobs` | 0 | 0 | 0 |
+| `start_p99_ms`, at 20 a second | 250 | 61 | **286**, 206 |
+| `burst_s`, 400 jobs of six servers | 3 | 1.05 | 1.56, 1.43 |
+| others' p99 beside a flooding user, ms | | 421 | not run |
+
+The first four rows at 12,000 are at 06a96d4. The rest are from before both changes, at 1f6c63d or soon
+after e508e5e.
+
+- **A replica's one thread has little to spare.** Under 3,000 submissions a second it falls behind,
+  where the first version (140f085) kept a p99 of 0.2 s and used 919 MiB. In the worst run, at 06a96d4
+  with 52 s of waiting for the host, it managed **1,581** a second and took **1,123** MiB.
+- **A few jobs still get a new plan without any fault,** in the minute after the cluster fills up.
+- The soak, and the runs on separate machines, have not been repeated.
+
+## Before that
+
+Everything from here on was measured before those changes. Ranges are over
+all the runs of each kind. No run broke a promise that it checks. The
+machines were virtual, and their speeds differ by up to a factor of 2.
+
+On one machine of 32 cores, shared between two such clusters:
+
+| | target | 3,000 | 12,000 |
+| --- | --- | --- | --- |
+| `acks_per_s`, of 3,000 offered | 2,000 | 2,995 to 2,998 | 2,988 to 2,995 |
+| `ack_p99_ms`, at 500 a second | 50 | 17 to 21 | 19 to 22 |
+| `start_p99_ms`, at 20 a second | 250 | 33 to 134 | 58 |
+| `burst_s`, 400 jobs of six servers | 3 | 0.7 to 0.8 | 2.1 |
+| `replica_mib`, with its planner and proxies | 1,024 | 660 at most | 934 at most |
+| `most_queued` | 100,000 | 100,000 | 100,000 |
+| others' p99 beside a flooding user, ms | | 362 | 444 |
+
+A range is of three runs at 9b1b6fd, and a single figure is one. With a fault test running beside it,
+`ack_p99_ms` at 12,000 was 49. At earlier commits, machines of 8 cores that also ran the whole load gave
+23, **55** and **208**. The last was losing much of its time to its host, and managed **1,528**
+acknowledgements a second.
+
+Failovers, on one machine of 32 cores, and on separate machines of 8 cores. Their round trip was set to
+2 ms, and measured 3 to 4:
+
+| | target | 3,000 | 12,000 | 3,000, apart | 12,000, apart |
+| --- | --- | --- | --- | --- | --- |
+| runs | | 4 | 4 | 3 | 3 |
+| `ack_p99_ms` | 50 | | | 33, 46, **73** | 35, 40, **67** |
+| `failover_s` | 3 | 1.6 to 1.7 | 1.7 to 1.9 | 1.6 to 1.8 | 1.8 to 2.1 |
+| `converged_s` | 5 | 3.6 to 3.7 | 3.8 to 4.0 | 3.6 to 3.7 | 3.8 to 3.9 |
+| `storm_s` | 5, and 15 | 3.3 to 4.0 | 5.3 to 10.3 | 3.8 to 4.1 | 6.2 to 10.5 |
+| `disturbed_jobs` | 0 | 0 | 0 | 0 | 0 |
+
+On one machine, three runs of each size are at 136a840 and one at 9b1b6fd. Those apart are at 86e5dbb.
+`converged_s` is that of the paused leader. After a kill it is 1.6 to 2.4 s. In both slow runs apart, one
+replica's machine lost 4 to 10% of its time to its host, but we did not show that to be the cause.
+
+- `failover_s` runs to the end of the longest silence in the 12 s after the fault.
+- `disturbed_jobs` counts every running job that gets a new plan or ends within 39 s of a fault,
+  whatever the reason. A planner [now and then](learning-profiles.md) finds a profile a
+  little wrong, with or without a fault. So in one earlier run it was **6**: one group, which got new
+  turns 32 s after a storm. None was stopped.
+- Under the flood nobody else went unserved and no leader was deposed. The flooder was told
+  `retry_later`. The same run has stuck clients and hundreds of paused agents.
+- A real agent uses 42 MiB and 0.1% of a core. The gate adds 26 to 76 µs to the median loop, by machine.
+  Its p99 is under 100 µs on a fast one, but **up to 130** for a timed job and **194** for a free one on
+  slower ones: see [the gate's cost](gate-cost.md).
+
+## More replicas carry more agents
+
+On separate machines at cc73679 or soon after, one run each unless there is a range:
+
+| servers | replicas | `ack_p99_ms` | `converged_s` | `storm_s` | `replica_mib` |
+| --- | --- | --- | --- | --- | --- |
+| 12,000 | 3 | 33 to 41 | 3.9 to 4.1 | 7.3 to 10.3 | 922 |
+| 12,000 | 5 | 64 | 3.8 | 8.1 | 738 |
+| 24,000 | 3 | 50 | 6.7 | 42 | 1,397 |
+| 24,000 | 5 | 45 | 4.8 | 25 | 1,101 |
+
+Three replicas are enough for 12,000 servers, and five bring twice as many under a new epoch in time.
+In the storms at 24,000 the machine that generated the load had no core to spare, and each replica had five
+proxies, where it would now have three. Every replica applies the whole log and hears all telemetry,
+so more of them do not raise the rate of submissions.
+
+## The soak
+
+100 short jobs a second, and two long ones replaced each second, on a machine of 8 cores that also ran
+the load. The history of finished jobs is full after 15 minutes, and the soak goes on for 30 more. Every
+run at 99ec06e, in MiB:
+
+| minute | 16 | 20 | 25 | 30 | 35 | 40 | 45 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a replica, 12,000 servers | 879 | 881 | 889 | 887 | 890 | 887 | 887 |
+| | 869 | 870 | 872 | 876 | 880 | 877 | 879 |
+| | 876 | 879 | 879 | 885 | 885 | 886 | 886 |
+| a replica, 3,000 servers | 598 | 601 | 601 | 601 | 603 | 602 | 604 |
+| | 597 | 598 | 597 | 599 | 600 | 601 | 601 |
+| a store member's disk, in the first run | 245 | 250 | 250 | 250 | 250 | 250 | 250 |
+| its memory | 154 | 216 | 186 | 158 | 178 | 170 | 161 |
+
+At 12,000 servers a replica gains about 10 MiB by minute 30, as its hash tables
+[reach their final size](memory-that-creeps.md), and is flat after that. It holds 3 MiB more
+while it writes a snapshot. A member's disk holds 61 MiB more while etcd changes its log file.
+The first run of each size went on to minute 55, and ended at 889 and 603 MiB.
+
+These machines were too small for quick answers at 12,000 servers: the p99 of acknowledgements was
+**over 50 ms** in most minutes, and 116 at worst. At 3,000 it was 16 to 31.
