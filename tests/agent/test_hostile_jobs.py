@@ -34,7 +34,8 @@ import json, os, socket, ssl
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
 tls.load_cert_chain(os.environ["HOCKET_STEP_KEY"])
-shim = tls.wrap_socket(socket.create_connection(("127.0.0.1", os.environ["HOCKET_STEP_PORT"])))
+shim = tls.wrap_socket(socket.socket(socket.AF_UNIX))
+shim.connect(os.environ["HOCKET_STEP_SOCKET"])
 spec = {"command": ["true"], "terminal": {"rows": 1, "columns": 1}, "processes": [{}] * 20}
 for verb in "start", "end":
     request = {"verb": verb, "step": "s", "body": {"spec": spec}, "job": "1", "key": "key1"}

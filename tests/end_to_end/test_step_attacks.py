@@ -12,6 +12,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
+import psutil
 import pytest
 
 from hocket.agent.shim.orders import STEPS
@@ -77,9 +78,9 @@ class Person:
         context.load_cert_chain(key)
         return context
 
-    def shim_address(self) -> tuple[str, int]:
-        host, port = self.run("echo $HOCKET_ADDRESSES $HOCKET_STEP_PORT").split()
-        return host, int(port)
+    def shim_address(self) -> str:
+        """The way to its Unix socket for root, who can do all that a stranger could at a port."""
+        return self.run("echo /proc/$PPID/root$HOCKET_STEP_SOCKET").strip()
 
     def request(self, verb: str, step: object, **body: object) -> bytes:
         key = self.client.status(self.job).key
@@ -97,10 +98,16 @@ def unverified() -> ssl.SSLContext:
     return context
 
 
-def ask_shim(address: tuple[str, int], tls: ssl.SSLContext | None, line: bytes) -> bytes:
+def connect(address: str) -> socket.socket:
+    connection = socket.socket(socket.AF_UNIX)
+    connection.settimeout(DEADLINE_S)
+    connection.connect(address)
+    return connection
+
+
+def ask_shim(address: str, tls: ssl.SSLContext | None, line: bytes) -> bytes:
     with suppress(ssl.SSLError, ConnectionError), ExitStack() as stack:
-        connection = stack.enter_context(socket.create_connection(address, DEADLINE_S))
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection = stack.enter_context(connect(address))
         connection = stack.enter_context(tls.wrap_socket(connection)) if tls else connection
         connection.sendall(line)
         return stack.enter_context(connection.makefile("rb")).readline()
@@ -180,6 +187,15 @@ def test_a_neighbour_reaches_no_terminal_stream_key_or_socket(
         assert mallory.run(tries).split() == ["no"] * 5
 
 
+def test_a_job_that_has_neighbours_has_no_port_for_them_to_flood(
+    alice: Person, mallory: Person
+) -> None:
+    assert psutil.Process(int(alice.run("echo $PPID"))).net_connections("tcp") == []
+    file = Path(address := alice.shim_address()).stat()
+    assert (file.st_uid, file.st_mode & 0o777) == (pwd.getpwnam("nobody").pw_uid, 0o600)
+    assert mallory.run(f"[ -w {address} ] || echo no") == "no\n"
+
+
 def test_nothing_that_a_step_chooses_acts_as_root(mallory: Person, public: Path) -> None:
     for folder in public / "root", public:
         env = {"LD_DEBUG": "libs", "LD_DEBUG_OUTPUT": f"{folder}/loader", "LD_PRELOAD": "libm.so.6"}
@@ -240,10 +256,7 @@ def test_no_nonsense_from_inside_and_no_crowd_of_strangers_stops_a_shim(
                 lines += [mallory.request(verb, name, **fields)] * (field == "env")
             lines.append(mallory.request("end", name))
     with ExitStack() as stack:
-        strangers = [
-            stack.enter_context(socket.create_connection(address))
-            for _ in range(2 * MOST_HANDSHAKES)
-        ]
+        strangers = [stack.enter_context(connect(address)) for _ in range(2 * MOST_HANDSHAKES)]
         eventually(lambda: len(select.select(strangers, [], [], 0)[0]) == MOST_HANDSHAKES)
         for line in lines:
             ask_shim(address, tls, line)

@@ -49,8 +49,8 @@ def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
     hosts, ports = (os.environ[f"HOCKET_{name}"].split(",") for name in ("ADDRESSES", "PORTS"))
     if not 0 <= node_rank < len(hosts):
         raise HocketError(f"this job has no server of node rank {node_rank}")
-    port = int(ports[node_rank]) + steps.PORT_OFFSET
-    shim = _Shim(hosts[node_rank], port if len(hosts) > 1 else int(os.environ["HOCKET_STEP_PORT"]))
+    port = int(ports[node_rank]) + steps.PORT_OFFSET if len(hosts) > 1 else None
+    shim = _Shim(hosts[node_rank], port)
     attempt = int(os.environ["HOCKET_ATTEMPT"])
     return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
 
@@ -114,8 +114,9 @@ def _in_thread(action: Callable[[], None]) -> threading.Thread:
 class _Shim:
     """The connections to one shim, kept open between requests. It is thread-safe."""
 
-    def __init__(self, host: str, port: int) -> None:
-        self._address = host, port
+    def __init__(self, host: str, port: int | None) -> None:
+        """Without a port, it is reached at the job's Unix socket."""
+        self._host, self._port = host, port
         self._idle: deque[ssl.SSLSocket] = deque()
         self._has_answered = False
 
@@ -136,7 +137,7 @@ class _Shim:
         if isinstance(answer, Problem):
             connection.close()
             if answer.code == "unknown":
-                raise OutcomeUnknown(f"{self._address[0]} does not answer ({answer.message})")
+                raise OutcomeUnknown(f"{self._host} does not answer ({answer.message})")
             raise Refused(answer.code, answer.message)
         self._has_answered = True
         self._idle.append(connection)
@@ -147,9 +148,14 @@ class _Shim:
     def _connect(self, within_s: float) -> ssl.SSLSocket:
         with suppress(IndexError):
             return self._idle.pop()
-        host, tls = self._address[0], _tls(os.environ[steps.KEY_VARIABLE])
+        host, tls = self._host, _tls(os.environ[steps.KEY_VARIABLE])
         try:
-            with socket.create_connection(self._address, within_s) as plain:
+            if self._port is None:
+                with socket.socket(socket.AF_UNIX) as plain:
+                    plain.settimeout(within_s)
+                    plain.connect(os.environ[steps.SOCKET_VARIABLE])
+                    return tls.wrap_socket(plain)
+            with socket.create_connection((host, self._port), within_s) as plain:
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 return tls.wrap_socket(plain)
         except OSError as error:

@@ -14,6 +14,7 @@ from hocket.model.messages import StepVerb
 from hocket.model.spec import ABANDONED_AFTER_S, AbandonedAfter, Name, Text, Variable, Window
 
 KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes start steps
+SOCKET_VARIABLE = "HOCKET_STEP_SOCKET"  # at which a job of one server reaches its shim
 PORT_OFFSET = 437  # a job of several servers reaches each shim this far above its task's port
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
 

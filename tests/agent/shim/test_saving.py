@@ -203,6 +203,18 @@ def test_a_job_gets_its_signal_only_once_it_has_a_handler(
     assert scheduler.exit_of("1").save == "in_time"
 
 
+def test_what_copies_a_starting_job_s_output_is_not_taken_for_its_trainer(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    gate, options = tmp_path / "loaded", {"stoppable": True, "output": str(tmp_path / "out")}
+    loading = f"echo ready; until [ -e {gate} ]; do sleep 0.01; done; {saver('')}; echo next"
+    without = launch("2", "echo ready; sleep 600", slots=(1,), save_limit_s=0.5, **options)
+    tell_to_save(scheduler, launch("1", loading, save_limit_s=60, **options), without)
+    assert scheduler.exit_of("2").fault == "none of its processes handles SIGTERM"
+    gate.touch()
+    assert scheduler.exit_of("1").save == "in_time"
+
+
 def test_a_job_that_ends_before_it_could_be_signalled_has_succeeded(scheduler: Scheduler) -> None:
     assert stop_script(scheduler, "echo ready; sleep 1").is_success
 

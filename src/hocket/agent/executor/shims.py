@@ -40,6 +40,7 @@ from hocket.agent.shim.tags import (
     name_of,
     process_ids,
     remove_channel,
+    socket_path,
 )
 from hocket.agent.timeouts import KILL_AGAIN_S
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
@@ -137,6 +138,8 @@ def spawn_shim(
         files |= {TABLE: table, TMPFS: tmpfs}
         if listener:
             _write_step_key(tag, orders, tmpfs)
+            if listener.family == socket.AF_UNIX:
+                _bind_in_shm(listener, tag, orders, tmpfs)
             files[LISTENER] = listener.fileno()
         pid, process = _spawn(tag, files)
         on_failure.pop_all()
@@ -148,6 +151,14 @@ def _write_step_key(tag: int, orders: Orders, tmpfs: int) -> None:
     with os.fdopen(os.open(key_path(tag).name, flags, 0o400, dir_fd=tmpfs), "w") as file:
         file.write(orders["step_key"])
         os.fchown(file.fileno(), *owner_of(orders) or (-1, -1))
+
+
+def _bind_in_shm(listener: socket.socket, tag: int, orders: Orders, tmpfs: int) -> None:
+    name = socket_path(tag).name
+    os.fchmod(listener.fileno(), 0o600)
+    listener.bind(f"/proc/self/fd/{tmpfs}/{name}")
+    os.chown(name, *owner_of(orders) or (-1, -1), dir_fd=tmpfs, follow_symlinks=False)
+    listener.listen(socket.SOMAXCONN)
 
 
 def _closed_by(stack: ExitStack, descriptor: int) -> int:

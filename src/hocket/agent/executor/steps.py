@@ -61,19 +61,23 @@ def _has_ended(process: int) -> bool:
 
 
 async def listen_for_steps(launch: Launch, open_socket: OpenSocket) -> socket.socket | None:
-    """The socket at which a job's own processes reach this task's shim, if they may."""
+    """The socket at which a job's own processes reach this task's shim, if they may.
+
+    A Unix socket is bound later, once the task has its /dev/shm.
+    """
     if not launch.step_secret:
         return None
+    if len(launch.peers) == 1:  # it has neighbours, who could take a port or flood it
+        return socket.socket(socket.AF_UNIX)
     peer = launch.peers[launch.node_rank]
-    # Where a job shares its server, a neighbour could have taken a fixed port.
-    port, listener = peer.port + PORT_OFFSET if len(launch.peers) > 1 else 0, None
+    port, listener = peer.port + PORT_OFFSET, None
     try:
         found = await asyncio.to_thread(
             socket.getaddrinfo, peer.address, port, 0, socket.SOCK_STREAM
         )
         listener = await open_socket(*found[0][:3])
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, port > 0)  # shims keep it
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)  # since shims keep it
         try:
             listener.bind(found[0][4])
         except OSError as error:

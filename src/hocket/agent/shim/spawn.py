@@ -49,6 +49,10 @@ def become_job(
             os.setgroups(account["groups"])
             os.setgid(account["gid"])
             os.setuid(account["uid"])
+        # With the shim's mask, this process or its `tee` would seem to await the signal to save.
+        for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
+            signal.signal(number, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
         attempting = f"enter {orders['workdir']!r}"
         if not orders["makes_workdir"]:
             os.chdir(orders["workdir"])
@@ -58,9 +62,6 @@ def become_job(
             attempting = f"write to {file['path']!r}"
             copy_output_to(file, orders["launcher"], orders["environment"] | variables)
         attempting = f"run {command[0]!r}"
-        for number in signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}:
-            signal.signal(number, signal.SIG_DFL)
-        signal.pthread_sigmask(signal.SIG_SETMASK, ())
         os.execvpe(command[0], command, orders["environment"] | variables)
     except OSError as error:
         complaint = f"cannot {attempting}: {error.strerror}\n".encode()

@@ -4,7 +4,8 @@ The agent uses a Unix socket that has no name. It opens that through the shim's 
 which only the agent's account can do.
 
 A job whose command runs once may start steps on all its servers, with no scheduler in between. It
-uses TCP and TLS, where both ends must hold a key that was made for this attempt alone.
+uses TLS, where both ends must hold a key that was made for this attempt alone. That goes over TCP,
+or for a job of one server, which has neighbours, over a Unix socket in the job's own /dev/shm.
 
 Standard library only, for the shim.
 """
@@ -33,7 +34,7 @@ Answer = Callable[[Json], Json]
 
 @contextmanager
 def serving(steps: Steps, orders: Orders) -> Iterator[None]:
-    """Takes requests meanwhile. It adds to the job's variables how to reach this shim."""
+    """Takes requests meanwhile. It adds this shim's process id to the job's variables."""
     servers = []
     os.set_inheritable(TMPFS, False)
     with suppress(OSError):  # the job can run without
@@ -43,7 +44,6 @@ def serving(steps: Steps, orders: Orders) -> Iterator[None]:
         listener = socket.socket(fileno=LISTENER)
         servers.append(_Server(listener, partial(steps.answer, is_own=True), key))
         orders["environment"]["HOCKET_SHIM_PID"] = str(os.getpid())
-        orders["environment"]["HOCKET_STEP_PORT"] = str(listener.getsockname()[1])
     with _keeping(orders["kept_port"]):
         yield
     for server in servers:
@@ -120,7 +120,8 @@ class _Server:
         """Strangers cannot keep the job out by waiting here, since the oldest has to go."""
         if not self._tls:
             return plain
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if plain.family != socket.AF_UNIX:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         with plain.dup() as handle:
             with self._lock:
                 self._handshakes.append(handle)
