@@ -230,5 +230,36 @@ showed or changed another user's job.
 | --- | --- |
 | the simulation's P14 allows for refused starts, with sweeps and pools | Was weaker. The planner now [mends such a promise](breaking-the-latest-start.md#a-promise-that-counted-a-refused-start), and the checker requires that in every load. |
 
-**Count of rounds so far:** 11, 16 and 9; then 4, 1 and 10 in three parts of one round; then 6; then 4; then 12, with 5 against
-a promise. So the next round should be expected to find more.
+## Steps, limits, containers and batch scripts on the servers
+
+Reviewed against P1 to P14 and [security](../docs/security.md): all that changed since 0e53f0e in the agent, the shim, the
+client's steps, Slurm's commands and the replicas' relay of steps. A root agent was attacked from an ordinary account.
+Containers, devices, memory and the relay were read, and not attacked with anything new.
+
+**9 bugs, of which 4 break a promise.** Each was reproduced, is fixed, and has a test that fails without the fix. The 18 s,
+the 0.8 s and the agent's crash below were seen by calling the function, and not on a running cluster.
+[Another page](what-a-job-can-block.md#the-shim) has the options and figures for the first two and for the port.
+
+1. P14: a job could put off its time limit, by making orphans faster than its shim reaped them.
+2. P14: a job could pause the process that looks at its checkpoint, and then outlived its save limit for good. That process was
+   also outside its limits. This one is older than 0e53f0e.
+3. P13: a script with `--output` that was told to save while it started was killed at its save limit, and shown as too late. Its `tee`
+   had inherited the shim's blocked signals, and so was taken for a trainer that waits for one.
+4. P1: a job could leave the steps' port unusable, and so fail another user's job that followed it.
+
+The other five:
+
+1. A batch script's first line could hold the agent in a regular expression for 18 s. A server counts as silent after 6 s.
+2. A neighbour could keep a job from starting steps, by flooding its port. That is still open for jobs of several servers.
+3. A request for one rank's log could hold a replica's thread for 0.8 s, while it looked for torchrun in a hostile command. It now splits
+   16,384 letters at most. Clients look at all of it, and name the answer in the job.
+4. A job could make its shim leak terminals without limit.
+5. A deep folder with the name of a batch script's crashed whoever removed it: the shim, or, if a login had made it, the agent.
+
+**Looked for and not found:** a way to root or to another's job, a file written as root at a path that a user chose, a way round
+the launcher, and two attempts at once.
+
+**Tests that were changed.** The attacks on a shim's listener now connect to its Unix socket, as root. They send and assert the same.
+
+**Count of rounds so far:** 11, 16 and 9; then 4, 1 and 10 in three parts of one round; then 6; then 4; then 12, with 5
+against a promise; then 9, with 4 against a promise. So the next round should be expected to find more.

@@ -58,7 +58,7 @@ Six clients ran steps that echo up to 300 KB and exit with a random code, while 
   off the kill at its time limit. Threads do it now. We never ask the terminal for its foreground group: that id may be dead and used again, and root would signal it.
 - **The order to stop was looked for once for each step.** On a loaded machine 256 forks took over 2.5 s, so some could have followed the order.
 - **A fixed port for each job's shim**, 500 above its own, gave 30000: a neighbour could take it, and SGLang does by default. A job that shares its
-  server now gets any free port.
+  server then got any free port, and now gets [a Unix socket](what-a-job-can-block.md#the-steps-port).
 - **A server that only waits for steps would have failed at the time limit.** With the scheduler away, that turns a script that had ended well
   into a failure. Such a task now leaves quietly, and only the first server's exit decides.
 - **`srun` passing on every signal** gives each process the job's warning twice, and a second signal may cut a save short. It tells the shim's

@@ -38,3 +38,32 @@ file, since its keeper has it open for writing.
 One cost is left. A process cannot finish dying while one of its threads waits for that lock. So if the
 agent is restarted while a new plan is stuck behind such a job, the next agent starts only once the job
 lets go or is killed.
+
+## The shim
+
+A shim's main thread both enforces a job's end and does delicate work for it. A review found two ways in which a job of an
+ordinary account kept that thread from the first.
+
+- It slowed the shim with large requests about steps, and made dead orphans faster than they were reaped. A limit of 5 s
+  then took 37 s, and now takes 6.4 s.
+- It paused the `find` that looks at its checkpoint, between the change of account and the exec, for which `subprocess` waits
+  with no timeout. The job was still running 120 s later. That `find` was also outside the job's cgroup.
+
+Both are mended, but a save must read the job's files in `/proc`, and a job with FUSE can keep such a reader waiting. (We stood
+in for that with a log that blocks.) So there is also a rule that needs no list of cases.
+
+| option | why not |
+| --- | --- |
+| the agent kills a task that is overdue | time limits must hold while the agent is away |
+| do the save in a thread, and the kill in the main one | the kernel hands orphans to the main thread, and the save must reap them in step with its reading |
+| **a watchdog thread that only kills** | kept; it wakes once a second, and counts from when it first sees a duty undone, so a shim that was paused still lets its job save |
+
+## The steps' port
+
+- **A flood.** One process of a neighbour's, connecting in a loop, made 8 of 10 steps fail to start within 4 s, and the other two
+  took 6 to 12 s. It also kept the shim busy on a whole core, as root. A job of one server now uses a Unix socket. A job of several has no
+  neighbours, but can still be flooded over the network. A filter by source address would shut out servers with several
+  addresses, or with translated ones, and so was left out.
+- **A closed connection.** A job that had used the port left it in `TIME_WAIT`, and the next job of several servers failed to
+  start. Checking the port before taking jobs would let one job idle a server for a minute. A privileged port needs root, and an address for
+  each server. Instead each shim binds the port with `SO_REUSEPORT` while its job runs, which only the same account can share.

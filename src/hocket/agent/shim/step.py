@@ -10,7 +10,6 @@ Standard library only, for the shim.
 
 import binascii
 import os
-import select
 import signal
 import termios
 import threading
@@ -18,26 +17,17 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
 
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process
 from hocket.agent.shim.spawn import Stdio
-from hocket.agent.timeouts import STEP_DRAIN_S, STEP_IDLE_SHELL_S, STEP_READ_S
+from hocket.agent.shim.step_process import StepProcess, drain, open_pipes, open_terminal
+from hocket.agent.timeouts import STEP_IDLE_SHELL_S, STEP_READ_S
 
 MOST_HELD_BYTES = 256 * 1024
 PAGE_BYTES = 64 * 1024
 EVENT_BYTES = 64  # what an event counts for, besides its data
-MOST_IN_A_PIPE_BYTES = 1 << 20
 SIGNAL_KEYS_KEPT = 256
-
-
-@dataclass
-class StepProcess:
-    number: int
-    pid: int
-    code: int | None = None  # once it has been reaped, after which its id may be another's
-    reaped_s: float = 0.0
 
 
 class Step:
@@ -71,10 +61,10 @@ class Step:
         """Starts its next process. Raises OSError if none was made."""
         with ExitStack() as on_failure:
             if window := spec.get("terminal"):
-                theirs, streams, writer = _open_terminal(on_failure, window)
+                theirs, streams, writer = open_terminal(on_failure, window)
             else:
                 has_input = spec.get("input", False) and not self.processes
-                theirs, streams, writer = _open_pipes(on_failure, has_input)
+                theirs, streams, writer = open_pipes(on_failure, has_input)
             for descriptor in theirs if owner else ():  # so that it can open /dev/stdout
                 os.fchown(descriptor, *owner or ())
             process = StepProcess(len(self.processes), fork(theirs))
@@ -190,7 +180,7 @@ class Step:
     def _copy(self, process: StepProcess, theirs: Stdio, streams: dict[int, str]) -> None:
         for descriptor in set(theirs):
             os.close(descriptor)
-        for descriptor, data in _drain(streams, process):
+        for descriptor, data in drain(streams, process, PAGE_BYTES - EVENT_BYTES):
             event = {"type": "output", "process": process.number, "stream": streams[descriptor]}
             self._add(
                 event | {"data": binascii.b2a_base64(data, newline=False).decode()}, len(data)
@@ -218,68 +208,6 @@ class Step:
         if self._input is not None:
             os.close(self._input)
         self._input = None
-
-
-Opened = tuple[Stdio, dict[int, str], int | None]  # the process's ends, then our readers and writer
-
-
-def _open_terminal(stack: ExitStack, window: Json) -> Opened:
-    master, slave = _closed_by(stack, *os.openpty())
-    (writer,) = _closed_by(stack, os.dup(master))
-    os.fchmod(slave, 0o600)
-    os.set_blocking(master, False)
-    termios.tcsetwinsize(master, (window["rows"], window["columns"]))
-    return (slave, slave, slave), {master: "stdout"}, writer
-
-
-def _open_pipes(stack: ExitStack, has_input: bool) -> Opened:
-    stdout, their_stdout = _closed_by(stack, *os.pipe())
-    stderr, their_stderr = _closed_by(stack, *os.pipe())
-    stdin, writer = os.pipe()
-    if has_input:
-        os.set_blocking(writer, False)
-        _closed_by(stack, writer)
-    else:
-        os.close(writer)
-    _closed_by(stack, stdin)
-    os.set_blocking(stdout, False)
-    os.set_blocking(stderr, False)
-    streams = {stdout: "stdout", stderr: "stderr"}
-    return (stdin, their_stdout, their_stderr), streams, writer if has_input else None
-
-
-def _closed_by(stack: ExitStack, *descriptors: int) -> tuple[int, ...]:
-    for descriptor in descriptors:
-        stack.callback(os.close, descriptor)
-    return descriptors
-
-
-def _drain(streams: dict[int, str], process: StepProcess) -> Iterator[tuple[int, bytes]]:
-    """A process's output until its streams close.
-
-    What it leaves running may hold them open. So shortly after its exit, only what they may have
-    held at that time is still read.
-    """
-    poll, still_open, left_bytes = select.poll(), len(streams), MOST_IN_A_PIPE_BYTES * len(streams)
-    for descriptor in streams:
-        poll.register(descriptor, select.POLLIN)
-    while still_open and left_bytes > 0:
-        is_late = process.code is not None and time.monotonic() > process.reaped_s + STEP_DRAIN_S
-        if not (ready := poll.poll(0 if is_late else 1000 * STEP_DRAIN_S)) and is_late:
-            return
-        for descriptor, _ in ready:
-            try:
-                data = os.read(descriptor, PAGE_BYTES - EVENT_BYTES)
-            except BlockingIOError:
-                continue
-            except OSError:  # as a terminal ends
-                data = b""
-            if data:
-                left_bytes -= len(data) * is_late
-                yield descriptor, data
-            else:
-                poll.unregister(descriptor)
-                still_open -= 1
 
 
 def _below(process: Process, depth: int) -> Iterator[Process]:
