@@ -85,7 +85,7 @@ That made one more change necessary. Scripts used to be chosen only until the fi
 that must be looked at again would then have been forgotten, so each of the job's processes is now taken by itself.
 
 Afterwards, in three runs at a load of 7 to 15, all 960 saves of that script, in dash and bash, were judged rightly and ran their trap
-once. Half of them were made to fail.
+once. Half of them were made to fail. 200 more were judged rightly, with the agent and four such scripts at a time all on one core.
 
 One window is left. A command that a script starts in the instant between our listing its children and signalling it is taken
 for part of its trap. If that is the trainer, it is not signalled, and the stop is shown as killed.

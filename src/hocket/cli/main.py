@@ -125,9 +125,8 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
             )
         else:
             settings = {"allow_interspersed_args": name not in ENDS_WITH_A_COMMAND}
-            app.command(name, cls=_Command, rich_help_panel=panel, context_settings=settings)(
-                command
-            )
+            add = app.command(name, cls=_Command, rich_help_panel=panel, context_settings=settings)
+            add(command)
     return app
 
 

@@ -16,7 +16,7 @@ def exported(export: str) -> dict[str, str]:
     """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA."""
     items = export.split(",")
     everything = any(item.upper() == "ALL" for item in items)
-    shells = os.environ.get(TORCHRUN_VARIABLE, "").split(",")  # these describe it too
+    shells = os.environ.get(TORCHRUN_VARIABLE, "").split(",")  # true only of the caller's shell
     variables = {
         name: value
         for name, value in os.environ.items()

@@ -75,15 +75,8 @@ def script_command(batch: Batch, arguments: tuple[str, ...], folder: Path) -> li
 def shell_variables(launch: Launch, usual: dict[str, str], folder: Path) -> dict[str, str]:
     """A shell keeps torchrun's variables. They are named, since they are true of it alone."""
     slurms = batch_variables(launch, SHELL_BATCH, usual, folder)
-    return (
-        usual
-        | slurms
-        | {
-            TORCHRUN_VARIABLE: ",".join(
-                ["RANK", "LOCAL_RANK", *sorted(usual.keys() - slurms.keys())]
-            )
-        }
-    )
+    names = ["RANK", "LOCAL_RANK", *sorted(usual.keys() - slurms.keys())]
+    return usual | slurms | {TORCHRUN_VARIABLE: ",".join(names)}
 
 
 def batch_variables(
