@@ -124,6 +124,7 @@ def test_a_failed_task_fails_srun_and_is_shown_by_wait(client: Client) -> None:
     assert waited.returncode == 9
     for expected in "cannot honour --mpi=pmix", "no disk", "task 1: Exited with exit code 9":
         assert expected in waited.stderr
+    assert "its script exited with 9" in waited.stderr
 
 
 def test_steps_side_by_side_get_different_gpus_and_the_rest_wait(client: Client) -> None:

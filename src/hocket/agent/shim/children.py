@@ -116,7 +116,7 @@ class Children:
         with suppress(BlockingIOError):
             complaint = os.read(self._complaints, 4096).decode(errors="replace").partition("\n")[0]
             return ExitRecord(cause="spawn_failed", code=CANNOT_RUN, detail=complaint)
-        return describe_exit(rank, code)
+        return describe_exit("its script" if self._orders["batch"] else f"RANK {rank}", code)
 
 
 def signal_targets() -> set[int]:

@@ -30,8 +30,8 @@ SUCCESS = ExitRecord(cause="exited", code=0, detail="")
 SHUT_DOWN = ExitRecord(cause="lost", code=None, detail="its shim got SIGTERM, as in a shutdown")
 
 
-def describe_exit(process: str, code: int) -> ExitRecord:
+def describe_exit(who: str, code: int) -> ExitRecord:
     if code > 0:
-        return ExitRecord(cause="exited", code=code, detail=f"RANK {process} exited with {code}")
-    detail = f"RANK {process} ended by signal {-code} ({signal.strsignal(-code)})"
+        return ExitRecord(cause="exited", code=code, detail=f"{who} exited with {code}")
+    detail = f"{who} ended by signal {-code} ({signal.strsignal(-code)})"
     return ExitRecord(cause="exited", code=128 - code, detail=detail)
