@@ -25,6 +25,7 @@ The lab refuses `--image` and enforces no limit, so those two were seen working 
 | `hocket exec 12 ls -l` said only that there is no `-l` | it says where `--` goes |
 | `--help` showed `<bool>` beside each flag, and a job's size was mixed with a dozen other options | no value is shown, and what a job needs has its own panel |
 | "expected \`int\` >= 1", "job 6 is succeeded", and a regular expression for an empty script | plain sentences |
+| a script that failed was blamed on "RANK 0", whichever of its tasks had failed | it is "its script" |
 | a refused `#SBATCH` option named the wrong page | it names the right one |
 | the dashboard listed an array as "running" among the longest queued, and showed users at 100% with no word on of what | it is "queued" there, and the table has a caption |
 | a job's page lacked its cores, memory, image and output file | it has them |
@@ -47,6 +48,13 @@ passes on its caller's variables, so every task would have been rank 0.
 `srun` is our own program, which an image does not contain. Bringing it in would need a static build, or our Python mounted in every
 container. A plain job with `--image` already runs on many servers, so we refuse the script and say that. The check reads the
 script's text, and misses an `srun` in another file that it calls.
+
+## The README's picture
+
+Our first try let the planner place ten undeclared jobs of three servers, which came a second apart, on 15 racks of two. By the picture, each of the first
+seven got a whole rack and half of another, so the last three got the halves. Jobs then collided on 14 links, none took turns, and
+goodput was 87%. With each job kept to three neighbouring servers, eight of the ten took turns and goodput was 96%. The picture shows
+the second, and its caption says so. That is one run of each, on a busy machine.
 
 ## Left as it is
 
