@@ -47,7 +47,7 @@ class Site:
 
     def do(self, *some: Command) -> None:
         position, proposals = self.state.ledger.position + 1, tuple(Proposal(0, c) for c in some)
-        self._facts += apply(self.state, Entry(1, position, 0, 0.0, self.now_s, proposals)).facts
+        self._facts += apply(self.state, Entry(1, position, 0, 0.0, proposals, self.now_s)).facts
         validate(self.state)
 
     def think(self) -> list[Command]:

@@ -32,7 +32,7 @@ from tests.scheduler.stored_backup import FOLDER, TURNS
 from tests.store.members import running_members
 from tests.waiting import DEADLINE_S, eventually
 
-ENTRY = Entry(epoch=1, position=1, leader=0, at_s=0.0, uptime_s=0.0)
+ENTRY = Entry(epoch=1, position=1, leader=0, at_s=0.0)
 
 
 def later(format_: Format) -> Format:

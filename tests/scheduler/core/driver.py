@@ -48,8 +48,8 @@ class Driver:
             position,
             0,
             self.now_s + self.clock_error_s,
-            self.now_s,
             tuple(Proposal(1, c) for c in some),
+            self.now_s,
         )
         self.entries.append(STATE.encode(entry))
         changes = apply(self.state, decode_entry(self.entries[-1]))

@@ -26,10 +26,10 @@ def test_a_snapshot_is_of_the_moment_it_was_begun(site: Driver) -> None:
 
 def test_many_servers_and_recipes_come_back_in_order_and_as_they_were() -> None:
     state, found = State(), commands.Proposal(1, commands.Bootstrap(Cluster.regular(10, 25)))
-    apply(state, commands.Entry(1, 1, 0, 0.0, 0.0, (found,)))
+    apply(state, commands.Entry(1, 1, 0, 0.0, (found,)))
     apply(
         state,
-        commands.Entry(1, 2, 0, 0.0, 0.0, (commands.Proposal(1, commands.Drain(230, "fan")),)),
+        commands.Entry(1, 2, 0, 0.0, (commands.Proposal(1, commands.Drain(230, "fan")),)),
     )
     for n in range(250):
         recipes.remember(state, RecipeLearned(f"user{n % 3}", str(-n), RecipeStats(save_s=n)))
@@ -40,7 +40,7 @@ def test_many_servers_and_recipes_come_back_in_order_and_as_they_were() -> None:
     )
     apply(
         state,
-        commands.Entry(1, 3, 0, 0.0, 0.0, (commands.Proposal(1, commands.Drain(240, "late")),)),
+        commands.Entry(1, 3, 0, 0.0, (commands.Proposal(1, commands.Drain(240, "late")),)),
     )
     recipes.remember(state, RecipeLearned("user2", "late", RecipeStats()))
     copy = loaded(stream)

@@ -56,7 +56,7 @@ class Site:
         proposals = tuple(commands.Proposal(1, command) for command in some)
         position = self.state.ledger.position + 1
         date_s = self.now_s + DAY_S * (position % 7 - 3)  # the leader's wall clock is no use
-        entry = commands.Entry(self._epoch, position, 0, date_s, self.now_s, proposals)
+        entry = commands.Entry(self._epoch, position, 0, date_s, proposals, self.now_s)
         changes = apply(self.state, entry)
         self._facts += changes.facts
         self._new_requests += changes.new_requests

@@ -286,8 +286,12 @@ class Entry(Struct, frozen=True, array_like=True):
     position: int
     leader: int
     at_s: float  # the date, by the leader's wall clock
-    uptime_s: float  # see `Leadership.uptime_s`
     proposals: tuple[Proposal, ...] = ()
+    counted_s: float | None = None  # see `Leadership.uptime_s`; older entries have only a date
+
+    @property
+    def uptime_s(self) -> float:
+        return self.at_s if self.counted_s is None else self.counted_s
 
 
 Result = Acknowledgement | Done | Problem | None

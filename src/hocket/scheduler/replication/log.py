@@ -78,7 +78,7 @@ def encode_entry(
     epoch: int, position: int, leader: int, at_s: float, uptime_s: float, batch: list[Raw]
 ) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
-    return STATE.encode((epoch, position, leader, at_s, uptime_s, batch))
+    return STATE.encode((epoch, position, leader, at_s, batch, uptime_s))
 
 
 def decode_entry(data: bytes) -> Entry:
