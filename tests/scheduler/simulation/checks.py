@@ -33,6 +33,7 @@ class Checks:
     def __init__(self, timeline: Timeline) -> None:
         self._timeline = timeline
         self.truth = State()  # the log as the store holds it, applied at once
+        self.written_s = 0.0  # when its last entry was
         self.counts: Counter[str] = Counter()
         self.latest_starts = LatestStarts(self.counts)
         self._waits = Waits(self.truth, self.counts)
@@ -57,7 +58,8 @@ class Checks:
         entry, ledger = decode_entry(put.value), self.truth.ledger
         assert entry.position == ledger.position + 1, "P10: the log was overwritten"
         assert entry.epoch >= ledger.epoch, "P4: a deposed leader wrote"
-        self.latest_starts.written(entry.uptime_s, self._timeline.now_s)
+        self.written_s = self._timeline.now_s
+        self.latest_starts.written(entry.uptime_s, self.written_s)
         self._apply(replace(entry, proposals=()))
         for proposal in entry.proposals:
             self._apply(replace(entry, proposals=(proposal,)))

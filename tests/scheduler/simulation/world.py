@@ -26,6 +26,7 @@ from tests.scheduler.simulation.store import Store
 
 CLUSTER = Cluster.regular(2, 3)
 FAULTS_S = 45.0
+FOLLOWING_S = 0.1  # from an entry until every replica has it, without faults
 HEALED_WITHIN_S = 600.0  # for all the queued work to be done
 
 Undo = Callable[[], object]
@@ -94,6 +95,7 @@ class World:
         if self._stops:  # until nothing is set aside
             timeline.run_until(timeline.now_s + self._set_aside_for_s())
         timeline.run_until(timeline.now_s + 5.0)
+        timeline.run_until(max(timeline.now_s, self.checks.written_s + FOLLOWING_S))
         self.checks.at_rest([node.replica.state for node in self.network.nodes if node.replica])
         self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
         self.checks.counts["acknowledged"] = len(self.checks.acknowledged)
