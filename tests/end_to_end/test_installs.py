@@ -77,9 +77,7 @@ def test_the_gate_needs_no_other_package(install: Install) -> None:
     assert "hocket[cli]" in attempt(programs / "hocket", "jobs").stderr
 
 
-def test_a_cluster_runs_with_each_machine_on_its_own_extra(
-    install: Install, tmp_path: Path
-) -> None:
+def test_each_machine_of_a_site_needs_only_its_own_extra(install: Install, tmp_path: Path) -> None:
     cli, agent, scheduler = map(install, ("cli", "agent", "scheduler"))
     assert not HEAVY & (packages(cli) | packages(agent))
     assert "matplotlib" not in packages(scheduler)
