@@ -88,9 +88,9 @@ by its links in every loop, and its unhindered loop was learned as too long.
 
 We later suspected the rarer reports, which was wrong: a job reports every 2 s while it is learned. In eight
 more runs the one miss, 0.059, was a grid with three of its own flows hashed to one link. No burst of it took under
-578 ms, and the benchmark expected 441, which nothing could have seen. So `loop_error` now counts no burst as shorter
-than the job's own flows allow, and the old figure is `unhindered_loop_error`. They are equal for all other jobs.
+578 ms, and the benchmark expected 441, which nothing could have seen. `loop_error` keeps its meaning, and
+`loop_error_in_place` counts no burst as shorter than the job's own flows allow. They are equal for all other jobs.
 
-That is not the only cause. In 13 runs on a crowded machine, `loop_error` was over 0.02 in 3, and at worst
+That is not the only cause. In 13 runs on a crowded machine, even `loop_error_in_place` was over 0.02 in 3, and at worst
 **0.031**. Twice a ring that often met another job had its burst of 451 ms learned as 471 and 475. Once a burst of
 49 ms, which is under three samples, was learned as 30. Neither has been fixed.

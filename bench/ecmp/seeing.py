@@ -76,8 +76,8 @@ def run(seed: int, most_loops: int) -> dict[str, float]:
         return {
             "paths_right": fmean(paths),
             "patterns_right": fmean(patterns),
-            "loop_error": max(in_place for in_place, _ in errors),
-            "unhindered_loop_error": max(unhindered for _, unhindered in errors),
+            "loop_error": max(unhindered for _, unhindered in errors),
+            "loop_error_in_place": max(in_place for in_place, _ in errors),
             "flows": len(paths),
             "agent_cpu_percent": max(agent.cpu_percent() for agent in agents),
             "agent_mib": max(agent.memory_info().rss for agent in agents) / 2**20,
