@@ -43,6 +43,9 @@ point, as light users' large jobs became the head at once. That is still open.
 On unseen sites one run in 24 missed 5 points for a tenant (5.5), and three did for a user (13.3 at worst). Each had one job
 that took 6 to 15% of the three days. Only stopping jobs for fair share could prevent that, and we do not.
 
+Those figures are from before [the planner was mended](mending-the-planner.md). At 476f310 the same runs gave a cost of 1.7, a worst
+tenant of 6.5, and five runs over 5 for a user (9.7 at worst). docs/fair-share.md has these.
+
 ## A bound for the heavy user
 
 - **The oldest job stays first, and fair share only steers packing.** That needs no new state. But a job with a long limit may not
