@@ -75,6 +75,20 @@ points, and the cause is not known. Busy cores may be part of it. With five labs
 6 to 14 points below the simulator, while one short run with 3 cores to itself matched its efficiency to
 0.1. So give each lab two cores, as the benchmark does when left to itself.
 
+**After [the planner was mended](mending-the-planner.md)** (01db290), at the full 13 minutes and with two cores for each lab:
+
+| seed | 0 | 1 | 2 | 3 | 4 | median |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hocket` | 0.935 (0.930) | 0.962 (0.942) | 0.934 (0.946) | 0.918 (0.936) | 0.922 (0.925) | |
+| `switches` | 0.867 (0.864) | 0.873 (0.892) | 0.931 (0.910) | 0.933 (0.928) | 0.953 (0.913) | |
+| `switches_gain` | 1.078 | 1.102 | 1.004 | 0.985 | 0.967 | 1.004 |
+| `sim_error` | 0.005 | 0.021 | 0.012 | 0.017 | 0.003 | 0.012 |
+
+Both targets are met, the first only just. The rule for small jobs was found on simulated streams of this kind, with other seeds,
+and here it always applies, since no job waits 15 minutes. At real lengths the simulator gives 0.931 against 0.916.
+`bench/run mesh` at that commit, with two new seeds: `matrix_right` 0.98 and 0.99, `placed_gain` 1.53 and 1.69, and `timed_gain`
+1.05 and **1.01**.
+
 **A bug that this found.** The first stream had an efficiency of 1.01. TCP's pacing lets the last steps of
 a slow flow out together, so an emulated burst of many flows ended early. It now lasts at least its length.
 
