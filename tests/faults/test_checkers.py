@@ -96,6 +96,7 @@ PLACED_ANEW = [
     replace(FIRST, process="c", at_s=6.0, rank=1, servers=(4, 0)),
     *(loop(9.0, process="c"), Exited("c", 9.1, 0)),
 ]
+DROPPED = replace(accept(5.5), launches=())
 IN_ONE_RACK = replace(FIRST, servers=(0, 1))
 RESTORE = Fault("old disk", 3.0, 9.0, replicas=(0, 1, 2), detail="a restore")
 NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
@@ -192,6 +193,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P7", "an older plan", [], [accept(2.1, version=2)]),
     ("P7", "an older plan", [], [*PLACED_ANEW, accept(6.5, version=2)]),
     ("P7", "nobody had told", [EXIT], [CUT_OFF, Exited("a", 5.0, 143)]),
+    ("P7", "an older plan", [], [*PLACED_ANEW, DROPPED, accept(5.8, version=2)]),
     ("P7", "nobody had told", [EXIT], [CUT_OFF]),
     ("P8", "yet made a job", [SUBMIT], [replace(SUBMIT, outcome="refused", job="")]),
     ("P8", "took 20.0 s", [], [Call("submit", "slow", 1.0, 21.0, "unknown")]),
@@ -275,6 +277,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P1", [END, RUNNING], [FAILED, CUT_OFF]),
     ("P3", [], [OTHER]),
     ("P7", [], [*PLACED_ANEW, accept(4.9, version=2)]),
+    ("P7", [], [*PLACED_ANEW, accept(5.2, version=2), DROPPED]),
     ("power", GOOD[:1], [FENCING, CUT_OFF, OFF]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),

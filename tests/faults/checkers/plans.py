@@ -27,7 +27,7 @@ class Accepted:
     def __init__(self, history: History) -> None:
         self._versions: dict[tuple[int, str, int], dict[int, float]] = defaultdict(dict)
         self._start_s: dict[tuple[int, str, int], float] = {}
-        self._stop_s: dict[tuple[int, str, int], float] = {}
+        self._stops_s: dict[tuple[int, str, int], list[float]] = defaultdict(list)
         for server in list(history.verdicts_on):
             before: set[tuple[int, str, int]] = set()
             for verdict in accepts_on(history, server):
@@ -45,7 +45,7 @@ class Accepted:
                 wanted.add(task)
                 self._start_s.setdefault(task, verdict.at_s)
         for task in before - wanted:
-            self._stop_s.setdefault(task, verdict.at_s)
+            self._stops_s[task].append(verdict.at_s)
         return wanted
 
     def versions(self, process: Process) -> dict[int, float]:
@@ -55,7 +55,10 @@ class Accepted:
         return self._start_s.get(_task(process), math.inf)
 
     def stop_s(self, process: Process) -> float:
-        return self._stop_s.get(_task(process), math.inf)
+        return min(self.stops_s(process), default=math.inf)
+
+    def stops_s(self, process: Process) -> list[float]:
+        return self._stops_s[_task(process)]
 
 
 def _task(process: Process) -> tuple[int, str, int]:
@@ -124,7 +127,7 @@ def cut_off_jobs_loop_on(history: History) -> Iterator[str]:
         for from_s, to_s in stalls(history, process):
             if history.struck(server, from_s, to_s, {"partition", "kill", "pause"}):
                 yield f"{process} stood still for {to_s - from_s:.1f} s while it was cut off"
-        earlier_s = _earlier_run_ended_s(runs_of[_task(process)], process)
+        earlier_s = _earlier_run_ended_s(runs_of[_task(process)], process, accepted)
         for version, at_s in accepted.versions(process).items():
             if at_s < earlier_s:
                 continue
@@ -158,15 +161,20 @@ def stalls(history: History, process: Process) -> Iterator[tuple[float, float]]:
             yield from_s, to_s
 
 
-def _earlier_run_ended_s(namesakes: list[Process], process: Process) -> float:
-    """A task that runs twice breaks P2. Where that is waived, each run has its own plans."""
+def _earlier_run_ended_s(namesakes: list[Process], process: Process, accepted: Accepted) -> float:
+    """A task that runs twice breaks P2. Where that is waived, each run has its own plans.
+
+    A run may be sent plans after its last sign of life, until its agent is told that it is over.
+    """
     it = process.started
     runs = (
         p
         for p in namesakes
         if p.started.rank == it.rank or (p.started.key, p.started.servers) != (it.key, it.servers)
     )
-    return max((p.last_sign_s for p in runs if p.last_sign_s < it.at_s), default=-math.inf)
+    if not (signs_s := [p.last_sign_s for p in runs if p.last_sign_s < it.at_s]):
+        return -math.inf
+    return max(signs_s + [at_s for at_s in accepted.stops_s(process) if at_s < it.at_s])
 
 
 def _was_cut_short(history: History, accepted: Accepted, process: Process) -> bool:
