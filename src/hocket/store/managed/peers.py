@@ -13,7 +13,7 @@ from hocket.model.formats import SUPERVISORS, Decoder, FormatMismatch
 from hocket.site.config import Site
 from hocket.store.managed.gossip import Gossip, merge
 from hocket.store.managed.rules import Order, Status
-from hocket.store.timeouts import SEED_QUIET_S, SLOWEST_POLL_S, SUPERVISOR_S
+from hocket.store.timeouts import FASTEST_POLL_S, SEED_QUIET_S, SLOWEST_POLL_S, SUPERVISOR_S
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +34,8 @@ class Supervisors:
         self._session = session
         self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
         self._of_another_release: set[int] = set()  # members, each of which is logged once
+        self._asking: dict[int, asyncio.Task[SupervisorReport | None]] = {}  # by member
+        self._unreachable: frozenset[int] = frozenset()  # in the last round of gossip
 
     async def view(self) -> list[Status | None]:
         """Each member's status as it gives it, or else as another has heard it."""
@@ -50,8 +52,24 @@ class Supervisors:
             await asyncio.sleep(len(reports) * (SLOWEST_POLL_S + SUPERVISOR_S))
 
     async def gossip(self, me: int) -> Gossip:
-        others = ((n, report) for n, report in enumerate(await self._reports()) if n != me)
-        return merge(me, {n: (r.status, r.gossip) if r else None for n, r in others})
+        """A member that did not answer last time holds up no round: its answer serves a later one.
+
+        Otherwise news would lose a whole timeout at each member that has a broken link.
+        """
+        asking = self._asking
+        for member in set(range(len(self._urls))) - {me} - asking.keys():
+            asking[member] = asyncio.create_task(self.report(member))
+        await asyncio.gather(*(task for n, task in asking.items() if n not in self._unreachable))
+        if asking:
+            await asyncio.wait(asking.values(), timeout=FASTEST_POLL_S)
+        reports = {n: asking.pop(n).result() if asking[n].done() else None for n in list(asking)}
+        gossip = merge(me, {n: (r.status, r.gossip) if r else None for n, r in reports.items()})
+        self._unreachable = gossip.unreachable
+        return gossip
+
+    def stop_asking(self) -> None:
+        while self._asking:
+            self._asking.popitem()[1].cancel()
 
     async def _reports(self) -> list[SupervisorReport | None]:
         return await asyncio.gather(*map(self.report, range(len(self._urls))))

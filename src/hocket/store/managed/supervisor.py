@@ -71,6 +71,7 @@ class Supervisor:
             await self._adopt()
             yield
         finally:
+            self._peers.stop_asking()
             await runner.cleanup()
 
     async def run(self) -> None:
