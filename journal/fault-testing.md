@@ -546,3 +546,64 @@ The fine print also gained that added servers can bring back a job that had step
 claim a quota first, and that best-fit promises nothing while it stands in for a failing planner. Three
 changes were strict as they stood: P2's excuse for an attempt that was handed back, the check that a real
 save is not shown as failed, and the plant `believe_exit_codes`.
+
+## An independent check of arrays, pools, fair share and steps
+
+Two clusters became [shared sites](../docs/fault-testing.md#the-cluster), with seven new schedules and four new checkers.
+An array's element gets a key of its own in the records, and the tasks of `srun` are the usual probe. So the old checkers
+judge both unchanged. Nine planted bugs are each caught on a real cluster.
+
+Everything was run three times at 01db290, with new seeds. The runs were spread over 18 separate machines of 8 cores, with one or two
+clusters on each and no cgroups. The median load average was 13, and the highest 31.
+
+| run | faults | acknowledged | timed gangs | stops | violations |
+| --- | --- | --- | --- | --- | --- |
+| **everything**, seeds 402917, 558341 and 936205 | 3,887 | 126,183 | 9,830 | 131 | 4 |
+| of those, the clusters that waive nothing | 3,791 | | | | 2, of P11 |
+| and the four in each run that waive promises | 96 | | | | 2, of P7, which were the checker's mistake |
+| `forged-tags` three times, with cgroups | 12 | 667 | 11 | 0 | 0 |
+| simulation, 210 seeds from 4100000 for each of its five loads | 17,283 | 37,224 | | 1,778 | 0 |
+| **58 of the 97 schedules, after the fix below**, on 8 machines; about 30 of the faults waive promises | 1,483 | 47,542 | 3,975 | 10 | 0 |
+
+No job was lost or ran twice, and no slot held two, outside the waivers. The three whole runs had 8,111 elements, 3,232 jobs with
+dependencies, 1,921 with exclusions and 299 with `srun`. Of the holds and updates, 1,240 were confirmed and 1,188 refused. Of
+the steps, 1,276 came back with an exit code, 704 were refused, and 95 were lost or unknown. The slowest failover took 2.6 s.
+
+The whole check was not repeated after the fix. Two more machines had four of the last row's clusters, and were given up just
+before they had finished, so those were never judged. The schedules of fencing and floods, and 16, were not tried again.
+
+### A chain of links was slow
+
+With five replicas, `broken-links` missed its 15 s in two runs of three, at 16 and 17 s. That is the miss that the last check left
+open, and the load was not its cause. In each round a supervisor waited a second for the members that it could not reach. So
+news took over a second for each link, and agreeing on a generation crosses the chain several times: 30 s from the power cut.
+A round no longer waits for a member that did not answer last time. Its request stays open, and the answer serves a later round.
+In 23 plays since, a job was acknowledged 4.3 to 8.3 s after the cut.
+
+### The other findings
+
+- **P7 took two runs of a job for one, again.** After the false word a job ran twice. Its agent had accepted version 4 for the first
+  run, 4.5 s after that run's last process had exited, and the second run was blamed for looping on version 3. A run now lasts until
+  its agent is told that it is over. That changes nothing unless a task has run twice. Judged again, the same records have no violation.
+- **One try of `calm-failover` missed.** Its seventh gang waited 30 s for a better place beside four idle servers of four racks,
+  and jobs of lower priority waited too. That fits [the planner's rules](../docs/planner.md#when-a-job-starts), and was left.
+- **A mix of `restore`, `expired-keys` and fencing** had given 782 violations. The mix explains all. 760 jobs were forgotten
+  8 s or more after their ends, as that cluster was set to do. The other 22 were one new incarnation for each server, within 0.3 s of
+  each other after the restore, which the check on fencing takes for a wrong fence. `--only` now refuses such mixes.
+
+### Were the changed checks strict?
+
+| what had changed | found | now |
+| --- | --- | --- |
+| the referee excused a first job that its quota held back | **looser than before.** A planner that let later jobs take that quota was caught in 23 streams of 100 before, and in none after | only if the quota changed or a job ahead claimed it; caught in 26 |
+| the referee excused it beside a higher priority that excludes most servers | any job could then become first | only if none does |
+| the simulation's P14 was off while priorities were mixed | one job of low priority switched it off in every pool | only a job that is outranked in its own pool is excused |
+| P14 counts a limit from the launch that the log gives | the log's word was not checked | a late launch needs a fault |
+| a failure at a time limit needs no restart | even for a job with no limit | only with one |
+| the test of a new leader held a timer still | needed in three new seeds, and applied to all | the first 20 run as before |
+| a refused start could count in a promise | the planner now brings such a promise forward | the excuse lasts 0.5 s, and the new promise must be kept |
+
+Two were as strict or stricter: the check of P5, and judging P14 by uptime, which is held to the simulation's true time. The checker
+also allows the planner 0.5 s to hear that a job no longer avoids a server. It still allows a launch only 2 s, which one earlier seed
+had exceeded under slow messages. The last comparison of replicas now waits until 0.1 s after the last entry, since it had twice
+come a few milliseconds after one. P9 no longer orders `queued` before `held`, and P15 asks for the cause of every hold.
