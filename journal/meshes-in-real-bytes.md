@@ -108,3 +108,7 @@ more runs the one miss, 0.059, was a grid with three of its own flows hashed to 
 That is not the only cause. In 13 runs on a crowded machine, even `loop_error_in_place` was over 0.02 in 3, and at worst
 **0.031**. Twice a ring that often met another job had its burst of 451 ms learned as 471 and 475. Once a burst of
 49 ms, which is under three samples, was learned as 30. Neither has been fixed.
+
+At ffdbe3a, with the tests running beside it, four new seeds gave a `loop_error` of 0.007, 0.014, **0.036** and **0.020**, and
+`patterns_right` of **0.83** (one job of six, not looked into) and three times 1.0. The one whole run had `steered_gain` 1.43, `timed_gain` 1.11 and
+`worst_gain` 0.99, and an agent took 53 MiB and 1.7% of a core.
