@@ -20,6 +20,10 @@ The planner of named patterns made 23%, 43% and 32% against the separate best-fi
 made 92.9 and 94.4 with no promise about waiting, so we only match it. Taking each site's worst seed, the rows are
 92.3, 94.0 and 92.7. The worst lead is on a site where one job, whose layout was unknown, held an eighth of the cluster and lost 40% of its time.
 
+`bench/run sites` itself, at ffdbe3a, gives the same goodputs. Its baselines are our own, with three seeds (best-fit 86.7, tuned Slurm 89.3
+and 90.1), so it reports **54%, 66% and 56%** won back, worst leads of **-4.3**, -0.9 and -0.9, and the guard broken on **5, 6** and 6 sites.
+With stops, a new leader every 6 hours cost 0.06 point (target 0.3). One site's decisions took 32 ms at the 99th percentile in that run.
+
 Two more measurements are from 551b83e, a little earlier, which made 92.9 and 94.4. A new leader every 6 hours cost
 nothing without stops (93.0). With one seed, a maximum delay of 1 hour made 90.9 and 93.8, and one of 48 hours 93.2 and 94.3.
 
