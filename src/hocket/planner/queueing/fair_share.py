@@ -18,7 +18,7 @@ from typing import Any
 
 from hocket.model.job import Request
 from hocket.model.planning import UsageCounted
-from hocket.planner.queueing.promise import Promises, waiting_since_s
+from hocket.planner.queueing.promise import Promises, counted_wait_s
 from hocket.planner.queueing.queue import Queue, User, user_of
 from hocket.planner.slots import Slots
 
@@ -26,7 +26,6 @@ CONSIDERED = 1000  # jobs, shared between tenants and then users, but at least o
 ADVANCE_S = 3600.0  # that a job is charged in advance, or a tenth of the half-life if that is less
 STEEPNESS = 10.0  # a level 1% above the lowest takes about so many percent off a claim
 EXCESS = 1.2  # times what they are due: a user who holds more gives way
-FRESH_S = 900.0  # is added to every wait, as in a claim
 
 _ByUser = Mapping[User, list[Request]]
 
@@ -148,7 +147,7 @@ class FairShare:
         for user in sorted(own, key=users_s.__getitem__):
             tenant, level = user[0], users_s[user] + least_s
             above = tenants[tenant] / lowest * level / lowest_in.setdefault(tenant, level)
-            waited_s = max(0.0, now_s - min(map(waiting_since_s, own[user]))) + FRESH_S
+            waited_s = max(counted_wait_s(job, now_s) for job in own[user])
             self._weights[user] = (1 + math.log(above)) ** -STEEPNESS / waited_s
 
 
