@@ -26,6 +26,7 @@ from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_STEP_REPLY_BYTES, StepVerb
 from hocket.model.routes import Gives, Route, Takes
 from hocket.model.steps import StepSignal
+from hocket.site.signal_wait import take_signal
 
 __all__ = ["forward_signals", "merged", "start_step"]
 
@@ -85,12 +86,12 @@ def _forward(started: list[Step], is_over: threading.Event) -> None:
     received: list[StepSignal] = []
     sent: dict[Step, int] = {}  # how many of those, since a step may be added after a signal
     while True:
-        caught = signal.sigtimedwait(FORWARDED, STEP_FORWARD_S)
+        caught = take_signal(FORWARDED, STEP_FORWARD_S)
         if is_over.is_set():
             return
         if caught:
-            name = cast(StepSignal, signal.Signals(caught.si_signo).name)
-            is_from_shim = caught.si_code <= 0 and caught.si_pid in shims
+            name = cast(StepSignal, signal.Signals(caught.number).name)
+            is_from_shim = caught.code <= 0 and caught.pid in shims
             if not (is_from_shim and name == os.environ.get("HOCKET_SIGNAL")):
                 received.append(name)
         for step in list(started) if received else ():

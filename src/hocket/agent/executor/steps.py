@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import ipaddress
 import os
 import select
 import socket
@@ -70,24 +71,41 @@ async def listen_for_steps(launch: Launch, open_socket: OpenSocket) -> socket.so
     if len(launch.peers) == 1:  # it has neighbours, who could take a port or flood it
         return socket.socket(socket.AF_UNIX)
     peer = launch.peers[launch.node_rank]
-    port, listener = peer.port + PORT_OFFSET, None
+    port = peer.port + PORT_OFFSET
+    family, host, other_family = _where_to_listen(peer.address)
     try:
-        found = await asyncio.to_thread(
-            socket.getaddrinfo, peer.address, port, 0, socket.SOCK_STREAM
-        )
-        listener = await open_socket(*found[0][:3])
+        try:
+            return _listen(await open_socket(family, socket.SOCK_STREAM, 0), host, port)
+        except OSError as error:
+            if error.errno == errno.EADDRINUSE:
+                raise
+        return _listen(await open_socket(other_family, socket.SOCK_STREAM, 0), "", port)
+    except (OSError, OverflowError) as error:
+        raise HocketError(f"cannot listen for steps at {peer.address}:{port}: {error}") from None
+
+
+def _where_to_listen(address: str) -> tuple[int, str, int]:
+    """A family and a host, and a family on all of whose addresses to listen if that fails.
+
+    An address may be translated on the way here. A name says nothing of where other servers will
+    connect, since here it may mean loopback. So it gets every address, of IPv6 too if there is any.
+    """
+    try:
+        family = socket.AF_INET if ipaddress.ip_address(address).version == 4 else socket.AF_INET6
+    except ValueError:
+        return socket.AF_INET6, "", socket.AF_INET
+    return family, address, family
+
+
+def _listen(listener: socket.socket, host: str, port: int) -> socket.socket:
+    with ExitStack() as on_failure:
+        on_failure.enter_context(listener)
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)  # since shims keep it
-        try:
-            listener.bind(found[0][4])
-        except OSError as error:
-            if error.errno != errno.EADDRNOTAVAIL:
-                raise
-            listener.bind(("", port))  # the address is translated on the way here
+        if listener.family == socket.AF_INET6:
+            listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        listener.bind((host, port))
         listener.listen(socket.SOMAXCONN)
         listener.setblocking(True)
+        on_failure.pop_all()
         return listener
-    except (OSError, OverflowError) as error:
-        if listener:
-            listener.close()
-        raise HocketError(f"cannot listen for steps at {peer.address}:{port}: {error}") from None

@@ -8,14 +8,16 @@ the job then counts as lost however well it exits, and the shim does not linger.
 import os
 import signal
 
+from hocket.site.signal_wait import take_signal
+
 STOP = signal.SIGUSR1
 SAVE = signal.SIGUSR2
 SIGNALS = (signal.SIGCHLD, STOP, SAVE, signal.SIGTERM)
 
 
 def await_signal(limit_s: float) -> int | None:
-    caught = signal.sigtimedwait(SIGNALS, limit_s)
-    return caught.si_signo if caught else None
+    caught = take_signal(SIGNALS, limit_s)
+    return caught.number if caught else None
 
 
 def waiting_orders() -> set[int]:
