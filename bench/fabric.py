@@ -23,6 +23,7 @@ from hocket.lab.emulated.record import Record, read_records
 from hocket.lab.fabric import Fabric
 from hocket.lab.lab import lab_cluster
 from hocket.lab.reaper import Reaper
+from hocket.lab.teardown import claim_folder
 from hocket.model.cluster import Cluster
 
 EMULATE = str(Path(sysconfig.get_path("scripts")) / "hocket-emulate")
@@ -103,7 +104,7 @@ class BareFabric:
 @contextmanager
 def bare_fabric(cluster: Cluster) -> Iterator[BareFabric]:
     folder = Path(tempfile.mkdtemp(prefix="hocket-fabric-"))
-    reaper = Reaper(delete=[folder])
+    reaper = claim_folder(folder, keep_folder=False)
     try:
         yield BareFabric(cluster, folder, reaper)
     finally:

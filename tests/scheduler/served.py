@@ -115,6 +115,12 @@ class Served:
         self._stopping.set()
         self._thread.join()
 
+    def again(self) -> "Served":
+        """New replicas, with the folder and the store of these, which have stopped."""
+        self._stopping.clear()
+        self._thread = threading.Thread(target=lambda: uvloop.run(self._serve()))
+        return self
+
     def client(self, user: str = "admin", replica: int = 0, within_s: float = 60.0) -> Client:
         context = client_context(self.site, self.site.person(user))
         client = Client([self.site.replicas[replica].api_url], context, within_s)

@@ -8,13 +8,15 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 from typer import Option
 
 from hocket.cli.jobs import JOBS_A_PAGE, exit_as, time_taken
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobIds, SiteFolder, duration_s
-from hocket.cli.output import AsJson, note, print_json
+from hocket.cli.output import AsJson, note, print_json, say
 from hocket.client import Client
-from hocket.model.api import FINISHED, Done, JobQuery, JobSummary, StateFilter
+from hocket.model import routes
+from hocket.model.api import FINISHED, Done, Input, JobQuery, JobSummary, StateFilter
 from hocket.model.errors import HocketError
 
 SomeJobs = Annotated[
@@ -38,14 +40,15 @@ def wait(
 ) -> None:
     """Wait for jobs to finish, and exit as the first of them that did not succeed.
 
-    Filters choose among the unfinished jobs, as they are now.
+    Filters choose finished jobs too. `--state active` leaves those out.
     """
-    began_s, limit_s = time.monotonic(), math.inf if timeout is None else timeout
+    deadline_s = math.inf if timeout is None else time.monotonic() + timeout
     if jobs and state:
         raise HocketError("give either jobs or filters")
+    query = _filters(jobs, state, name, user, tenant)
     with Client.for_site(site) as client:
-        chosen = _chosen(client, jobs, state, name, user, tenant)
-        ended = [client.wait(job, began_s + limit_s - time.monotonic()) for job in chosen]
+        chosen = _to_wait_for(client, query, deadline_s) if query else jobs or []
+        ended = [client.wait(job, deadline_s - time.monotonic()) for job in chosen]
         for job in ended:
             if as_json:
                 print_json(job)
@@ -68,8 +71,9 @@ def cancel(
 
     `hocket cancel 12 --state pending` spares the elements of array 12 that have started.
     """
+    query = _filters(jobs, state, name, user, tenant)
     with Client.for_site(site) as client:
-        for job in _chosen(client, jobs, state, name, user, tenant):
+        for job in _to_cancel(client, query) if query else jobs or []:
             answer = client.cancel(job, state)
             if as_json:
                 print_json(answer)
@@ -120,31 +124,51 @@ def _for_each(
             if as_json:
                 print_json(done)
             else:
-                typer.echo(done.message)
+                say(done.message)
 
 
-def _chosen(
-    client: Client,
+def _filters(
     jobs: list[str] | None,
     state: StateFilter | None,
     name: str | None,
     user: str | None,
     tenant: str | None,
-) -> list[str]:
-    """Filters reach other users' jobs only if they name a user or a tenant."""
-    if jobs and (name is not None or user or tenant):
+) -> JobQuery | None:
+    """None if jobs are given. An empty filter is most likely a script's unset variable."""
+    for option, value in ("--name", name), ("--user", user), ("--tenant", tenant):
+        if value == "":
+            raise HocketError(f"{option} is empty")
+    if jobs and (name or user or tenant):
         raise HocketError("give either jobs or filters")
-    if jobs:
-        return jobs
-    if not (state or name is not None or user or tenant):
+    if not (jobs or state or name or user or tenant):
         raise HocketError("name a job, or give --state, --name, --user or --tenant")
-    if not (user or tenant):
-        user = client.whoami().name
-    query = JobQuery(state or "active", user, tenant, limit=JOBS_A_PAGE, name=name)
-    found = [job.job for job in client.all_jobs(query) if job.state not in FINISHED]
-    if not found:
+    return None if jobs else JobQuery(state, user, tenant, limit=JOBS_A_PAGE, name=name)
+
+
+def _reaches_others(query: JobQuery) -> bool:
+    return bool(query.user or query.tenant)
+
+
+def _to_cancel(client: Client, query: JobQuery) -> list[str]:
+    if not _reaches_others(query):
+        query = replace(query, user=client.whoami().name)
+    found = client.all_jobs(replace(query, state=query.state or "active"))
+    if not (jobs := [job.job for job in found if job.state not in FINISHED]):
         note("No unfinished job matches.")
-    return found
+    return jobs
+
+
+def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str]:
+    """Finished jobs count too, or the exit code would depend on when the wait began."""
+    if not _reaches_others(query):
+        caller = client.read_through_outage(routes.WHOAMI, Input(), deadline_s)
+        query = replace(query, user=caller.name)
+    jobs = [job.job for job in client.all_jobs(query, deadline_s)]
+    if not (jobs or query.state):
+        raise HocketError("no job matches, so none is known to have succeeded")
+    if not jobs:
+        note("No job matches.")
+    return jobs
 
 
 def _after_cancelling(job: JobSummary, state: StateFilter | None) -> str:

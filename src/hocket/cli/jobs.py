@@ -12,7 +12,7 @@ from typer import Option
 
 from hocket.cli.log_pages import print_failure, print_log, read_tail
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobId, SiteFolder
-from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table
+from hocket.cli.output import AsJson, coloured, note, print_fields, print_json, print_table, say
 from hocket.client import Client
 from hocket.model import words
 from hocket.model.api import FINISHED, JobDetail, JobQuery, JobSummary
@@ -93,7 +93,7 @@ def status(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None
     )
     typer.secho("\nHistory", bold=True)
     for event in detail.history:
-        typer.echo(f"{_moment(event.at_s)}  {_printable(event.what)}")
+        typer.echo(f"{_moment(event.at_s)}  {words.printable(event.what)}")
 
 
 def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -105,7 +105,7 @@ def why(job: JobId, site: SiteFolder = None, as_json: AsJson = False) -> None:
     else:
         wrap = textwrap.TextWrapper(width=88, break_on_hyphens=False)
         paragraphs = ("\n".join(map(wrap.fill, each.splitlines())) for each in answer.words)
-        typer.echo("\n\n".join(paragraphs))
+        say("\n\n".join(paragraphs))
 
 
 def logs(
@@ -144,11 +144,6 @@ def exit_as(client: Client, job: JobDetail, was_followed: bool = False) -> None:
         raise JobFailed(job)
 
 
-def _printable(text: str) -> str:
-    """Another user's text, without the control characters that could steer a terminal."""
-    return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
-
-
 def time_taken(job: JobSummary) -> str:
     """How long it has waited, or else how long its latest attempt has run."""
     began_s = job.submitted_s if job.state == "queued" else job.started_s or job.submitted_s
@@ -156,9 +151,7 @@ def time_taken(job: JobSummary) -> str:
 
 
 def _row(job: JobSummary, start_s: float | None) -> list[object]:
-    remark = _printable(job.reason) or (
-        "takes turns" if job.timed and job.state == "running" else ""
-    )
+    remark = job.reason or ("takes turns" if job.timed and job.state == "running" else "")
     estimate = f"estimated start in {words.roughly(start_s - time.time())}" if start_s else ""
     remark = "; ".join(filter(None, [_elements(job), remark, estimate]))
     asks_for = job.pool, job.accelerators, job.priority
@@ -185,15 +178,15 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "State": f"{coloured(job.state)} {when} {time_taken(job)}",
         "Hung": job.hung_since_s
         and f"no loop for {words.duration(time.time() - job.hung_since_s)}",
-        "Reason": _printable(job.reason),
+        "Reason": words.printable(job.reason),
         "Array": job.array and f"{spec.array}: {_elements(job)}",
         "Dependency": spec.dependency,
         "Exit code": None if job.exit_code is None else str(job.exit_code),
         "Attempt": job.attempt > 1 and str(job.attempt),
         "Restarts": spec.restarts and f"{job.restarts_used} of {spec.restarts} used",
         "User": f"{job.user}, in tenant {job.tenant}, at priority {job.priority}",
-        "Command": _printable(shlex.join(spec.command)),
-        "Folder": _printable(spec.workdir or ""),
+        "Command": words.printable(shlex.join(spec.command)),
+        "Folder": words.printable(spec.workdir or ""),
         "Output": spec.output,
         "Errors": spec.error,
         "Recipe": job.recipe,

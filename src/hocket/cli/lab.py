@@ -49,7 +49,7 @@ def up(
 ) -> None:
     """Start a lab: a store, three replicas, and emulated servers on a rate-limited network.
 
-    It needs no root. Ctrl-C or `hocket down` ends it and deletes its folder.
+    It needs no root. Ctrl-C or `hocket down` ends it and deletes its files.
     """
     from hocket.lab.lab import Lab, lab_cluster
     from hocket.lab.power import enable_fencing
@@ -84,7 +84,7 @@ def up(
 
 
 def down(site: SiteFolder = None) -> None:
-    """End the lab and every job in it, and delete its folder."""
+    """End the lab and every job in it, and delete its own files."""
     from hocket.lab.teardown import take_down
 
     folder = site_folder(site)

@@ -55,7 +55,7 @@ def print_failure(client: Client, job: JobDetail, was_followed: bool) -> None:
         return
     if lines := text.rstrip().splitlines()[-FAILURE_LINES:]:
         note(f"This is the end of `hocket logs {job.job}{f' --rank {rank}' * (not is_alone)}`:")
-        print(*lines, sep="\n", file=sys.stderr)
+        note("\n".join(lines).expandtabs())
 
 
 def read_tail(

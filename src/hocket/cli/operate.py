@@ -9,7 +9,7 @@ import typer
 from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, duration_s, host_names, link_name
-from hocket.cli.output import AsJson, print_json
+from hocket.cli.output import AsJson, print_json, say
 from hocket.client import Client
 from hocket.model import api, routes, words
 from hocket.model.routes import Route, Takes
@@ -255,4 +255,4 @@ def _report(done: api.Done, as_json: bool) -> None:
     if as_json:
         print_json(done)
     else:
-        typer.echo(done.message)
+        say(done.message)

@@ -1,8 +1,10 @@
 """How commands answer: results on standard output, as text or JSON, and notes on standard error.
 
 Tables are plain aligned columns that `grep` and `awk` can read, with colour only on a terminal.
+Names, reasons and problems are other people's text, so all that is printed here is escaped.
 """
 
+import json
 import re
 import sys
 from collections.abc import Iterable, Mapping, Sequence
@@ -10,6 +12,8 @@ from typing import Annotated
 
 import msgspec
 import typer
+
+from hocket.model.words import printable
 
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 
@@ -22,11 +26,16 @@ _COLOURS = {
     "red": ("failed", "hung", "silent", "fenced", "down", "unreachable"),
 }
 _COLOUR_OF = {state: colour for colour, states in _COLOURS.items() for state in states}
+_COLOURED = re.compile(
+    f"({'|'.join(re.escape(typer.style(state, fg=fg)) for state, fg in _COLOUR_OF.items())})"
+)
+_BEYOND_ASCII = re.compile(r"[^\x00-\x7e]")
 
 
 def print_json(value: object) -> None:
     """Prints one line of JSON, so that a command with several answers prints JSON Lines."""
-    typer.echo(msgspec.json.format(msgspec.json.encode(value), indent=2 * sys.stdout.isatty()))
+    text = msgspec.json.format(msgspec.json.encode(value), indent=2 * sys.stdout.isatty()).decode()
+    typer.echo(_BEYOND_ASCII.sub(_safe_in_json, text))
 
 
 def print_table(
@@ -46,24 +55,38 @@ def print_fields(fields: Mapping[str, object]) -> None:
     """Each field that has a value, beside its name."""
     _print_columns(
         [
-            ["" if at else typer.style(name, bold=True), line]
+            ["" if at else typer.style(name, bold=True), _safe(line)]
             for name, value in fields.items()
             if value
-            for at, line in enumerate(str(value).splitlines())
+            for at, line in enumerate(str(value).rstrip("\n").split("\n"))
         ]
     )
 
 
 def coloured(state: str) -> str:
-    return typer.style(state, fg=_COLOUR_OF.get(state))
+    return typer.style(state, fg=_COLOUR_OF[state]) if state in _COLOUR_OF else state
+
+
+def say(message: str, err: bool = False) -> None:
+    typer.echo("\n".join(map(printable, message.split("\n"))), err=err)
 
 
 def note(message: str) -> None:
-    typer.echo(message, err=True)
+    say(message, err=True)
+
+
+def _safe(text: str) -> str:
+    """Escapes all but the states that `coloured` made."""
+    parts = _COLOURED.split(text)
+    return "".join(part if at % 2 else printable(part) for at, part in enumerate(parts))
+
+
+def _safe_in_json(found: re.Match[str]) -> str:
+    return found[0] if found[0].isprintable() else json.dumps(found[0])[1:-1]
 
 
 def _cell(value: object) -> str:
-    return NOTHING if value is None or value == "" else str(value)
+    return NOTHING if value is None or value == "" else _safe(str(value))
 
 
 def _width(cell: str) -> int:

@@ -4,11 +4,10 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
-import typer
 from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder
-from hocket.cli.output import AsJson, print_json, print_table
+from hocket.cli.output import AsJson, print_json, print_table, say
 from hocket.client import Client
 from hocket.model import routes
 from hocket.model.api import PoolSettings
@@ -73,4 +72,4 @@ def pool(
     if as_json:
         print_json(done)
     else:
-        typer.echo(done.message)
+        say(done.message)

@@ -9,6 +9,8 @@ from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import note
+from hocket.client import Client, Refused
+from hocket.model import words
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
 from hocket.site import authenticator
@@ -94,7 +96,30 @@ def revoke(
 ) -> None:
     """Void all the credentials and tokens that someone has now. New ones can be issued after."""
     found = find_site(site)
-    authenticator.revoke(found, _identities(found, role, names))
+    if not found.authority_folder.exists():
+        raise HocketError(
+            "credentials are revoked where `hocket init` ran, which has the whole list"
+        )
+    if role == "server":
+        names = _present_numbers(found, names)
+    identities = _identities(found, role, names)
+    for identity in identities:
+        if not found.credentials_file(identity).exists():
+            raise HocketError(
+                f"nothing was revoked, because {found.credentials_folder} shows no {role} "
+                f"{identity.name}; if those credentials were only moved, issue new ones and revoke "
+                "again, which voids both"
+            )
+    authenticator.revoke(found, identities)
+    note(f"Revoked {words.listing([str(each) for each in identities], most=20)}.")
+    for identity in identities:
+        other = identity.is_person and _identity(
+            "operator" if role == "user" else "user", identity.name
+        )
+        if other and found.credentials_file(other).exists():
+            note(
+                f"{identity.name} was also issued credentials as {other.role}. They are untouched."
+            )
     note(f"Now copy {found.revoked_file} into each replica's site folder. They need no restart.")
 
 
@@ -130,8 +155,27 @@ def _identities(site: Site, role: Role, names: list[str]) -> list[Identity]:
     return [_identity(role, name) for name in names]
 
 
+def _present_numbers(site: Site, names: list[str]) -> list[str]:
+    """Only the scheduler knows which server has a name now, since names are used again."""
+    numbers = list(filter(_is_numbers, names))
+    if hosts := host_names(*(name for name in names if not _is_numbers(name))):
+        try:
+            with Client.for_site(site.folder) as client:
+                number_of = {server.name: server.server for server in client.servers()}
+            numbers += [str(number_of[host]) for host in hosts]
+        except KeyError as error:
+            raise HocketError(f"there is no server {error}; give a removed one's number") from None
+        except Refused as error:
+            raise HocketError(f"give servers' numbers, since {error}") from None
+    return numbers
+
+
+def _is_numbers(name: str) -> bool:
+    return name.replace("-", "").replace(",", "").isdecimal()
+
+
 def _numbers(site: Site, role: Role, name: str) -> list[str]:
-    if name.replace("-", "").replace(",", "").isdecimal():
+    if _is_numbers(name):
         numbers = [int(number) for number in host_names(f"[{name}]")]
     else:
         known = [replica.host for replica in site.replicas]

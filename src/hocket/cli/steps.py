@@ -16,6 +16,7 @@ from hocket.cli.attach import attach, own_window
 from hocket.cli.options import JobId, SiteFolder
 from hocket.cli.output import note
 from hocket.client import Client, StillRunning
+from hocket.client.errors import submitted
 from hocket.client.steps import Step, StepSpec, Window
 from hocket.model import words
 from hocket.model.errors import HocketError
@@ -62,7 +63,8 @@ def shell(command: Command = None, terminal: Terminal = None, **options: Any) ->
         job = (answer := client.submit(spec)).job
         if answer.spare_slots:
             note(words.spare_slots(job, spec.accelerators, answer.spare_slots))
-        _exit(client, job, attach(_await_shell(client, job), bool(window)), QUIET_WAIT_S)
+        with submitted(job):
+            _exit(client, job, attach(_await_shell(client, job), bool(window)), QUIET_WAIT_S)
 
 
 shell.__signature__ = inspect.Signature(  # type: ignore[attr-defined]

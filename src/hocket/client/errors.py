@@ -1,6 +1,8 @@
 """The ways a call can end other than with its answer."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from hocket.model.api import ProblemCode
 from hocket.model.errors import HocketError
@@ -46,3 +48,18 @@ class StillRunning(HocketError):
     """The job had not finished when the wait for it ran out."""
 
     exit_code = 124  # as timeout(1)
+
+
+@contextmanager
+def submitted(job: str) -> Iterator[None]:
+    """Once a job is acknowledged, no failure may pass for a refusal, or it is submitted again."""
+    try:
+        yield
+    except Refused as refusal:
+        if refusal.code == "conflict":  # it says what became of the job
+            raise
+        why = "the scheduler is out of reach" if isinstance(refusal, Unavailable) else refusal
+        raise OutcomeUnknown(
+            f"job {job} was submitted, but its end is not known, because {why}; "
+            f"try `hocket wait {job}`"
+        ) from None

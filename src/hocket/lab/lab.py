@@ -26,7 +26,7 @@ from hocket.lab.teardown import claim_folder
 from hocket.model.cluster import Cluster, Routing
 from hocket.model.errors import HocketError
 from hocket.model.planning import Policy
-from hocket.site.config import ReplicaAddress
+from hocket.site.config import SITE_FILES, ReplicaAddress
 from hocket.site.create import create_site, local_replicas
 
 READY_TIMEOUT_S = 180.0
@@ -34,6 +34,7 @@ SLOT_CORES, SLOT_GIB = 16, 128.0
 SERVER_OVER_LINK = 1.28  # as at the reference site; the planner guesses a new job's rate from it
 
 _HOCKET = [sys.executable, "-P", "-m", "hocket"]
+_OWN_FILES = (*SITE_FILES, "nodes", "records", "fabric.log")
 
 
 def lab_cluster(
@@ -78,7 +79,7 @@ def _with_sizes(cluster: Cluster) -> Cluster:
 class Lab:
     """Making one writes the site and builds the network. `start`, or `with`, runs the nodes.
 
-    `folder` must be new or empty. It is deleted at the end, unless `keep_folder` is given.
+    `folder` must be new or empty. What the lab made is deleted, unless `keep_folder` is given.
     """
 
     def __init__(
@@ -94,7 +95,7 @@ class Lab:
     ) -> None:
         self.cluster = cluster
         self.folder = folder = folder.absolute()
-        self._reaper = claim_folder(folder, keep_folder)
+        self._reaper = claim_folder(folder, keep_folder, _OWN_FILES)
         try:
             addresses = local_replicas(replicas) if isinstance(replicas, int) else replicas
             self.site = create_site(folder, _with_sizes(cluster), addresses, users=users)

@@ -3,11 +3,10 @@
 Jobs are built to survive their agent, so killing a process group would miss them. The reaper is
 a subreaper instead: the kernel hands it every orphan among its descendants. It starts what it is
 asked to on its standard input. When that closes, which the kernel does however the lab dies, it
-kills all its descendants and deletes the folders named in its arguments.
+kills all its descendants and deletes the labs' folders named in its arguments.
 """
 
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -19,6 +18,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from hocket.lab.folder import delete_lab
 from hocket.lab.processes import power_off
 from hocket.model.errors import HocketError
 from hocket.site.prctl import adopt_orphans
@@ -84,7 +84,7 @@ def _serve(folders: Sequence[str]) -> None:
             power_off(descendants)
             _reap()
         for folder in folders:
-            shutil.rmtree(folder, ignore_errors=True)
+            delete_lab(Path(folder))
 
 
 def _answer(request: Spawn) -> None:

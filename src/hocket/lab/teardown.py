@@ -1,39 +1,39 @@
 """How a lab marks its folder and its processes, so that anyone can take it down."""
 
 import os
-import shutil
 import sysconfig
+from collections.abc import Sequence
 from pathlib import Path
 
 import psutil
 
+from hocket.lab.folder import delete_lab, is_lab, mark_as_lab
 from hocket.lab.processes import power_off, variable_of, with_descendants
 from hocket.lab.reaper import Reaper
 from hocket.model.errors import HocketError
 from hocket.store.managed.process import Etcd
 
 _LAB_VARIABLE = "HOCKET_LAB"
-_MARKER = "lab"
 
 
-def claim_folder(folder: Path, keep_folder: bool) -> Reaper:
+def claim_folder(folder: Path, keep_folder: bool, own_files: Sequence[str] = ()) -> Reaper:
     """Mark a new folder as a lab's, and start that lab's reaper."""
-    if (folder / _MARKER).exists():
+    if is_lab(folder):
         raise HocketError(f"{folder}: a lab is here already; `hocket down` ends it")
     if folder.exists() and any(folder.iterdir()):
         raise HocketError(f"{folder}: a lab needs a new or empty folder; name one with --site")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    (folder / _MARKER).write_text("This site is a lab. `hocket down` ends it and deletes it.\n")
+    mark_as_lab(folder, own_files)
     return Reaper(_lab_environment(folder), delete=[] if keep_folder else [folder])
 
 
 def take_down(folder: Path) -> bool:
     """End the lab in this folder, even one that has lost its reaper. False if there is none."""
-    if not (folder / _MARKER).exists():
+    if not is_lab(folder):
         return False
     while processes := marked_processes(folder) + store_members(folder):
         power_off(with_descendants(processes))
-    shutil.rmtree(folder, ignore_errors=True)
+    delete_lab(folder)
     return True
 
 

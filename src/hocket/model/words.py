@@ -3,6 +3,13 @@
 from collections.abc import Sequence
 
 
+def printable(text: str) -> str:
+    """Another's text, with escapes for the control characters that could steer a terminal."""
+    if text.isprintable():
+        return text
+    return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
+
+
 def count(number: int, noun: str) -> str:
     return f"{number:,} {noun}{'' if number == 1 else 's'}"
 

@@ -2,18 +2,29 @@
 
 A token is a certificate's credential, signed by a replica so that a browser can show it. It keeps
 the certificate's time of issue, so revoking the certificate revokes every token made from it.
+
+A replica obeys every revocation that it has ever seen, in its file or in the log, and tells the log
+of those that it lacks. So the log mends an old disk, and the files mend a restored log.
 """
 
+import fcntl
 import hmac
 import logging
 import math
+import os
 import time
+from collections.abc import Mapping
+from typing import Annotated
+
+from msgspec import Meta
 
 from hocket.site.config import Site
 from hocket.site.files import BadFile, read_toml
 from hocket.site.identity import Credential, Identity
 
 REREAD_S = 1.0
+
+_Revoked = dict[Annotated[str, Meta(max_length=64)], Annotated[int, Meta(ge=0, le=2**53)]]
 
 log = logging.getLogger(__name__)
 
@@ -26,14 +37,13 @@ class Authenticator:
         self._read_s = -math.inf
 
     def admits(self, credential: Credential, now_s: float) -> bool:
-        if time.monotonic() > self._read_s + REREAD_S:
-            self._read_s = time.monotonic()
-            try:
-                self._learn(read_revoked(self._site))
-            except BadFile as error:
-                log.error("Keeping the revocations as they were, because of %s", error)
+        self._reread()
         revoked_ms = self._revoked_ms.get(str(credential.identity), -1)
         return now_s < credential.expires_s and credential.issued_ms > revoked_ms
+
+    def revoked_beyond(self, known_ms: Mapping[str, int]) -> dict[str, int]:
+        self._reread()
+        return {name: ms for name, ms in self._revoked_ms.items() if ms > known_ms.get(name, -1)}
 
     def token_for(self, credential: Credential) -> str:
         claim = f"{credential.identity}~{credential.issued_ms}~{credential.expires_s}"
@@ -52,7 +62,7 @@ class Authenticator:
             hmac.digest(self._key, b"secrets", "sha512"), ascii(names).encode(), "sha256"
         )
 
-    def _learn(self, revoked_ms: dict[str, int]) -> None:
+    def learn(self, revoked_ms: Mapping[str, int]) -> None:
         """Adds to the known revocations.
 
         None is dropped, since a file may be read while half copied.
@@ -60,20 +70,42 @@ class Authenticator:
         for name, at_ms in revoked_ms.items():
             self._revoked_ms[name] = max(at_ms, self._revoked_ms.get(name, at_ms))
 
+    def _reread(self) -> None:
+        if time.monotonic() > self._read_s + REREAD_S:
+            self._read_s = time.monotonic()
+            try:
+                self.learn(read_revoked(self._site))
+            except (BadFile, OSError) as error:
+                log.error("Keeping the revocations as they were, because of %s", error)
+
     def _signature(self, claim: str) -> str:
         return hmac.new(self._key, claim.encode(), "sha256").hexdigest()
 
 
 def read_revoked(site: Site) -> dict[str, int]:
-    return read_toml(site.revoked_file, dict[str, int]) if site.revoked_file.exists() else {}
+    return read_toml(site.revoked_file, _Revoked) if site.revoked_file.exists() else {}
 
 
 def revoke(site: Site, identities: list[Identity]) -> None:
     """Voids all credentials issued to these identities so far. New ones will work."""
-    revoked = read_revoked(site) | dict.fromkeys(map(str, identities), time.time_ns() // 10**6)
-    draft = site.revoked_file.with_suffix(".new")
-    draft.write_text(
-        "# Credentials that were issued up to these times (Unix, in ms) are void.\n"
-        + "".join(f'"{name}" = {at_ms}\n' for name, at_ms in sorted(revoked.items()))
-    )
-    draft.replace(site.revoked_file)
+    folder = os.open(site.folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_EX)  # or one of two revocations at once would be lost
+        revoked, now_ms = read_revoked(site), time.time_ns() // 10**6
+        for name in map(str, identities):
+            revoked[name] = max(now_ms, first_valid_ms(revoked, name))
+        draft = site.revoked_file.with_suffix(".new")
+        with draft.open("w") as file:
+            file.write("# Credentials that were issued up to these times (Unix, in ms) are void.\n")
+            file.writelines(f'"{name}" = {at_ms}\n' for name, at_ms in sorted(revoked.items()))
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(site.revoked_file)
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+def first_valid_ms(revoked_ms: Mapping[str, int], name: str) -> int:
+    """New credentials are dated no earlier, in case a clock that was ahead revoked the last."""
+    return revoked_ms.get(name, -1) + 1

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from hocket.site.authenticator import first_valid_ms, read_revoked
 from hocket.site.config import Site
 from hocket.site.files import BadFile, write_secret
 from hocket.site.identity import SERIAL_RANDOM_BITS, Identity
@@ -43,13 +44,16 @@ def create_authorities(site: Site) -> None:
 
 def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DAYS) -> None:
     """Write new credentials into the site folder. A replica also gets its store credentials."""
-    callers = _Authority(site.callers_ca_file)
+    callers, revoked_ms = _Authority(site.callers_ca_file), read_revoked(site)
     for identity in identities:
         authority, hosts = callers, []
         if identity.role == "replica":
             authority = _Authority(site.ca_file)
             hosts = [site.replicas[identity.number].host, "localhost", "127.0.0.1"]
-        write_secret(site.credentials_file(identity), authority.sign(str(identity), hosts, days))
+        signed = authority.sign(
+            str(identity), hosts, days, first_valid_ms(revoked_ms, str(identity))
+        )
+        write_secret(site.credentials_file(identity), signed)
         if hosts and not site.store_endpoints:
             credentials = _Authority(site.store_ca_file).sign(str(identity), hosts, days)
             write_secret(site.store_credentials_file(identity.number), credentials)
@@ -92,10 +96,10 @@ class _Authority:
         self._key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
         self._subject = x509.load_pem_x509_certificate(certificate_file.read_bytes()).subject
 
-    def sign(self, name: str, hosts: Sequence[str], days: int) -> bytes:
+    def sign(self, name: str, hosts: Sequence[str], days: int, earliest_ms: int = 0) -> bytes:
         """A new key and its certificate, which is good for serving only if it has hosts."""
         key = ec.generate_private_key(ec.SECP256R1())
-        draft = _draft(name, key, days).issuer_name(self._subject)
+        draft = _draft(name, key, days, earliest_ms).issuer_name(self._subject)
         uses = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if hosts:
             uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
@@ -109,9 +113,11 @@ class _Authority:
         return _key_pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
 
 
-def _draft(name: str, key: ec.EllipticCurvePrivateKey, days: int) -> x509.CertificateBuilder:
+def _draft(
+    name: str, key: ec.EllipticCurvePrivateKey, days: int, earliest_ms: int = 0
+) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
-    now_ms = int(1000 * now.timestamp())
+    now_ms = max(int(1000 * now.timestamp()), earliest_ms)
     return x509.CertificateBuilder(
         subject_name=_name(name),
         public_key=key.public_key(),

@@ -2,6 +2,7 @@
 
 site.toml                      where the replicas and the store are, and the container runtime
 cluster.toml                   racks, servers and links
+person                         whom commands act as, where there are several people's credentials
 revoked.toml                   credentials that replicas refuse, if there are any
 fencing.toml                   the command by which replicas switch servers off, if there is one
 ca.pem                         the certificate that vouches for the replicas
@@ -24,6 +25,10 @@ from hocket.site.identity import Identity
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
 MACHINE_SITE = Path("/etc/hocket")  # of a replica or a server, as the units in deploy/ have it
+SITE_FILES = (
+    *("site.toml", "cluster.toml", "person", "revoked.toml", "fencing.toml", "new-store"),
+    *("ca.pem", "callers-ca.pem", "store-ca.pem", "credentials", "authority"),
+)
 
 
 class ReplicaAddress(Struct, frozen=True, forbid_unknown_fields=True):
@@ -75,6 +80,14 @@ class Site(Struct, frozen=True):
     @property
     def cluster_file(self) -> Path:
         return self.folder / "cluster.toml"
+
+    @property
+    def person_file(self) -> Path:
+        return self.folder / "person"
+
+    @property
+    def authority_folder(self) -> Path:
+        return self.folder / "authority"
 
     @property
     def revoked_file(self) -> Path:
@@ -129,14 +142,25 @@ class Site(Struct, frozen=True):
         return Identity.parse(files[0].stem).number
 
     def person(self, name: str | None = None) -> Identity:
-        """Whom a client speaks as: the person named, else $HOCKET_USER, else the first there is."""
-        name = name or os.environ.get("HOCKET_USER") or "*"
-        for role in ("operator", "user"):
-            for file in sorted(self.credentials_folder.glob(f"{role}-{name}.pem")):
-                return Identity.parse(file.stem)
-        whom = "any user" if name == "*" else name
+        """Whom a client speaks as: the person named, else $HOCKET_USER, else the folder's own."""
+        people = [
+            Identity.parse(file.stem)
+            for role in ("operator", "user")
+            for file in self.credentials_folder.glob(f"{role}-*.pem")
+            if Identity.is_valid(file.stem)
+        ]
+        name = name or os.environ.get("HOCKET_USER")
+        if not name and self.person_file.exists():
+            name = self.person_file.read_text().strip()
+        if not name and len({each.name for each in people}) > 1:
+            raise BadFile(
+                f"{self.credentials_folder} has several people's credentials; "
+                f"put your name in $HOCKET_USER, or in {self.person_file}"
+            )
+        if found := [each for each in people if not name or each.name == name]:
+            return found[0]
         raise BadFile(
-            f"{self.credentials_folder}: no credentials for {whom}; "
+            f"{self.credentials_folder}: no credentials for {name or 'any user'}; "
             "an operator makes them with `hocket issue user NAME`"
         )
 

@@ -6,14 +6,15 @@ import secrets
 import shutil
 import socket
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import structs
 
 from hocket.model.cluster import Cluster
 from hocket.site.authority import create_authorities, issue
-from hocket.site.cluster_file import format_cluster
-from hocket.site.config import ReplicaAddress, Site, load_site
+from hocket.site.cluster_file import format_cluster, load_cluster
+from hocket.site.config import SITE_FILES, ReplicaAddress, Site, load_site
 from hocket.site.files import BadFile, write_secret
 from hocket.site.identity import Identity
 
@@ -35,6 +36,7 @@ def create_site(
     site = Site(folder.absolute(), tuple(replicas), tuple(store_endpoints), trust_disks)
     if site.ca_file.exists():
         raise BadFile(f"{folder}: a site is here already")
+    _refuse_to_overwrite(site, cluster)
     identities = [
         *map(Identity.replica, range(len(replicas))),
         *map(Identity.server, range(cluster.servers)),
@@ -43,13 +45,30 @@ def create_site(
     ]
     folder.mkdir(parents=True, exist_ok=True)
     site.site_file.write_text(_format_site(site))
-    load_site(folder)
-    site.cluster_file.write_text(format_cluster(cluster))
+    try:
+        load_site(folder)
+    except BadFile:
+        site.site_file.unlink()
+        raise
+    if not site.cluster_file.exists():
+        site.cluster_file.write_text(format_cluster(cluster))
+    if people := [each for each in identities if each.is_person]:
+        site.person_file.write_text(f"{people[0].name}\n")
     create_authorities(site)
     write_secret(site.token_key_file, secrets.token_bytes(32))
     issue(site, identities)
     site.new_store_file.touch()
     return site
+
+
+def _refuse_to_overwrite(site: Site, cluster: Cluster) -> None:
+    """The cluster file may be there already, and so may settings that are only ever read."""
+    kept = [site.fencing_file]
+    with suppress(BadFile):
+        kept += [site.cluster_file] * (load_cluster(site.cluster_file) == cluster)
+    for path in (site.folder / name for name in SITE_FILES):
+        if path not in kept and (path.exists() or path.is_symlink()):
+            raise BadFile(f"{path}: a new site would overwrite this; move it, or use --site")
 
 
 def export_site(site: Site, identity: Identity, folder: Path) -> Site:

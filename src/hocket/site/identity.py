@@ -4,6 +4,7 @@ import functools
 import re
 import ssl
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any, Literal, Self, get_args
 
 from msgspec import Struct
@@ -32,6 +33,12 @@ class Identity(Struct, frozen=True):
             if role == known:
                 return cls(known, name)
         raise ValueError(f"{text!r} is not an identity such as user-alice")
+
+    @classmethod
+    def is_valid(cls, text: str) -> bool:
+        with suppress(ValueError):
+            return bool(cls.parse(text))
+        return False
 
     @classmethod
     def replica(cls, number: int) -> Self:

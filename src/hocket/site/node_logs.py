@@ -4,6 +4,8 @@ import json
 import logging
 import sys
 
+from hocket.model.words import printable
+
 
 class _JsonLines(logging.Formatter):
     def __init__(self, node: str) -> None:
@@ -23,9 +25,13 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line)
 
 
+class _Sentences(logging.Formatter):
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        return printable(super().formatMessage(record))
+
+
 def start_logging(node: object) -> None:
     handler = logging.StreamHandler()
-    if not sys.stderr.isatty():
-        handler.setFormatter(_JsonLines(str(node)))
-    plain = "%(asctime)s %(levelname)s %(message)s"
-    logging.basicConfig(level=logging.INFO, format=plain, handlers=[handler])
+    plain = _Sentences("%(asctime)s %(levelname)s %(message)s")
+    handler.setFormatter(plain if sys.stderr.isatty() else _JsonLines(str(node)))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])

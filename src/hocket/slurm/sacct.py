@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from hocket.client import Client, Refused
 from hocket.model.api import JobDetail, JobQuery, JobState, JobSummary
 from hocket.model.errors import HocketError
+from hocket.model.words import printable
 from hocket.slurm.control import job_ids
 from hocket.slurm.options import Syntax
 
@@ -71,7 +72,10 @@ def sacct(arguments: Sequence[str]) -> int:
     rows = [] if "noheader" in options else [header]
     with Client.for_site() as client:
         for job in dict.fromkeys(job_ids([options["jobs"]])):
-            rows += ([_FIELDS[name](each) for name in header] for each in _with_id(client, job))
+            rows += (
+                [printable(_FIELDS[name](each)) for name in header]
+                for each in _with_id(client, job)
+            )
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for row in rows:
         if options.keys() & {"parsable", "parsable2"}:

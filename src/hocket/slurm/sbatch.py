@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hocket.client import Client
+from hocket.client.errors import submitted
 from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.spec import to_spec
 from hocket.slurm.batch import SBATCH, job_fields, options_of, read_script
@@ -28,6 +29,7 @@ def sbatch(arguments: Sequence[str]) -> int:
         spec = to_spec(job_fields(script, command, options, client.cluster().pools, tell))
         job = client.submit(spec).job
         print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
-        if "wait" in options and (ended := client.wait(job)).state != "succeeded":
-            return ended.exit_code or 1
+        with submitted(job):
+            if "wait" in options and (ended := client.wait(job)).state != "succeeded":
+                return ended.exit_code or 1
     return 0

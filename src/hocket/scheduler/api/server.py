@@ -103,6 +103,7 @@ class _Server:
     async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
         """Handles a request within one overall time limit, besides those of its several steps."""
         credential = self._authenticate(request)
+        self._services.replica.check_caught_up()
         try:
             async with asyncio.timeout_at(request[_BEGAN_S] + REQUEST_S + LAST_WORD_S):
                 return _json(await self._call(route, request, credential))

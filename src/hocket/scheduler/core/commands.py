@@ -222,6 +222,12 @@ class SetMembers(_Command, frozen=True):
     users: tuple[str, ...]
 
 
+class Revoke(_Command, frozen=True):
+    """What a replica found in its `revoked.toml`, or remembers, and the log lacks."""
+
+    revoked_ms: dict[str, int]
+
+
 class HandOver(_Command, frozen=True):
     to: int
 
@@ -271,6 +277,7 @@ Command = (
     | SetMembers
     | SetFairShare
     | SetShares
+    | Revoke
     | HandOver
     | Once
 )

@@ -75,6 +75,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetMaxDelay: operations.set_max_delay,
     commands.SetFairShare: operations.set_fair_share,
     commands.SetShares: operations.set_shares,
+    commands.Revoke: operations.revoke,
     commands.HandOver: operations.hand_over,
     commands.Once: _once,
 }

@@ -401,6 +401,7 @@ class Ledger(Struct):
     power_offs: tuple[PowerOff, ...] = ()
     recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
+    revoked_ms: dict[str, int] = {}  # by identity: what was issued up to then is void
     agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
     # By role and request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}

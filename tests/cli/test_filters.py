@@ -1,0 +1,36 @@
+"""Filters choose what they say, and an exit code speaks for all that they chose."""
+
+import pytest
+
+from tests.cli.shell import Shell
+
+
+@pytest.mark.parametrize("option", ["--user", "--tenant", "--name"])
+def test_an_empty_filter_is_refused(hocket: Shell, option: str) -> None:
+    job = hocket.script("--hold", "true")
+    for line in f"cancel {option} '' --state held", f"cancel {job} {option} ''":
+        assert f"{option} is empty" in hocket.refused(line)
+    assert hocket.state(job) == "held"
+
+
+def test_waiting_by_name_counts_a_job_that_had_already_failed(hocket: Shell) -> None:
+    hocket.await_state(hocket.script("--name typo", "exit 3"), "failed")
+    assert hocket.attempt("wait --name typo").code == 3
+    hocket.script("--name typo", "true")
+    assert hocket.attempt("wait --name typo").code == 3
+    assert hocket.attempt("wait --name typo --state active").code == 0
+
+
+def test_waiting_for_a_name_that_no_job_has_is_no_success(hocket: Shell) -> None:
+    assert "no job matches" in hocket.refused("wait --name misspelt")
+
+
+def test_a_users_text_cannot_steer_the_operators_terminal(hocket: Shell) -> None:
+    hostile = "x\x9b2K\x9d0;title\x9c\u202e"
+    hocket.become("bob")
+    job = hocket.script(f"--hold --name {hostile!s} --output {hostile!s}", "\x1b[8m")
+    hocket.become("admin")
+    for line in "jobs", f"status {job}", f"why {job}", "jobs --json", f"status {job} --json":
+        assert hocket.run(line).replace("\n", "").isprintable(), line
+    assert r"x\x9b2K" in hocket.run("jobs")
+    assert hocket.json(f"status {job}")["name"] == hostile
