@@ -40,6 +40,7 @@ from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from hocket.store.client import Guard, Operation, Put, Range, TxnResult
 from hocket.store.gateway import OutcomeUnknown
+from hocket.store.layout import open_entry
 from tests.scheduler.invariants import contents
 from tests.scheduler.simulation.store import KeyValues, read
 from tests.waiting import DEADLINE_S, eventually
@@ -70,7 +71,7 @@ class MemoryStore:
     def _written(self, put: Put) -> None:
         if put.key.startswith(b"hocket/log/"):
             with self.lock:
-                apply(self.truth, decode_entry(put.value))
+                apply(self.truth, decode_entry(open_entry(put.key, put.value)))
 
 
 # What a request about a job must say, before it is looked at whose job that is.

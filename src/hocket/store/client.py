@@ -17,10 +17,8 @@ from msgspec import Struct, structs
 
 from hocket.model.errors import HocketError
 from hocket.store.gateway import Gateway, NoAnswer, NotTaken, OutcomeUnknown, StoreFull
+from hocket.store.layout import RESTORED_KEY
 from hocket.store.timeouts import LONGEST_DEADLINE_S, SHORTEST_DEADLINE_S
-
-RESTORED_KEY = b"hocket-restored"
-LOG_PREFIX = b"hocket/log/"
 
 log = logging.getLogger(__name__)
 

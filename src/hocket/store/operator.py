@@ -14,8 +14,9 @@ from hocket.model.errors import HocketError
 from hocket.model.formats import STATE
 from hocket.site.config import Site
 from hocket.site.tls import store_context
-from hocket.store.client import LOG_PREFIX, Store, StoreReplaced
+from hocket.store.client import Store, StoreReplaced
 from hocket.store.gateway import Gateway, OutcomeUnknown
+from hocket.store.layout import LOG_PREFIX
 from hocket.store.managed import maintenance
 from hocket.store.managed.disk import sync
 from hocket.store.managed.peers import Supervisors
@@ -122,7 +123,7 @@ class Operator:
     async def restore(self, backup: Path, without: frozenset[int]) -> None:
         backup = await asyncio.to_thread(backup.resolve, strict=True)
         if entry := await _read_backup(backup):
-            STATE.check_message(f"nothing was done, because {backup}", entry)
+            STATE.check_stored(f"nothing was done, because {backup}", entry)
         await self._check_clocks()
         await self._carry_out(Order("restore", without, str(backup)), int(time.time()))
 

@@ -15,6 +15,7 @@ from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.log import decode_entry
 from hocket.store.client import Put
+from hocket.store.layout import open_entry
 from tests.scheduler.invariants import contents, loaded, validate
 from tests.scheduler.simulation.latest_starts import LatestStarts
 from tests.scheduler.simulation.loops import Timeline
@@ -55,7 +56,7 @@ class Checks:
     def written(self, put: Put) -> None:
         if not put.key.startswith(b"hocket/log/"):
             return
-        entry, ledger = decode_entry(put.value), self.truth.ledger
+        entry, ledger = decode_entry(open_entry(put.key, put.value)), self.truth.ledger
         assert entry.position == ledger.position + 1, "P10: the log was overwritten"
         assert entry.epoch >= ledger.epoch, "P4: a deposed leader wrote"
         self.written_s = self._timeline.now_s

@@ -39,7 +39,7 @@ class _Jobs(Struct, tag=True):
 
 
 _Part = _Head | _Servers | _Recipes | _Jobs
-_DECODER = Decoder[_Part](STATE, "the store's snapshot", _Part)
+_DECODER = Decoder[_Part](STATE, "the store's snapshot", _Part, stored=True)
 
 
 def encode(state: State) -> Iterator[bytes]:

@@ -24,7 +24,6 @@ from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.snapshot import Loader
 from hocket.scheduler.core.state import State
 from hocket.store.client import (
-    LOG_PREFIX,
     Absent,
     Delete,
     Equals,
@@ -35,13 +34,24 @@ from hocket.store.client import (
     Range,
     TxnResult,
 )
+from hocket.store.layout import (
+    DRAFT_KEY,
+    HEAD_KEY,
+    MANIFEST_KEY,
+    Damaged,
+    chunk_key,
+    entry_key,
+    head_value,
+    open_chunk,
+    open_entry,
+    open_manifest,
+    seal,
+)
+from hocket.store.layout import Manifest as Manifest
 
 ENTRIES_SPARED = 32  # behind a snapshot, so that a replica just behind need not load it
 CHUNKS_A_READ = 32
 
-_HEAD = b"hocket/head"
-_MANIFEST = b"hocket/snapshot"
-_DRAFT = b"hocket/draft"  # the position of the snapshot that was begun last
 _END = 10**19
 
 
@@ -50,16 +60,8 @@ class _EntryStart(Struct, array_like=True):
     position: int
 
 
-_ENTRY = Decoder[Entry](STATE, "the store's log", Entry)
-_ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart)
-
-
-class Manifest(Struct, frozen=True):
-    """Names the latest whole snapshot."""
-
-    position: int = 0
-    chunks: int = 0
-    size_bytes: int = 0  # before compression, which leaves about a seventh
+_ENTRY = Decoder[Entry](STATE, "the store's log", Entry, stored=True)
+_ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart, stored=True)
 
 
 class Keys(Protocol):
@@ -90,24 +92,16 @@ def position_of(data: bytes) -> int:
     return _ENTRY_START.decode(data).position
 
 
-def _entry_key(position: int) -> bytes:
-    return LOG_PREFIX + b"%020d" % position
-
-
-def _chunk_key(position: int, chunk: int) -> bytes:
-    return b"hocket/snapshots/%020d/%08d" % (position, chunk)
-
-
-def _head(epoch: int, position: int) -> bytes:
-    return b"%d %d" % (epoch, position)
-
-
 def _is_draft(position: int) -> Guard:
-    return Equals(_DRAFT, b"%d" % position) if position else Absent(_DRAFT)
+    return Equals(DRAFT_KEY, b"%d" % position) if position else Absent(DRAFT_KEY)
 
 
 def _is_published(manifest: Manifest) -> Guard:
-    return Equals(_MANIFEST, msgpack.encode(manifest)) if manifest.position else Absent(_MANIFEST)
+    return (
+        Equals(MANIFEST_KEY, msgpack.encode(manifest))
+        if manifest.position
+        else Absent(MANIFEST_KEY)
+    )
 
 
 class Log:
@@ -124,62 +118,68 @@ class Log:
     async def append(self, after: tuple[int, int], epoch: int, entry: bytes) -> bool:
         """Add an entry, if the last one has the epoch and position `after`."""
         position = after[1] + 1
-        guard = Equals(_HEAD, _head(*after)) if position > 1 else Absent(_HEAD)
-        writes = [Put(_entry_key(position), entry), Put(_HEAD, _head(epoch, position))]
+        guard = Equals(HEAD_KEY, head_value(*after)) if position > 1 else Absent(HEAD_KEY)
+        key = entry_key(position)
+        writes = [Put(key, seal(key, entry)), Put(HEAD_KEY, head_value(epoch, position))]
         return (await self._store.transact([guard], writes)).succeeded
 
     async def head(self) -> int:
         """The position of the last entry, as of some moment during this call."""
-        (found,) = (await self._store.transact([], [Range(_HEAD)])).ranges
+        (found,) = (await self._store.transact([], [Range(HEAD_KEY)])).ranges
         return int(found[0].value.split()[1]) if found else 0
 
     async def entries(self, after: int, limit: int) -> list[bytes]:
         """The entries that follow a position; none if they have been compacted away."""
-        first = _entry_key(after + 1)
-        found = await self._peek(Range(first, _entry_key(_END), limit=limit))
-        return [item.value for item in found] if found and found[0].key == first else []
+        first = entry_key(after + 1)
+        found = await self._peek(Range(first, entry_key(_END), limit=limit))
+        if not found or found[0].key != first:
+            return []
+        return [open_entry(item.key, item.value) for item in found]
 
     async def manifest(self) -> Manifest:
-        found = await self._peek(Range(_MANIFEST))
-        return msgpack.decode(found[0].value, type=Manifest) if found else Manifest()
+        found = await self._peek(Range(MANIFEST_KEY))
+        return open_manifest(found[0].value) if found else Manifest()
 
     async def load_snapshot(self, manifest: Manifest) -> State | None:
         """None if a newer snapshot has replaced it meanwhile."""
-        loader = Loader()
-        keys = [_chunk_key(manifest.position, number) for number in range(manifest.chunks)]
+        loader, size_bytes = Loader(), 0
+        keys = [chunk_key(manifest.position, number) for number in range(manifest.chunks)]
         for first in range(0, len(keys), CHUNKS_A_READ):
             outcome = await self._store.peek(*map(Range, keys[first : first + CHUNKS_A_READ]))
             if not all(outcome.ranges):
                 return None
             for (chunk,) in outcome.ranges:
-                loader.feed(zlib.decompress(chunk.value))
+                loader.feed(data := open_chunk(chunk.key, chunk.value))
+                size_bytes += len(data)
                 await asyncio.sleep(0)  # so that requests are answered meanwhile
+        if size_bytes < manifest.size_bytes:
+            raise Damaged("the store's snapshot is shorter than its manifest says")
         return loader.finish()
 
     async def begin_snapshot(self, old: Manifest, position: int) -> bool:
         """Replace any earlier draft, if `old` is still the latest. A position is given out once."""
-        found = await self._peek(Range(_DRAFT))
+        found = await self._peek(Range(DRAFT_KEY))
         draft = int(found[0].value) if found else 0
         if position <= max(draft, old.position):
             return False
         writes: list[Operation] = [
-            Delete(_chunk_key(old.position + 1, 0), _chunk_key(_END, 0)),
-            Put(_DRAFT, b"%d" % position),
+            Delete(chunk_key(old.position + 1, 0), chunk_key(_END, 0)),
+            Put(DRAFT_KEY, b"%d" % position),
         ]
         guards = _is_published(old), _is_draft(draft)
         return (await self._store.transact(guards, writes)).succeeded
 
     async def put_chunk(self, position: int, number: int, chunk: bytes) -> bool:
         """False if a later draft has replaced this one."""
-        put = Put(_chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED))
+        put = Put(chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED))
         return (await self._store.transact([_is_draft(position)], [put])).succeeded
 
     async def publish_snapshot(self, new: Manifest) -> bool:
         """Makes the draft the latest snapshot, if it is still the draft, and deletes older data."""
         writes: list[Operation] = [
-            Put(_MANIFEST, msgpack.encode(new)),
-            Delete(_chunk_key(0, 0), _chunk_key(new.position, 0)),
-            Delete(_entry_key(0), _entry_key(max(1, new.position - ENTRIES_SPARED))),
+            Put(MANIFEST_KEY, msgpack.encode(new)),
+            Delete(chunk_key(0, 0), chunk_key(new.position, 0)),
+            Delete(entry_key(0), entry_key(max(1, new.position - ENTRIES_SPARED))),
         ]
         return (await self._store.transact([_is_draft(new.position)], writes)).succeeded
 

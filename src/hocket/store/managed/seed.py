@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from hocket.model.errors import HocketError
-from hocket.store.client import RESTORED_KEY
+from hocket.store.layout import RESTORED_KEY
 from hocket.store.managed import wal
 from hocket.store.managed.disk import DATA, SEED, last_words
 from hocket.store.managed.process import Etcd, run_tool
