@@ -34,7 +34,7 @@ class Patience(NamedTuple):
 
 
 def patience_of(entry: Entry, held_s: float | None, window: Window, promise: Promise) -> Patience:
-    request, run_s = entry.request, min(window.features(entry).run_s, LONGEST_RUN_S)
+    request, run_s = entry.request, min(window.run_s(entry), LONGEST_RUN_S)
     since_s = window.now_s if held_s is None else held_s
     until_s = promise.overdue_s if request.name == promise.first.name else math.inf
     outranks = request.priority > window.entries[-1].request.priority
