@@ -142,12 +142,15 @@ class Served:
         return client_context(self.site, who).wrap_socket(plain)
 
     def agent(
-        self, server: int, replica: int = 0, boots_with: Sequence[TaskStatus] = ()
+        self,
+        server: int,
+        replica: int = 0,
+        boots_with: Sequence[TaskStatus] = (),
+        registers: bool = True,
     ) -> "FakeAgent":
         port = self.site.replicas[replica].agent_port
-        return FakeAgent(
-            self.stack.enter_context(self.connect(Identity.server(server), port)), boots_with
-        )
+        connection = self.stack.enter_context(self.connect(Identity.server(server), port))
+        return FakeAgent(connection, boots_with, registers)
 
     def contents(self) -> object:
         with self.store.lock:
@@ -185,12 +188,18 @@ def request(
 class FakeAgent:
     """Speaks the protocol by hand."""
 
-    def __init__(self, connection: ssl.SSLSocket, tasks: Sequence[TaskStatus]) -> None:
+    def __init__(
+        self, connection: ssl.SSLSocket, tasks: Sequence[TaskStatus], registers: bool = True
+    ) -> None:
         self._connection = connection
         self._reader = FrameReader(TO_AGENT, MAX_TO_AGENT_BYTES)
         self._unread: deque[ToAgent] = deque()
         self._replaces = self.expect(Desired).incarnation
         self._incarnation = secrets.token_hex(4)
+        if not registers:
+            where = self._incarnation, self._replaces, "127.0.0.1", 9000
+            self.send(Status(*where, problem="an unknown job runs here", incomplete=True))
+            return
         self.report(*tasks)
         self.expect(Desired, lambda desired: desired.incarnation == self._incarnation)
         self._replaces = self._incarnation

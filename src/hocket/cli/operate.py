@@ -52,7 +52,8 @@ def fence(
 ) -> None:
     """Declare that servers are switched off, which ends their jobs and frees their slots.
 
-    Hocket cannot check this. If a fenced server still runs, a job that is restarted runs twice.
+    Only a site's power command can check this. If a fenced server still runs, a job that is
+    restarted runs twice.
     """
     if sys.stdin.isatty() and not yes:
         typer.confirm(f"Are you sure that no power is on in {words.listing(servers)}?", abort=True)

@@ -36,6 +36,20 @@ def test_many_that_fall_silent_at_once_are_left_alone(site: Driver) -> None:
     assert not order(site, 0, at_once=2)
 
 
+@pytest.mark.parametrize("is_drained_later", [False, True])
+def test_those_that_were_switched_off_still_count_as_having_fallen_silent(
+    site: Driver, is_drained_later: bool
+) -> None:
+    site.do(commands.Detached(0, (0,)))
+    assert not order(site, 0, at_once=1)
+    site.fence(0)
+    if is_drained_later:
+        site.do(commands.Drain(0, "to be repaired"))
+    site.wait(40)
+    site.do(commands.Detached(0, (2,)))
+    assert "more than 1 fell silent at once" in order(site, 2, at_once=1)
+
+
 def test_a_server_that_died_long_before_does_not_count_as_one_of_them(site: Driver) -> None:
     site.do(commands.Detached(0, (2,)))
     wait(site, power_orders.AT_ONCE_S)
@@ -58,7 +72,7 @@ def test_a_rack_is_never_switched_off_even_one_server_at_a_time(site: Driver) ->
     site.do(commands.AddServer(NewServer("alone", rack=2)))
     site.report(4)
     site.do(commands.Detached(0, (4,)))
-    assert not order(site, 4)
+    assert not order(site, 4, at_once=100)
 
 
 def test_a_drained_server_is_left_to_its_operator(site: Driver) -> None:

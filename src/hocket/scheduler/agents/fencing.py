@@ -19,7 +19,7 @@ from hocket.scheduler.core.power_orders import obstacle
 from hocket.scheduler.core.records import PowerOrder, Server
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.peers import Peers
-from hocket.scheduler.timeouts import REQUEST_S, now_s
+from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, REQUEST_S, now_s
 from hocket.site.power import TIMEOUT_S, Power, PowerFailed
 
 logger = logging.getLogger(__name__)
@@ -42,6 +42,8 @@ class Fencing:
         self._busy: set[int] = set()  # servers
         self._allowed_since_s: dict[int, float] = {}  # by server
         self._idle_since_s: dict[tuple[int, PowerOrder], float] = {}
+        # By the server's name: its silence, when it was asked about, and whether it is on.
+        self._inquiries: dict[str, tuple[float, float, asyncio.Task[bool]]] = {}
 
     def outlook(self, state: State, number: int) -> str:
         """For `hocket servers`: whether the server will be switched off, or why not."""
@@ -53,6 +55,27 @@ class Fencing:
         if why := obstacle(state, number, power.most_at_once, power.most_an_hour):
             return f"not switched off, because {why}"
         return server.power_failure or f"to be switched off after {power.silent_s:g} s of silence"
+
+    async def check_not_on(self, name: str, server: Server) -> None:
+        """Refuses an operator's fence if the power command says that the server is on.
+
+        The command may take longer than a request may, so its answer is kept for the next try. If
+        it fails, as when the server's controller has lost power too, the operator's word stands.
+        """
+        if (power := self._power) is None:
+            return
+        silence, asked_s, is_on = self._inquiries.get(name, (None, 0.0, None))
+        is_fresh = now_s() - asked_s < power.timeout_s + POWER_ANSWER_KEPT_S
+        if not (is_on and is_fresh and silence == server.silent_since_s):
+            is_on = self._tasks.create_task(_is_on(power, name))
+            self._inquiries[name] = server.silent_since_s, now_s(), is_on
+        await asyncio.wait([is_on], timeout=POWER_STATUS_S)
+        if not is_on.done():
+            raise Refused("retry_later", f"the power command has yet to say whether {name} is on")
+        self._inquiries.pop(name, None)
+        if is_on.result():
+            why = "its power command says that it is on; switch it off first"
+            raise Refused("conflict", f"{name} is not fenced, since {why}")
 
     def sweep(self, state: State, leading: bool) -> None:
         self._close_idle_orders(state, leading)
@@ -124,3 +147,11 @@ class Fencing:
         """Proposes a command without waiting. A later sweep proposes it again if need be."""
         with suppress(Refused):
             await self._write(command)
+
+
+async def _is_on(power: Power, name: str) -> bool:
+    try:
+        return not await power.is_off(name)
+    except PowerFailed as failure:
+        logger.warning("Cannot tell whether %s is on, because %s.", name, failure)
+        return False

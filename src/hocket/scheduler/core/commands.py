@@ -142,7 +142,7 @@ class Detached(_Command, frozen=True):
 
 
 class Unintelligible(_Command, frozen=True):
-    """These servers' agents connected, and left without a word that could be read."""
+    """These servers' agents connect, but say nothing that can be read or registered."""
 
     servers: tuple[int, ...]
 

@@ -6,7 +6,7 @@ changes of leader. A server takes no new job while an order for it is open, so a
 kills no new job.
 """
 
-from itertools import islice
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
@@ -28,11 +28,14 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
         return "it is drained, so somebody may be working on it"
     if server.incomplete:
         return f"its agent has reported this: {server.problem}"
-    others = (state.servers[other] for other in state.silent if other != number)
+    # Those that are fenced count too, or each fence would make room for the next.
+    fenced = (n for n, other in enumerate(state.servers) if other.state == "fenced")
+    others = ((n, state.servers[n]) for n in chain(state.silent, fenced) if n != number)
     together = (
         other
-        for other in others
-        if other.drained is None and abs(other.silent_since_s - server.silent_since_s) < AT_ONCE_S
+        for n, other in others
+        if abs(other.silent_since_s - server.silent_since_s) < AT_ONCE_S
+        and (other.drained is None or _is_counted(state, n))
     )
     if any(islice(together, most_at_once - 1, None)):
         return f"more than {most_at_once} fell silent at once, so the network may be at fault"

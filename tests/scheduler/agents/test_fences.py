@@ -1,0 +1,110 @@
+"""An operator's fence is refused whenever anything that a replica can ask says that it is wrong."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from unittest.mock import Mock, patch
+
+import pytest
+
+from hocket.model import messages, routes
+from hocket.model.messages import Desired, LogChunk, Ping, ReadLog, Status
+from hocket.model.spec import JobSpec
+from hocket.scheduler import timeouts
+from hocket.scheduler.agents import sessions
+from hocket.scheduler.api import site as site_routes
+from hocket.scheduler.core import commands
+from hocket.site.config import Site
+from hocket.site.identity import Identity
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+ADMIN = Identity("operator", "admin")
+FENCE = routes.FENCE.path.format(server=0)
+UNACCOUNTED = Status("next", "boot", "host0", 9000, problem="job 1 runs here", incomplete=True)
+
+
+def test_every_replica_is_asked_for_an_agent_that_cannot_register(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(timeouts, "PROBE_S", 1e6)
+    served.agent(0, replica=1).hang_up()
+    eventually(lambda: served.client().servers()[0].state == "silent")
+    agent = served.agent(0, replica=1, registers=False)
+    eventually(lambda: served.client().servers()[0].reason)
+    with ThreadPoolExecutor() as pool:
+        asked = pool.submit(lambda: agent.expect(ReadLog))
+        answer = pool.submit(request, served.http(ADMIN, 0), "POST", FENCE)
+        eventually(lambda: asked.done() or answer.done())
+        if asked.done():
+            agent.send(LogChunk(asked.result().request, 0, b"", 0, missing=True))
+        else:
+            agent.send(Status("next", "", "", 0))  # at which the replica hangs up
+    assert answer.result()[0] == 409
+
+
+def test_a_silence_begins_anew_while_such_an_agent_is_heard() -> None:
+    """So a replica that cannot ask the agent's own learns of it from the log."""
+    site = Driver()
+    site.run(JobSpec(("train",), 8), 0)
+    site.do(commands.Detached(0, (0,)), commands.Reported(0, 0, UNACCOUNTED))
+    proposals = Mock(propose=lambda command, _: site.do(command) or Mock())
+    connected = sessions.Sessions(0, Mock(state=site.state), proposals, Mock(), Mock(), Mock())
+    with patch.object(sessions, "now_s", lambda: site.now_s):
+        session = connected.open(0, Mock())
+        assert session
+        connected.receive(session, UNACCOUNTED)
+        for _ in range(5):
+            site.wait(messages.PING_EVERY_S)
+            connected.receive(session, Ping(0.0))
+            connected.sweep()
+        assert site.state.servers[0].silent_since_s == (last_heard_s := site.now_s)
+        site.wait(messages.PING_EVERY_S)
+        connected.sweep()
+    assert site.state.servers[0].silent_since_s == last_heard_s
+
+
+@contextmanager
+def with_power_command(folder: Path, script: str) -> Iterator[Served]:
+    """A site whose server 0 is silent, and holds a job."""
+    served = Served(folder, replicas=1)
+    write_fencing(served.site, script)
+    with patch.object(site_routes, "RECONNECTING_S", 0.1), served:
+        agent = served.agent(0)
+        served.client("alice").submit(JobSpec(("train",)))
+        agent.expect(Desired, lambda desired: desired.launches)
+        agent.hang_up()
+        eventually(lambda: served.client().servers()[0].state == "silent")
+        yield served
+
+
+def write_fencing(site: Site, script: str) -> None:
+    site.fencing_file.write_text(f"command = ['sh', '-c', '{script}']\nsilent_s = 3600\n")
+
+
+def verdict(served: Served) -> tuple[int, bytes]:
+    def settled() -> tuple[int, bytes] | None:
+        answer = request(served.http(ADMIN), "POST", FENCE)
+        return answer if answer[0] in (200, 409) else None
+
+    return eventually(settled)
+
+
+@pytest.mark.parametrize("pause_s", [0, 3])
+def test_a_server_is_not_fenced_while_its_power_command_says_that_it_is_on(
+    tmp_path: Path, pause_s: int
+) -> None:
+    (status := tmp_path / "status").write_text("0")
+    script = f"sleep {pause_s}; exit $(cat {status})"
+    with with_power_command(tmp_path / "site", script) as served:
+        code, body = verdict(served)
+        assert (code, b"power command says that it is on" in body) == (409, True)
+        status.write_text("2")
+        assert verdict(served)[0] == 200
+
+
+def test_the_operators_word_stands_if_the_power_command_fails(tmp_path: Path) -> None:
+    with with_power_command(tmp_path, "exit 1") as served:
+        assert verdict(served)[0] == 200
