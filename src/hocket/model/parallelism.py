@@ -99,18 +99,18 @@ def _part(name: str, text: str) -> _Part:
     size, *details = text.split(":")
     if size != "auto" and not _SIZE.fullmatch(size):
         raise ValueError(f"mesh: the size of {name} must be a whole number from 1, or auto")
-    part = _Part(name, 0 if size == "auto" else int(size), _KINDS[name].collective)
+    collective, share = _KINDS[name].collective, None
     for detail in details:
-        if (collective := detail.replace("-", "_")) in get_args(Collective):
-            part = part._replace(collective=cast(Collective, collective))
-        elif _SHARE.fullmatch(detail):
-            part = part._replace(share=float(detail))
+        if _SHARE.fullmatch(detail):
+            share = float(detail)
+        elif (word := detail.replace("-", "_")) in get_args(Collective):
+            collective = cast(Collective, word)
         else:
             collectives = ", ".join(get_args(Collective))
             raise ValueError(
                 f"mesh: {detail!r} is neither a share from 0 to 1 nor one of {collectives}"
             )
-    return part
+    return _Part(name, 0 if size == "auto" else int(size), collective, share)
 
 
 def _sized(parts: tuple[_Part, ...], accelerators: int) -> list[_Part]:

@@ -43,7 +43,8 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
             by_cores = math.ceil(spec.cores / max(self.cores // self.slots, _ROUNDING))
             needs.append(min(by_cores, self.slots + (spec.cores > self.cores)))
         if spec.memory_gib and self.memory_gib:
-            needs.append(math.ceil(spec.memory_gib / self.memory_gib * self.slots - _ROUNDING))
+            by_memory = spec.memory_gib / self.memory_gib * self.slots  # which may be infinite
+            needs.append(math.ceil(min(by_memory, self.slots + 1) - _ROUNDING))
         return max(needs)
 
     def cores_of(self, spec: JobSpec, slots: int) -> int:

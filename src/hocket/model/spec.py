@@ -116,6 +116,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     batch: Batch | None = None  # a Slurm script, which runs in place of the command
 
     def __post_init__(self) -> None:
+        """Only what is quick, since it runs whenever a spec is decoded or changed."""
         if not (self.command and self.command[0]):
             raise ValueError("the command is empty")
         self._check_interactive()
@@ -127,24 +128,24 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             raise ValueError("a batch script runs once, and is not interactive")
         if self.requeue_at_limit and not self.time_limit_s:
             raise ValueError("to be requeued at its time limit, a job must have one")
-        if self.mesh is not None:
-            if self.pattern:
-                raise ValueError("give a mesh or a pattern, but not both")
-            parallelism.parse(self.mesh)
-        self._check_paths()
-        if self.array is not None:
-            parse_array(self.array)
-        if self.dependency is not None:
-            parse_dependencies(self.dependency)
+        if self.mesh is not None and self.pattern:
+            raise ValueError("give a mesh or a pattern, but not both")
+        if self.image and _SPLITS_A_MOUNT.search(self.workdir or ""):
+            raise ValueError("with an image, the working folder's path must have none of :,\\\"")
         for field, (least, most) in _PROFILE_BOUNDS.items():
             if self.declared and not least <= getattr(self.declared, field) <= most:
                 raise ValueError(f"declared.{field} must be from {least:g} to {most:g}")
 
-    def _check_paths(self) -> None:
+    def check_texts(self) -> None:
+        """Reads the fields that have a syntax, as the job is submitted. Raises `ValueError`."""
+        if self.mesh is not None:
+            parallelism.parse(self.mesh)
         for pattern in filter(None, (self.output, self.error)):
             file_patterns.check(pattern)
-        if self.image and _SPLITS_A_MOUNT.search(self.workdir or ""):
-            raise ValueError("with an image, the working folder's path must have none of :,\\\"")
+        if self.array is not None:
+            parse_array(self.array)
+        if self.dependency is not None:
+            parse_dependencies(self.dependency)
 
     def _check_interactive(self) -> None:
         for field in (
@@ -191,9 +192,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
 
 def to_spec(fields: dict[str, Any]) -> JobSpec:
     try:
-        return convert(fields, JobSpec)
-    except ValidationError as error:
+        spec = convert(fields, JobSpec)
+        spec.check_texts()
+    except (ValidationError, ValueError) as error:
         raise HocketError(in_words(error)) from None
+    return spec
 
 
 def in_words(error: Exception) -> str:

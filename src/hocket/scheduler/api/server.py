@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from hocket.model import routes
-from hocket.model.api import MAX_BODY_BYTES, Problem
+from hocket.model.api import MAX_BODY_BYTES, Problem, ProblemCode
 from hocket.model.formats import API, FormatMismatch
 from hocket.model.routes import HTTP_STATUS, Route, Takes
 from hocket.model.spec import Name, in_words
@@ -103,6 +103,7 @@ class _Server:
     async def serve(self, route: Route[Any, Any], request: web.Request) -> web.Response:
         """Handles a request within one overall time limit, besides those of its several steps."""
         credential = self._authenticate(request)
+        self._check_not_halted("unavailable")
         self._services.replica.check_caught_up()
         try:
             async with asyncio.timeout_at(request[_BEGAN_S] + REQUEST_S + LAST_WORD_S):
@@ -111,11 +112,18 @@ class _Server:
             if route.method == "GET":
                 raise Refused("unavailable", "this replica could not answer in time") from None
             raise Refused(UNKNOWN.code, UNKNOWN.message) from None
+        finally:  # no answer that was made from half an entry may leave
+            self._check_not_halted("unavailable" if route.method == "GET" else "unknown")
+
+    def _check_not_halted(self, code: ProblemCode) -> None:
+        if failure := self._services.replica.failure:
+            raise Refused(code, failure)
 
     async def health(self, request: web.Request) -> web.Response:
         return web.Response(text="ok\n")
 
     async def readiness(self, request: web.Request) -> web.Response:
+        self._check_not_halted("unavailable")
         if not self._services.replica.ready:
             raise Refused(
                 "unavailable", "this replica is out of touch with the store or the leader"
@@ -124,6 +132,7 @@ class _Server:
 
     async def metrics(self, request: web.Request) -> web.Response:
         self._authenticate(request)
+        self._check_not_halted("unavailable")
         headers = {"Content-Type": CONTENT_TYPE_LATEST}
         return web.Response(body=await self._metrics.render(), headers=headers)
 

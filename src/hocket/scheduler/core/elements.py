@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model.api import FINISHED, JobState
-from hocket.model.arrays import element_id, parse_array, split_id
+from hocket.model.arrays import element_id, split_id
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
@@ -64,7 +64,8 @@ def counts(state: State, array: Job) -> dict[JobState, int]:
 
 
 def limit_of(array: Job) -> int | None:
-    return parse_array(array.spec.array or "").limit
+    limit = (array.spec.array or "").partition("%")[2]  # asked too often to read all its ranges
+    return int(limit) if limit else None
 
 
 def tell_array(state: State, element: Job) -> None:

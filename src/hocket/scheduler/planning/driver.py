@@ -13,7 +13,7 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from itertools import accumulate, chain, islice, takewhile
 
 from msgspec import msgpack
@@ -49,6 +49,7 @@ from hocket.scheduler.timeouts import BEST_FIT_S, PLANNER_TICK_S
 logger = logging.getLogger(__name__)
 
 FACTS_A_ROUND = 2_000
+FACTS_A_SLICE = 250  # of a briefing; between slices the leader appends to the log, and so stays one
 MOST_PIN_BYTES = 240_000  # so that a decision fits in an entry; further pairs are hashed
 FAILURES_BORNE = 3  # within `BEST_FIT_S`; after these, jobs are placed by best-fit for that long
 
@@ -136,7 +137,7 @@ class Planning:
         if self.plainly:
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
         await self._play(Round(cluster=state.ledger.cluster, plainly=self.plainly))
-        while self._is_current() and (some := list(islice(facts, FACTS_A_ROUND))):
+        while self._is_current() and (some := await _next_round_of(facts)):
             await self._play(Round(facts=some))
 
     async def _plan(self) -> None:
@@ -193,6 +194,15 @@ class Planning:
                 for decision in decisions
             ]
             await results[-1]
+
+
+async def _next_round_of(facts: Iterator[Fact]) -> list[Fact]:
+    some: list[Fact] = []
+    for fact in islice(facts, FACTS_A_ROUND):
+        some.append(fact)
+        if len(some) % FACTS_A_SLICE == 0:
+            await asyncio.sleep(0)
+    return some
 
 
 def _with_dates(explanation: PlannerAnswer, ledger: Ledger) -> PlannerAnswer:

@@ -1,6 +1,11 @@
 """The log follower: applies the log's entries to this replica's copy of the state.
 
 Nothing else changes that copy, on the leader or on any other replica.
+
+Applying an entry must never raise. If it does all the same, the state holds half of that entry, and
+no rule says what the other half is. So the follower *halts*: it applies nothing more, and its
+replica does nothing but say so. Its process stays, and with it its member of the store, which a
+backup or a restore needs.
 """
 
 import asyncio
@@ -26,6 +31,10 @@ SIDE_EFFECT_BYTES = 100  # so that a short log that takes long to apply is cut b
 BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps it from catching up
 
 
+class _Halted(Exception):
+    pass
+
+
 class LogFollower:
     def __init__(self, log: Log, changed: Callable[[Changes | None], None]) -> None:
         """`changed` is called with each entry's changes, or with None after a snapshot."""
@@ -36,6 +45,8 @@ class LogFollower:
         self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
         self.log_bytes = 0  # applied since then
+        self.failure = ""  # why it has halted
+        self.halted = asyncio.Event()
         self._log = log
         self._changed = changed
         self._entries_a_read = 16
@@ -53,11 +64,12 @@ class LogFollower:
         One that comes after a gap is kept while the store is read. Otherwise, under load, the
         entries that came during each reading would make the next gap.
         """
-        if self._apply_if_next(data, decoded):
-            self.current_s = self.absorbed_s = now_s()
-        elif position_of(data) > self.position:
-            self._early.append(data)
-            self._wanted.set()
+        with suppress(_Halted):
+            if self._apply_if_next(data, decoded):
+                self.current_s = self.absorbed_s = now_s()
+            elif position_of(data) > self.position:
+                self._early.append(data)
+                self._wanted.set()
 
     async def barrier(self) -> None:
         """Return once the state holds everything that was committed before this call."""
@@ -87,19 +99,33 @@ class LogFollower:
                     reader.set_result(None)
 
     def _apply_if_next(self, data: bytes, decoded: Entry | None = None) -> bool:
+        if self.failure:
+            raise _Halted
         if (decoded.position if decoded else position_of(data)) != self.position + 1:
             return False
         entry = decoded or decode_entry(data)
         self.applied_s = self.advanced_s = now_s()
-        changes = apply(self.state, entry)
+        try:
+            changes = apply(self.state, entry)
+        except Exception as error:
+            self._halt(entry, error)
+            raise _Halted from error
         self.log_bytes += (
             len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
         )
         self._changed(changes)
         return True
 
+    def _halt(self, entry: Entry, error: Exception) -> None:
+        self.failure = (
+            f"this replica has halted, because it could not apply entry {entry.position} of the "
+            f"log ({type(error).__name__}: {str(error)[:200]}); an operator should see the runbook"
+        )
+        logger.error("Answering nothing from now on: %s.", self.failure, exc_info=error)
+        self.halted.set()
+
     async def _catch_up(self) -> bool:
-        with suppress(OutcomeUnknown):
+        with suppress(OutcomeUnknown, _Halted):
             position = self.position
             head = await self._log.head()
             if head < position:
