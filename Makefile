@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo browser network-tools fence-agents podman test test-slow lint format lock stored-backup
+.PHONY: setup demo browser network-tools fence-agents podman test-tools test test-slow lint format lock stored-backup
 
 setup: .venv/ready .venv/compiled
 
@@ -31,8 +31,7 @@ FRAMEWORKS := accelerate==1.16.0 lightning==2.6.6 transformers==5.27.1
 	$(BIN)/pip show --quiet torch 2>/dev/null || $(BIN)/pip install --quiet 'torch==2.13.0+cpu' || \
 		echo "pip has no CPU build of PyTorch, so its tests are skipped: see docs/pytorch.md"
 	! $(BIN)/pip show --quiet torch 2>/dev/null || \
-		$(BIN)/pip install --quiet --constraint requirements.lock $(FRAMEWORKS)
-	touch $@
+		{ $(BIN)/pip install --quiet --constraint requirements.lock $(FRAMEWORKS) && touch $@; }
 
 .venv/submitit: .venv/ready
 	$(BIN)/pip install --quiet --constraint requirements.lock $(SLURM_CLIENTS)
@@ -63,11 +62,13 @@ podman:
 		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends $(CONTAINER_PACKAGES); } >/dev/null; \
 	} || echo "There is no Podman, so the tests of --image are skipped: sudo apt-get install $(CONTAINER_PACKAGES)"
 
-test: lint .venv/torch .venv/submitit browser network-tools fence-agents podman
+test-tools: setup .venv/torch .venv/submitit browser network-tools fence-agents podman
+
+test: lint test-tools
 	$(BIN)/pytest -m 'not slow' --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
 
 # Each of these starts a cluster or a training framework, so it gets two cores.
-test-slow: setup .venv/torch .venv/submitit browser network-tools fence-agents podman
+test-slow: test-tools
 	$(BIN)/pytest -m slow --numprocesses $$((($$(nproc) + 1) / 2)) --maxprocesses 4
 
 lint: setup

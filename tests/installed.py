@@ -1,10 +1,26 @@
-"""Skips the tests that need an optional package."""
+"""Skips the tests that need an optional package. Run as a module, it fails if any is missing."""
 
+import os
+import shutil
+import sys
 from importlib.util import find_spec
 
 import pytest
+
+PACKAGES = "torch", "accelerate", "lightning", "transformers", "submitit", "hydra"
+PROGRAMS = "chromium", "nft", "tc", "fence_dummy", "podman", "runc", "newuidmap", "busybox"
 
 
 def needs(*packages: str) -> pytest.MarkDecorator:
     missing = [package for package in packages if not find_spec(package)]
     return pytest.mark.skipif(bool(missing), reason=f"{missing} not installed: see docs/pytorch.md")
+
+
+def all_missing() -> list[str]:
+    path = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
+    missing = [name for name in PACKAGES if not find_spec(name)]
+    return missing + [name for name in PROGRAMS if not shutil.which(name, path=path)]
+
+
+if __name__ == "__main__" and (names := all_missing()):
+    sys.exit(f"Tests would be skipped, since these could not be installed: {', '.join(names)}")

@@ -1,6 +1,7 @@
 """Each planted bug is caught by the checkers, on a real cluster."""
 
 import re
+import time
 from collections.abc import Collection
 from pathlib import Path
 
@@ -12,7 +13,10 @@ from tests.faults.history import read_history
 from tests.faults.planted import BUGS, SMALL_BUGS
 from tests.faults.planted_in_sharing import SHARING_BUGS
 from tests.faults.schedules.fine_print import SHORT_HISTORY_S
-from tests.waiting import eventually
+
+CAMPAIGN_LIMIT_S = 900  # for a hang; a campaign that ends with its bugs uncaught fails sooner
+
+pytestmark = pytest.mark.timeout(CAMPAIGN_LIMIT_S)
 
 
 @pytest.mark.usefixtures("sandbox")
@@ -63,6 +67,7 @@ def expect_violations(campaign: Campaign, patterns: Collection[str], folder: Pat
 
     with launch(campaign, folder) as run:
         try:
-            eventually(is_caught)
+            while not is_caught():
+                time.sleep(0.1)
         finally:
             run.kill()
