@@ -31,7 +31,7 @@ from hocket.agent.core.events import (
     TaskStarted,
 )
 from hocket.agent.core.state import AgentState
-from hocket.agent.telemetry.reporting import Reporting
+from hocket.agent.telemetry.reporting import Reporting, contained, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
 from hocket.agent.timeouts import AVOID_REPLICA_S, FIRST_RETRY_S, LONGEST_CONNECT_S, LONGEST_RETRY_S
 from hocket.model.api import Problem
@@ -190,9 +190,9 @@ class Agent:
         while not connection.closed.done():
             connection.heard = False
             self._look_for_stalls()
-            loops = self._reporting.loops(self.state.launches, self._runner.measure)
+            loops = self._reporting.loops(self.state.launches, self._measure)
             seen = self._network.flows() if self._network else ()
-            flows = self._reporting.flows(seen, time.monotonic())
+            flows = filter(is_sendable, self._reporting.flows(seen, time.monotonic()))
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
             connection.send(ping, *([Telemetry(loops)] if loops else []), *flows)
             await asyncio.wait([connection.closed], timeout=answer_s)
@@ -201,10 +201,21 @@ class Agent:
             await asyncio.wait([connection.closed], timeout=PING_EVERY_S - answer_s)
         return connection.closed.result()
 
+    def _measure(self, name: TaskId) -> Measurement | None:
+        with contained(f"measure {name}"):
+            if (measurement := self._runner.measure(name)) and is_sendable(
+                Telemetry((measurement,))
+            ):
+                return measurement
+        return None
+
     def _look_for_stalls(self) -> None:
+        news: Sequence[Event] = ()
         if self._stalls and self.state.registered:
-            for event in self._stalls.look(self.state.launches, time.monotonic()):
-                self._handle(event)
+            with contained("look for stalls"):
+                news = self._stalls.look(self.state.launches, time.monotonic())
+        for event in news:
+            self._handle(event)
 
     def _receive(self, connection: Connection, message: ToAgent) -> None:
         match message:

@@ -237,7 +237,9 @@ class ProcessRunner:
         except OSError as error:
             await self._put_off(task, error)
             return
-        except HocketError as error:
+        except Exception as error:
+            if not isinstance(error, HocketError):
+                log.exception("Cannot start %s.", task.name)
             await end_processes(task.entry)
             await self._end(task, make_exit("spawn_failed", str(error)))
             return

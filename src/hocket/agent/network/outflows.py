@@ -74,7 +74,7 @@ def outflows(source: int, rates: Mapping[Flow, float]) -> Outflows:
         entries = {(server, -1): total for server, total in listed.items()}
     shares = {flow: share for flow in sorted(entries) if (share := round(entries[flow] / sent, 5))}
     servers, spines = (tuple(flow[part] for flow in shares) for part in (0, 1))
-    return Outflows(source, servers, tuple(shares.values()), spines, round(sent))
+    return Outflows(source, servers, tuple(shares.values()), spines, round(sent, 0))
 
 
 def is_news(new: Outflows, old: Outflows, *, closely: bool = False) -> bool:

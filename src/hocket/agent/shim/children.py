@@ -1,8 +1,8 @@
 """A shim's children: starting the task's processes, reaping them, and signalling all that are left.
 
 The shim is a subreaper, so every orphan of the job becomes its child, however it was forked. When
-the kernel says that it has no children, and that the task's cgroup is empty, the job is gone: that
-is the proof on which slots are freed. All this is for the shim's main thread.
+the kernel says that it has no live children, and that the task's cgroup is empty, the job is gone:
+that is the proof on which slots are freed. All this is for the shim's main thread.
 """
 
 import os
@@ -19,7 +19,8 @@ from hocket.agent.shim.saving import Save
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.spawn import CANNOT_RUN, become_job
 from hocket.agent.shim.steps import Steps
-from hocket.agent.timeouts import SHIM_POLL_S
+from hocket.agent.shim.tracing import code_of_zombie, has_ended, kill_tracers, let_go
+from hocket.agent.timeouts import SHIM_POLL_S, TRACER_WAIT_S
 
 _NO_CONTAINER = 125
 
@@ -75,6 +76,10 @@ class Children:
                     return False
                 if pid == 0:
                     return not self.runtime or _children() != {self.runtime}
+                if os.WIFSTOPPED(wait_status):
+                    let_go(pid, wait_status)
+                    wake_main_thread()  # for the rest
+                    return True
                 self._steps.collected(pid, code := os.waitstatus_to_exitcode(wait_status))
             self._collected(pid, code)
             if time.monotonic() > until_s:
@@ -91,12 +96,23 @@ class Children:
     def kill(self) -> None:
         """Returns once they are all gone."""
         self.runtime = 0
-        while self.reap() or (self.cgroup and not self.cgroup.is_empty()):
+        patience_s = time.monotonic() + TRACER_WAIT_S
+        while (self.reap() and not _have_all_ended()) or (
+            self.cgroup and not self.cgroup.is_empty()
+        ):
             if self.cgroup:
                 self.cgroup.kill()
             for target in signal_targets() | _children():  # a child may keep changing its group
                 send(target, signal.SIGKILL)
+            if time.monotonic() > patience_s:
+                stuck = _children() | (self.cgroup.pids() if self.cgroup else set())
+                kill_tracers(stuck, spares_root=bool(self._orders["account"]))
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
+        self.reap()
+        for pid in _children():  # which a tracer has yet to hand over
+            with self._steps.lock:
+                self._steps.collected(pid, code := code_of_zombie(pid))
+            self._collected(pid, code)
 
     def _collected(self, pid: int, code: int) -> None:
         if pid == self.runtime:
@@ -128,6 +144,23 @@ def signal_targets() -> set[int]:
 def send(target: int, number: int) -> None:
     with suppress(ProcessLookupError, PermissionError):
         os.kill(target, number)
+
+
+def abandon(cgroup: str | None) -> None:
+    """Kills the job of a shim that has failed, with none of the code that may have failed."""
+    while not _have_all_ended():
+        if cgroup:
+            with suppress(OSError):
+                Cgroup(cgroup).kill()
+        for target in signal_targets() | _children():
+            send(target, signal.SIGKILL)
+        time.sleep(SHIM_POLL_S)
+
+
+def _have_all_ended() -> bool:
+    """A process hands its own children to the shim before it becomes a zombie."""
+    children = _children()
+    return all(map(has_ended, children)) and children == _children()
 
 
 def _children() -> set[int]:

@@ -1,4 +1,4 @@
-"""A private /dev/shm for a task, so that nothing it leaves there outlives it. It needs root.
+"""A private /dev/shm and IPC for a task, so that nothing it leaves outlives it. It needs root.
 
 The agent makes a tmpfs that is mounted nowhere, and puts the gate's file in it. The shim mounts
 it over /dev/shm in a mount namespace of its own, which the job inherits.
@@ -6,6 +6,7 @@ Standard library only, for the shim.
 """
 
 import ctypes
+import errno
 import os
 
 from hocket.agent.shim.tags import SHARED_MEMORY
@@ -16,7 +17,8 @@ _SET_STRING, _CREATE = 1, 6
 _NOSUID_NODEV = 0x2 | 0x4
 _EMPTY_SOURCE_PATH = 0x4
 _CURRENT_FOLDER = -100
-_NEW_MOUNT_NAMESPACE = 0x20000
+_NEW_MOUNT_NAMESPACE, _NEW_IPC_NAMESPACE = 0x20000, 0x8000000
+_MESSAGE_QUEUES = b"/dev/mqueue"
 _RECURSIVE_SLAVE = 0x4000 | 0x80000
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -44,6 +46,17 @@ def mount_privately(tmpfs: int) -> None:
     _checked(_libc.mount(None, b"/", None, ctypes.c_ulong(_RECURSIVE_SLAVE), None))
     target = _CURRENT_FOLDER, bytes(SHARED_MEMORY.resolve())
     _checked(_libc.syscall(_MOVE_MOUNT, tmpfs, b"", *target, _EMPTY_SOURCE_PATH))
+
+
+def own_ipc() -> None:
+    """Gives this process its own System V IPC and message queues. Call `mount_privately` first."""
+    result = _libc.unshare(_NEW_IPC_NAMESPACE)
+    if result < 0 and ctypes.get_errno() == errno.EINVAL:  # the kernel has no such namespaces
+        return
+    _checked(result)
+    if os.path.ismount(_MESSAGE_QUEUES):
+        flags = ctypes.c_ulong(_NOSUID_NODEV)
+        _checked(_libc.mount(b"mqueue", _MESSAGE_QUEUES, b"mqueue", flags, None))
 
 
 def _checked(result: int) -> int:

@@ -54,10 +54,10 @@ def become_job(
             signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
         attempting = f"enter {orders['workdir']!r}"
-        if not orders["makes_workdir"]:
-            os.chdir(orders["workdir"])
         if orders["launcher"]:
             os.chdir("/")
+        elif not orders["makes_workdir"]:
+            os.chdir(orders["workdir"])
         for file in orders["output_files"].get(variables.get("RANK", ""), ()):
             attempting = f"write to {file['path']!r}"
             copy_output_to(file, orders["launcher"], orders["environment"] | variables)

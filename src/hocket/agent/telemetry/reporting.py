@@ -7,20 +7,25 @@ fifteenth ping. Flows are reported when they change, and to each new connection.
 """
 
 import itertools
+import logging
 import math
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from hocket.agent.core.events import TaskId
+from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import (
     FLOWS_REPEATED_S,
+    FROM_AGENT,
     MAX_LOOPS,
     PING_EVERY_S,
     PINGS_A_FULL_REPORT,
     Flows,
     Launch,
     Measurement,
+    Telemetry,
 )
 
 EARLY_REPORTS = 30
@@ -28,6 +33,8 @@ EARLY_REPORTS_IN_ONE_SERVER = 3
 PINGS_A_RARE_REPORT = 3 * PINGS_A_FULL_REPORT
 # Of shorter loops, more might pass between full reports than one measurement holds.
 SHORT_LOOP_MS = 1.5 * 1000 * PING_EVERY_S * PINGS_A_FULL_REPORT / MAX_LOOPS
+
+log = logging.getLogger(__name__)
 
 
 class _Reported(NamedTuple):
@@ -67,6 +74,23 @@ class Reporting:
             return ()
         self._flows, self._flows_s = flows, now_s
         return flows
+
+
+@contextmanager
+def contained(purpose: str) -> Iterator[None]:
+    """Telemetry is made of what jobs write. A fault in it costs a report, and never the agent."""
+    try:
+        yield
+    except Exception:
+        log.exception("Cannot %s.", purpose)
+
+
+def is_sendable(message: Telemetry | Flows) -> bool:
+    """Whether a replica can read it. One that cannot would hang up on the whole server."""
+    with contained("send a job's telemetry"):
+        FROM_AGENT.decode(AGENT_PROTOCOL.encode(message))
+        return True
+    return False
 
 
 def _pings_a_report(launch: Launch, last: _Reported) -> int:

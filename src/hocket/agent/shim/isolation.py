@@ -1,0 +1,35 @@
+"""What a shim sheds before it forks, so that its job inherits nothing from the agent or a job.
+
+Standard library only, for the shim.
+"""
+
+import ctypes
+import errno
+import os
+
+from hocket.agent.shim.orders import TMPFS, Orders
+from hocket.agent.shim.shm import mount_privately, own_ipc
+
+_KEYCTL = {"x86_64": 250, "aarch64": 219, "riscv64": 219, "ppc64le": 271, "s390x": 280}
+_JOIN_SESSION_KEYRING = 1
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def isolate(orders: Orders) -> None:
+    """Call it before any thread is made, since each has its own keyring and namespaces."""
+    os.chdir("/")
+    if orders["account"]:
+        _join_new_keyring()
+    if orders["private_shm"]:
+        mount_privately(TMPFS)
+        own_ipc()
+
+
+def _join_new_keyring() -> None:
+    """A session keyring outlasts a change of account, and whoever has it can read all its keys."""
+    number = _KEYCTL.get(os.uname().machine)
+    if number is None or _libc.syscall(number, _JOIN_SESSION_KEYRING, None) >= 0:
+        return
+    if (code := ctypes.get_errno()) not in (errno.ENOSYS, errno.EPERM):  # nor can the job use keys
+        raise OSError(code, f"cannot make a keyring: {os.strerror(code)}")
