@@ -20,12 +20,14 @@ from bench.tiny import add_tiny
 from tests.agent.rig import has_cgroups
 from tests.faults.campaign import RANDOM, Campaign, launch
 from tests.faults.checkers import judge
+from tests.faults.disks import why_no_lossy_disks
 from tests.faults.history import read_history
 from tests.faults.schedules import (
     FALSE_WORD,
     FENCING,
     FORGETTING,
     HOSTILE,
+    LOSING_WRITES,
     SCHEDULES,
     SHARING,
     SHARING_RESTORED,
@@ -43,7 +45,9 @@ SHOWN = 40
 SHARED_SITE: dict[str, Any] = {"sharing": True, "jobs_per_s": 3.0, "gangs": 3}
 
 
-def plan(seed: int, clusters: int, minutes: float, cgroups: bool) -> list[list[Campaign]]:
+def plan(
+    seed: int, clusters: int, minutes: float, cgroups: bool, lossy: bool = True
+) -> list[list[Campaign]]:
     """Rounds of clusters that run side by side. The fleet needs the machine to itself."""
     apart = {"16", "half-join", "snapshot-deaths"}.union(
         RANDOM,
@@ -51,6 +55,7 @@ def plan(seed: int, clusters: int, minutes: float, cgroups: bool) -> list[list[C
         FORGETTING,
         WITH_TWO_PROXIES,
         HOSTILE,
+        LOSING_WRITES,
         WITH_CGROUPS,
         FENCING,
         TRUSTING,
@@ -86,6 +91,9 @@ def plan(seed: int, clusters: int, minutes: float, cgroups: bool) -> list[list[C
     restored = Campaign([*SHARING_RESTORED] * 2, seed + clusters + 9, **SHARED_SITE)
     large = Campaign(["16"], seed, fleet=FLEET)
     special = [operated, forgetting, proxied, attacked, fenced, trusting, misled, shared, restored]
+    if lossy:
+        power_cuts = [*LOSING_WRITES, "vouch-blackout", "cold-start", "vouch-reboot"] * 2
+        special.append(Campaign(power_cuts, seed + clusters + 20, loses_writes=True))
     return [[*of_three, of_five, *special], [large]]
 
 
@@ -116,7 +124,9 @@ def main() -> int:
     options = parser.parse_args()
     if not (cgroups := has_cgroups() and not options.no_cgroups):
         print(f"Left out for want of cgroups: {', '.join(WITH_CGROUPS)}", file=sys.stderr)
-    rounds = plan(options.seed, options.clusters, options.minutes, cgroups)
+    if why := why_no_lossy_disks():
+        print(f"Left out: {', '.join(LOSING_WRITES)}, since {why}", file=sys.stderr)
+    rounds = plan(options.seed, options.clusters, options.minutes, cgroups, not why)
     if options.only:
         rounds = [[only(options.only, options.seed, options.replicas, cgroups)]]
     elif options.part:

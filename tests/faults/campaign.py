@@ -16,6 +16,7 @@ from msgspec import Struct
 from hocket.lab.lab import READY_TIMEOUT_S, lab_cluster
 from tests.faults import hostile
 from tests.faults.clients import PYTHON_PATH
+from tests.faults.disks import Disk, LossyDisk
 from tests.faults.health import await_recovery
 from tests.faults.load import Load
 from tests.faults.node import HISTORY_VARIABLE, PROXIES_VARIABLE
@@ -30,9 +31,10 @@ SERVERS_A_RACK = 2
 RANDOM = ["random", "random", "minority"]
 TRIES = 3  # at a schedule whose situation does not arise; every try is judged
 
+OWN_USERS = "--user", "--map-root-user"  # with these, no loop device can be mounted
 # Its own users, network, mounts and process ids. When its first process ends, all of it is gone.
 SANDBOX = [
-    *("unshare", "--user", "--map-root-user", "--net", "--mount"),
+    *("unshare", *OWN_USERS, "--net", "--mount"),
     *("--pid", "--fork", "--mount-proc", "--kill-child"),
     *("sh", "-ec", 'mount -t tmpfs run /run; mount -t tmpfs shm /dev/shm; "$@"', "sandbox"),
 ]
@@ -53,6 +55,7 @@ class Campaign(Struct, frozen=True):
     two_proxies: bool = False  # in each replica, however few the servers
     fence_after_s: float | None = None  # of silence; none: there is no power command
     trust_disks: bool = False
+    loses_writes: bool = False  # that were not synced, in a power cut; it needs root
     sharing: bool = (
         False  # it has two pools and fair share, and arrays, holds and steps in its load
     )
@@ -62,9 +65,10 @@ def launch(campaign: Campaign, folder: Path) -> subprocess.Popen[bytes]:
     """Starts a campaign. Its records go to `folder/records`, its logs to `folder/site/nodes`."""
     folder.mkdir(parents=True)
     command = [sys.executable, "-m", __name__, str(folder), msgspec.json.encode(campaign).decode()]
+    sandbox = [word for word in SANDBOX if not (campaign.loses_writes and word in OWN_USERS)]
     with (folder / "log").open("wb") as log:
         return subprocess.Popen(
-            [*SANDBOX, "env", f"PYTHONPATH={PYTHON_PATH}", *command], stdout=log, stderr=log
+            [*sandbox, "env", f"PYTHONPATH={PYTHON_PATH}", *command], stdout=log, stderr=log
         )
 
 
@@ -74,7 +78,13 @@ def _run(campaign: Campaign, folder: Path) -> None:
     cluster = lab_cluster(racks, SERVERS_A_RACK, accelerators_per_server=SLOTS)
     cluster = with_two_pools(cluster) if campaign.sharing else cluster
     rig = Rig(
-        folder, cluster, campaign.replicas, campaign.servers, campaign.bug, campaign.fence_after_s
+        folder,
+        cluster,
+        campaign.replicas,
+        campaign.servers,
+        campaign.bug,
+        campaign.fence_after_s,
+        LossyDisk if campaign.loses_writes else Disk,
     )
     if campaign.trust_disks:
         site_file = rig.lab.site.site_file

@@ -1,10 +1,15 @@
 """A node's disk: a file system of its own in memory, which can be filled or swapped for another."""
 
+import fcntl
+import os
 import shutil
 import subprocess
+import sys
+import tempfile
 from pathlib import Path
 
 ROOM_BYTES = 4 << 30
+EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
 
 class Disk:
@@ -32,6 +37,12 @@ class Disk:
         _run("umount", "--lazy", self._folder)
         _run("mount", "--move", self._spare, self._folder)
 
+    def lose_power(self) -> None:
+        """Memory keeps every write."""
+
+    def regain_power(self) -> None:
+        """Call it once the node's processes are dead."""
+
     def fill(self) -> None:
         while not self._resize(max(shutil.disk_usage(self._folder).used, 1)):
             pass  # it grew meanwhile
@@ -42,6 +53,48 @@ class Disk:
     def _resize(self, size_bytes: int) -> bool:
         command = ["mount", "--options-mode=ignore", "-o", f"remount,size={size_bytes}"]
         return not subprocess.run([*command, self._folder], capture_output=True).returncode
+
+
+class LossyDisk(Disk):
+    """Ext4 on a loop device, where a power cut loses whatever was not synced. It needs root.
+
+    It cannot be filled, or swapped for another.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self._image = folder.with_name("disk-image")
+        self._image.touch()
+        _run("mkfs.ext4", "-q", self._image, "1G")
+        self._mount()
+
+    def lose_power(self) -> None:
+        root = os.open(self._folder, os.O_RDONLY)
+        try:
+            fcntl.ioctl(root, EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH.to_bytes(4, sys.byteorder))
+        finally:
+            os.close(root)
+
+    def regain_power(self) -> None:
+        """It boots from a copy, since other servers' jobs have the dead one among their mounts."""
+        copy = self._image.with_suffix(".next")
+        _run("cp", "--sparse=always", self._image, copy)
+        _run("umount", "--lazy", self._folder)
+        copy.replace(self._image)
+        self._mount()
+
+    def _mount(self) -> None:
+        # Left to itself, ext4 commits every 5 s, and syncs a file that is renamed over another.
+        _run("mount", "-o", "loop,commit=3600,noauto_da_alloc", self._image, self._folder)
+
+
+def why_no_lossy_disks() -> str:
+    with tempfile.TemporaryDirectory() as scratch:
+        script = "mkfs.ext4 -q image 8M && mkdir disk && mount -o loop image disk"
+        command = ["unshare", "--mount", "sh", "-c", script]
+        trial = subprocess.run(command, cwd=scratch, capture_output=True, text=True)
+    why = trial.stderr.strip()
+    return f"it needs root, loop devices and mkfs.ext4 ({why})" if trial.returncode else ""
 
 
 def _mount_empty(folder: Path) -> None:

@@ -55,6 +55,7 @@ class Rig:
         agents: int,
         bug: str,
         fence_after_s: float | None,
+        disk: type[Disk] = Disk,
     ):
         """Only the first servers get real agents, if `agents` is less than the cluster has."""
         self.records = folder / "records"
@@ -82,7 +83,7 @@ class Rig:
         self.clients = Clients(lab.site, self.records)
         self.challenger = Challenger(lab.site, self.records)
         self.settings = Settings(lab.site, self.records)
-        self.disks = {each: Disk(each.data) for each in lab.nodes}
+        self.disks = {each: disk(each.data) for each in lab.nodes}
         for number, replica in enumerate(lab.replicas):
             self._wire(replica, bug, prefix=network.entering(number))
         tapped_site = self._tapped_site(folder / "tapped-site")

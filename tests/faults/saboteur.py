@@ -162,8 +162,11 @@ class Saboteur:
             everyone = self._lab.processes()
             jobs = [p for p in everyone if processes.variable_of(p, "HOCKET_SERVER") in names]
             running = set(processes.with_descendants([*frozen, *jobs])) - frozen
+        for node in nodes:
+            self._rig.disks[node].lose_power()
         processes.power_off(list(frozen))
         for node in nodes:
+            self._rig.disks[node].regain_power()
             shutil.rmtree(node.runtime, ignore_errors=True)
 
     def fence(self, server: int) -> None:

@@ -44,6 +44,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "13-empty": partial(stores.forgetful_voters, how="empty disk"),
     "13-old": partial(stores.forgetful_voters, how="old disk"),
     "14": partial(stores.blackout, full_disks=False),
+    "lost-writes": stores.lost_writes,
     "14-full": partial(stores.blackout, full_disks=True),
     "15": stores.far_behind,
     "16": fleet.reconnection_storm,
@@ -151,6 +152,9 @@ WITH_TWO_PROXIES = [
 
 # They share a cluster, since they leave a long queue and a full history behind.
 HOSTILE = ["flood", "fence-behind-logs", "mistyped-tenant", "flush-history", "flood-of-whys"]
+
+# They need disks that lose what was not synced, which need root.
+LOSING_WRITES = ["lost-writes"]
 
 # Its promise holds only with cgroups, which need root.
 WITH_CGROUPS = ["forged-tags"]

@@ -9,6 +9,7 @@ from functools import partial
 from hocket.client import Refused
 from hocket.model import api, routes
 from hocket.model.spec import JobSpec
+from tests.faults.checkers.deadlines import RECOVERY_S
 from tests.faults.network import both_ways
 from tests.faults.rig import Missed, expect
 from tests.faults.saboteur import Amnesia
@@ -69,6 +70,16 @@ def blackout(scene: Scene, full_disks: bool) -> None:
         scene.wait(8)
     else:
         faults.swap_disks(forgetful, "old disk")
+
+
+def lost_writes(scene: Scene) -> None:
+    """All power goes right after acknowledgements, and again as soon as the store is back."""
+    rig, faults = scene.rig, scene.faults
+    list(scene.helpers.map(lambda _: scene.submit(BRIEF), range(16)))
+    faults.cut_power(rig.servers, rig.replicas)
+    faults.restart(*rig.lab.nodes)
+    expect("an acknowledgement", lambda: scene.load.submit(BRIEF).job, RECOVERY_S)
+    faults.cut_power(rig.servers, rig.replicas)
 
 
 def cold_start(scene: Scene) -> None:
