@@ -68,10 +68,10 @@ def test_processor_time_is_charged_to_its_caller_and_waiting_is_not(
     async def play() -> None:
         limit = shares.Shares()
         first: dict[str, Callable[[], Awaitable[None]]] = {"bob": wait, "alice": compute}
-        await asyncio.gather(*(limit.serve(who, False, work) for who, work in first.items()))
-        await limit.serve("bob", False, wait)
+        await asyncio.gather(*(limit.serve(who, "plain", work) for who, work in first.items()))
+        await limit.serve("bob", "plain", wait)
         with pytest.raises(Refused, match="alice has sent too many"):
-            await limit.serve("alice", False, wait)
+            await limit.serve("alice", "plain", wait)
 
     asyncio.run(play())
 
@@ -88,7 +88,7 @@ def test_time_without_a_processor_is_charged_too_but_not_a_long_pause(
     async def work() -> None:
         pass
 
-    asyncio.run(shares.Shares().serve("alice", False, work))
+    asyncio.run(shares.Shares().serve("alice", "plain", work))
     assert charges_s == [shares.UNMEASURED_S, charged_s]
 
 

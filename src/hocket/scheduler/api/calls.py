@@ -100,7 +100,8 @@ class Call(Generic[Takes]):
             return command
         target = ascii((self.request.method, self.request.raw_path, key))
         call = json.encode((self.caller.name, target, self.input))
-        return Once(self.caller.role, blake2b(call, digest_size=16).digest(), command)
+        digest = blake2b(call, digest_size=16).digest()
+        return Once(self.caller.role, digest, command, self.caller.name)
 
 
 def _find(given: str, count: int, name_of: Callable[[int], str]) -> int | None:

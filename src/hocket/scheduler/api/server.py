@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, RawRequestMessage
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
@@ -22,7 +22,7 @@ from hocket.model.spec import Name, in_words
 from hocket.scheduler.api import job_lists, jobs, openapi, sharing, site, steps
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
-from hocket.scheduler.api.shares import Shares
+from hocket.scheduler.api.shares import Kind, Shares
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.replication.proposals import UNKNOWN
 from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
@@ -44,8 +44,10 @@ SURVEYS = {
         routes.SHARES,
     )
 } | {"GET /metrics"}
+BULKY_BYTES = 4096  # of a submission
 
 _BEGAN_S = web.RequestKey("began_s", float)
+_WAITS_TO_SEND = web.RequestKey("waits_to_send", bool)
 _CREDENTIAL = web.RequestKey[Credential | None]("credential")
 
 _encoder = msgspec.json.Encoder()
@@ -61,9 +63,36 @@ def make_runner(services: Services, mount: Callable[[web.Application], None]) ->
     app.router.add_get("/metrics", server.metrics)
     app.router.add_get("/openapi.json", server.description)
     mount(app)
-    return web.AppRunner(
+    return _Runner(
         app, logger=_logger, access_log=None, shutdown_timeout=1.0, auto_decompress=False
     )
+
+
+class _Runner(web.AppRunner):
+    """Hides `Expect` from aiohttp, which would answer it ahead of the rate limit."""
+
+    async def setup(self) -> None:
+        await super().setup()
+        assert self.server
+        make_request = self.server.request_factory
+
+        def without_expect(message: RawRequestMessage, *rest: Any) -> web.BaseRequest:
+            if "Expect" not in message.headers:
+                return make_request(message, *rest)
+            headers = message.headers.copy()
+            expected = [value.lower() for value in headers.popall("Expect")]
+            request = make_request(message._replace(headers=type(message.headers)(headers)), *rest)
+            request[_WAITS_TO_SEND] = "100-continue" in expected and message.version >= (1, 1)
+            return request
+
+        self.server.request_factory = without_expect
+
+
+def _kind(label: str, request: web.Request) -> Kind:
+    if label == f"{routes.SUBMIT.method} {routes.SUBMIT.path}":
+        size_bytes = request.content_length
+        return "bulky" if size_bytes is None or size_bytes > BULKY_BYTES else "plain"
+    return "survey" if label in SURVEYS else "plain"
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
@@ -92,7 +121,7 @@ class _Server:
         label = f"{request.method} {resource.canonical}" if resource else "no route"
         try:
             answer = partial(_answer, request, handler)
-            response = await self._shares.serve(caller, label in SURVEYS, answer)
+            response = await self._shares.serve(caller, _kind(label, request), answer)
         except Refused as refusal:
             response = _problem(refusal.problem)
         if label in TIMED:
@@ -176,6 +205,8 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
             msgspec.convert(name, Name)
         if route.method == "GET":
             return msgspec.convert(dict(request.query), route.takes, strict=False)
+        if request.get(_WAITS_TO_SEND) and request.transport:
+            request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         async with nullcontext() if request.content.is_eof() else asyncio.timeout(REQUEST_S):
             body = await request.read()
         return msgspec.json.decode(body or b"{}", type=route.takes)

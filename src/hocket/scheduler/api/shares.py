@@ -10,7 +10,8 @@ Requests over the limit are delayed, not refused. A delay costs nothing and slow
 while a refusal costs nearly as much as an answer and brings the next request.
 
 A *survey* is a request that reads the whole cluster. A caller gets one at a time, and it is made in
-slices.
+slices. A *bulky* request may put many bytes into the log, whose pace is limited. A caller gets two
+at a time, so that other users' commands never wait behind more.
 """
 
 import asyncio
@@ -20,14 +21,16 @@ import types
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable
 from itertools import islice
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.timeouts import OVER_LIMIT_WAIT_S, now_s
 
 Item = TypeVar("Item")
+Kind = Literal["plain", "survey", "bulky"]
 
 MOST_OF_A_PERSON = 64
+MOST_BULKY_OF_A_PERSON = 2
 MOST_IN_SERVICE = 4096
 THREAD_SHARE = 0.25
 BURST_S = 0.1  # of the thread's time, that a caller who has been idle may use without a pause
@@ -39,8 +42,11 @@ ITEMS_A_SLICE = 250
 
 class _Share:
     def __init__(self) -> None:
-        self.requests = asyncio.Semaphore(MOST_OF_A_PERSON)
-        self.surveys = asyncio.Semaphore()
+        self.room: dict[Kind, asyncio.Semaphore] = {
+            "plain": asyncio.Semaphore(MOST_OF_A_PERSON),
+            "survey": asyncio.Semaphore(),
+            "bulky": asyncio.Semaphore(MOST_BULKY_OF_A_PERSON),
+        }
         self._paid_s = -math.inf  # when all the time that it has used will have been paid off
         self._in_credit = asyncio.Event()
         self._in_credit.set()
@@ -70,9 +76,9 @@ class Shares:
         self._of = defaultdict[str, _Share](_Share)
         self._in_service = asyncio.Semaphore(MOST_IN_SERVICE)
 
-    async def serve(self, caller: str, survey: bool, work: Callable[[], Awaitable[Item]]) -> Item:
+    async def serve(self, caller: str, kind: Kind, work: Callable[[], Awaitable[Item]]) -> Item:
         share = self._of[caller]
-        room = share.surveys if survey else share.requests
+        room = share.room[kind]
         share.charge(UNMEASURED_S)
         if not (room.locked() or self._in_service.locked() or share.overdrawn_s > 0):
             async with room, self._in_service:  # with no timer, since nothing has to wait

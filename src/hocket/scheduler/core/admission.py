@@ -7,6 +7,8 @@ key with no date is kept for good instead. So is one dated far ahead, since such
 refuse the user's next keys. No clock has to be right for any of this.
 """
 
+import re
+
 from msgspec.structs import replace
 
 from hocket.model import words
@@ -26,11 +28,15 @@ HISTORY_BYTES = 150_000_000
 ACTIVE_BYTES = 300_000_000
 JOB_BYTES = 1_200
 STRING_BYTES = 60
+WIDE_STRING_BYTES = 30  # more, for one that is not ASCII
 PART_BYTES = 300  # of each dependency, and each further range of an array
 
 KEY_AHEAD_S = 3600.0
 KEPT_KEYS = 300_000
 TENANTS_OF_A_USER = 100
+
+_BEYOND_A_BYTE = re.compile(r"[^\x00-\xff]")
+_BEYOND_TWO_BYTES = re.compile(r"[^\x00-\uffff]")
 
 
 def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
@@ -69,7 +75,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
-    if key_date_s(key) is None:
+    if _credible_date_s(state, key) is None:
         account.kept_keys.add(key)
     job_id = str(ledger.next_job)
     ledger.next_job += 1
@@ -147,6 +153,10 @@ def _check_room(state: State, user: str, spec: JobSpec, size_bytes: int) -> None
         if not has_room(0, size_bytes, 0, ACTIVE_BYTES):
             advice = "split it, or shorten its command and variables"
             raise Refused("too_large", f"the queue could never hold this array; {advice}")
+    check_room(state, user, size_bytes)
+
+
+def check_room(state: State, user: str, size_bytes: int) -> None:
     if not has_room(state.active_bytes_of[user], size_bytes, state.active_bytes, ACTIVE_BYTES):
         raise Refused("retry_later", f"{user} has as many jobs waiting as the queue has room for")
 
@@ -196,9 +206,18 @@ def _size_bytes(spec: JobSpec) -> int:
     strings += tuple(
         filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))
     )
-    text_bytes = sum(STRING_BYTES + len(text.encode()) for text in strings)
-    text_bytes += len(spec.exclude or "") + len(spec.image or "")
+    others = spec.name, spec.exclude, spec.image, spec.mesh, spec.checkpoint, spec.array
+    size_bytes = JOB_BYTES + STRING_BYTES * len(strings)
+    size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
     if spec.array or spec.dependency:
-        text_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
-        text_bytes += len(spec.dependency or "")  # which may name one job many times
-    return JOB_BYTES + text_bytes + len(spec.mesh or "") + len(spec.checkpoint or "")
+        size_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
+        size_bytes += len(spec.dependency or "")  # which may name one job many times
+    return size_bytes
+
+
+def text_bytes(text: str) -> int:
+    """Python keeps every letter as wide as the widest, and its UTF-8 too once that was made."""
+    if text.isascii():
+        return len(text)
+    width = 4 if _BEYOND_TWO_BYTES.search(text) else 2 if _BEYOND_A_BYTE.search(text) else 1
+    return WIDE_STRING_BYTES + width * len(text) + len(text.encode())

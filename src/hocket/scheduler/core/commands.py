@@ -241,6 +241,7 @@ class Once(_Command, frozen=True):
     role: str  # answers are kept by role, so that users cannot push out those of operators
     call: bytes  # a digest of the request, the same for all its retries
     command: "Command"
+    by: str = ""  # and then by person, so that a flood pushes out only its sender's
 
 
 Command = (

@@ -25,20 +25,30 @@ from hocket.scheduler.core.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state import Changes, State
 
 DATE_SLACK_S = 1.0  # so that a date that was promised does not waver from one entry to the next
-ANSWERS_KEPT = 10_000
+ANSWERS_KEPT = 10_000  # for each role
 
 
 def _once(state: State, once: commands.Once) -> Result:
-    answers = state.ledger.answers.get(once.role, {})
+    owner = f"{once.role} {once.by}"
+    answers = state.ledger.answers.get(owner, {})
     if once.call in answers:
         return Done(f"An earlier try did this: {answers[once.call]}")
     result = _HANDLERS[type(once.command)](state, once.command)
     if isinstance(result, Done):
-        state.ledger.answers[once.role] = answers
+        state.ledger.answers[owner] = answers
         answers[once.call] = result.message
-        if len(answers) > ANSWERS_KEPT:
-            del answers[next(iter(answers))]
+        _forget_an_answer(state.ledger.answers, once.role)
     return result
+
+
+def _forget_an_answer(answers: dict[str, dict[bytes, str]], role: str) -> None:
+    """If the role has too many, the oldest of the person who has most."""
+    counts = {owner: len(own) for owner, own in answers.items() if owner.startswith(role)}
+    if sum(counts.values()) > ANSWERS_KEPT:
+        own = answers[most := max(counts, key=counts.__getitem__)]
+        del own[next(iter(own))]
+        if not own:
+            del answers[most]
 
 
 _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {

@@ -403,7 +403,7 @@ class Ledger(Struct):
     failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
     revoked_ms: dict[str, int] = {}  # by identity: what was issued up to then is void
     agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
-    # By role and request, recent answers for retries, oldest first.
+    # By role and person, and then by request, recent answers for retries, oldest first.
     answers: dict[str, dict[bytes, str]] = {}
 
     @property

@@ -115,6 +115,9 @@ class State:
         job = _stored(job)
         if old is None:
             job = self._admit(job)
+        elif old.size_bytes != job.size_bytes:
+            self._count_active(old, -1)
+            self._count_active(job, +1)
         self.jobs[job.id] = job
         if job.array:
             self._index_array(old, job)

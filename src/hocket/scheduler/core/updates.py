@@ -34,6 +34,12 @@ def update(state: State, command: Update) -> Done:
         if change.time_limit_s is not None and change.time_limit_s <= each.limit_used_s:
             used = words.duration(each.limit_used_s)
             raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
+    if change.name is not None:
+        more_bytes = sum(_growth_bytes(each, change.name) for each in (job, *waiting))
+        if job.array:
+            more_bytes += job.progress.unmade.count * _growth_bytes(job, change.name)
+        if more_bytes > 0:
+            admission.check_room(state, job.user, more_bytes)
     event = f"was given {_in_words(change)} by {command.by}"
     lost_place = _change(state, elements.find(state, job.id), change, event)
     for element in waiting:
@@ -48,7 +54,8 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     if new == old:
         return False
     first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name)
-    job = replace(job, stored_spec=new, as_submitted=first)
+    size_bytes = job.size_bytes + _growth_bytes(job, new.name)
+    job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:
         job = replace(job, queued_uptime_s=ledger.uptime_s)
@@ -63,6 +70,13 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
         elif new.time_limit_s != old.time_limit_s:
             state.changes.new_requests.append(job.id)
     return asks_more
+
+
+def _growth_bytes(job: Job, name: str) -> int:
+    """A job keeps the name that it was submitted with, beside any other."""
+    old = job.spec.name
+    first = job.as_submitted.name if job.as_submitted else old
+    return (name != first) * admission.text_bytes(name) - (old != first) * admission.text_bytes(old)
 
 
 def _in_words(change: JobUpdate) -> str:

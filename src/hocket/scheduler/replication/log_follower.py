@@ -27,6 +27,10 @@ logger = logging.getLogger(__name__)
 ENTRY_OVERHEAD_BYTES = 2_000
 MOST_ENTRIES_A_READ = 512
 EARLY_ENTRIES = 32
+# The store keeps its latest 10,000 writes in memory, whatever their size. So entries have a mean
+# size, which the leader keeps to by appending empty ones, after a burst of so many bytes above it.
+MEAN_ENTRY_BYTES = 16 * 1024
+BURST_BYTES = 32_000_000
 SIDE_EFFECT_BYTES = 100  # so that a short log that takes long to apply is cut by a snapshot too
 BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps it from catching up
 
@@ -45,6 +49,7 @@ class LogFollower:
         self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
         self.log_bytes = 0  # applied since then
+        self.spare_bytes = BURST_BYTES  # what is left of the burst
         self.failure = ""  # why it has halted
         self.halted = asyncio.Event()
         self._log = log
@@ -113,6 +118,7 @@ class LogFollower:
         self.log_bytes += (
             len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
         )
+        self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - len(data))
         self._changed(changes)
         return True
 

@@ -1,0 +1,81 @@
+"""What one caller sends in bulk is held within that caller's own limits."""
+
+import asyncio
+import json
+from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
+
+import pytest
+
+from hocket.model.spec import JobSpec
+from hocket.scheduler.api import shares
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.commands import Command, Refused
+from hocket.scheduler.replica import Replica
+from hocket.site.identity import Identity
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+ALICE, BOB = Identity("user", "alice"), Identity("user", "bob")
+
+
+@pytest.mark.parametrize("expect", ["x", "\xff", "100-continue"])
+def test_an_expect_header_passes_the_same_limit(served: Served, expect: str) -> None:
+    stranger = served.http(None)
+    assert request(stranger, "GET", "/healthz", Expect=expect)[0] == 200
+    with patch.object(shares, "UNMEASURED_S", 3600.0):
+        request(stranger, "GET", "/healthz")
+    with patch.object(shares, "OVER_LIMIT_WAIT_S", 0.001):
+        for method, path in ("GET", "/healthz"), ("GET", "/nowhere"), ("PATCH", "/v1/jobs"):
+            assert request(stranger, method, path, Expect=expect)[0] == 429
+
+
+def test_a_caller_that_waits_to_send_its_body_is_told_to(served: Served) -> None:
+    with served.connect(ALICE, served.site.replicas[0].api_port) as connection:
+        head = "POST /v1/token HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\nExpect: 100-Continue"
+        connection.sendall(f"{head}\r\n\r\n".encode())
+        assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        connection.sendall(b"{}")
+        assert connection.recv(100).startswith(b"HTTP/1.1 200")
+
+
+def test_one_users_changes_push_out_no_idempotency_key_of_anothers(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(machine, "ANSWERS_KEPT", 6)
+    alice, bob, held = served.client("alice"), served.client("bob"), JobSpec(("train",), hold=True)
+    job, his = alice.submit(held).job, bob.submit(held).job
+
+    def release() -> bool:
+        headers = {"Idempotency-Key": "one-release"}
+        path = f"/v1/jobs/{job}/release"
+        return request(served.http(ALICE), "POST", path, b"{}", **headers)[0] == 200
+
+    eventually(release)
+    alice.hold(job)
+    for number in range(10):
+        bob.set_timing(bool(number % 2), his)
+    eventually(release)
+    assert alice.status(job).state == "held"
+    assert sum(map(len, served.store.truth.ledger.answers.values())) == 6
+
+
+def test_a_user_has_few_large_submissions_on_their_way_to_the_log(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or everybody's commands would wait behind them, while the leader paces the log."""
+    in_service = most = 0
+
+    async def write(_: Replica, command: Command) -> None:
+        nonlocal in_service, most
+        most = max(most, in_service := in_service + 1)
+        await asyncio.sleep(0.3)
+        in_service -= 1
+        raise Refused("conflict", "no")
+
+    monkeypatch.setattr(Replica, "write", write)
+    body = json.dumps({"key": "key", "spec": {"command": ["x" * 30_000]}}).encode()
+    with ThreadPoolExecutor(8) as pool:
+        connections = [served.http(BOB) for _ in range(8)]
+        list(pool.map(lambda each: request(each, "POST", "/v1/jobs", body), connections))
+    assert 1 <= most <= 2
