@@ -15,7 +15,7 @@ from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
-from hocket.slurm.environment import exported
+from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.options import Options, Syntax, memory_gib, number, time_limit_s
 from hocket.slurm.shape import GPU_OPTIONS, SHAPE, Shape, gpu_type, in_short, shape_of
 
@@ -35,7 +35,6 @@ _AS_THEY_ARE = {
     "account": "tenant",
     "array": "array",
     "container-image": "image",
-    "dependency": "dependency",
     "error": "error",
     "exclude": "exclude",
 }
@@ -136,6 +135,8 @@ def job_fields(
         "output": options.get("output", usual_output),
         "env": exported(options.get("export", "ALL")) | _variables(options, shape, pool),
     }
+    if dependency := options.get("dependency"):
+        fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
     batch = {
         "script": script,
         "gpus": shape.gpus or None,
@@ -238,7 +239,11 @@ def _variables(options: Options, shape: Shape, pool: Pool) -> dict[str, str]:
     """Those that are known before the job is placed. Its agent adds the rest."""
     has_tasks = options.keys() & {"ntasks", "ntasks-per-node", "gpus-per-task"}
     cpus_per_task = number(options, "cpus-per-task")
+    by_gpu = (number(options, "cpus-per-gpu") or 0) * (shape.gpus or 1)
+    cpus = [by_gpu or (cpus_per_task or 1) * tasks for tasks in shape.tasks]
     variables = {
+        **umask_variable(),
+        "SLURM_JOB_CPUS_PER_NODE": "exclusive" not in options and in_short(cpus),
         "SLURM_SUBMIT_DIR": Path.cwd(),
         "SLURM_SUBMIT_HOST": socket.gethostname(),
         "SLURM_JOB_PARTITION": pool.name,

@@ -8,6 +8,7 @@ from hocket.client import Client
 from hocket.model import hostlist
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
+from hocket.slurm.environment import job_named
 from hocket.slurm.options import Syntax
 
 _SCANCEL = Syntax("Q,quiet")
@@ -45,8 +46,6 @@ def scontrol(arguments: Sequence[str]) -> int:
 
 
 def job_ids(words: Sequence[str]) -> list[str]:
-    """The jobs that are named. In an array's element, $SLURM_JOB_ID stands for that element."""
-    own = {os.environ.get("SLURM_JOB_ID"): os.environ.get("HOCKET_JOB")}
-    if not (jobs := [own.get(job) or job for word in words for job in word.split(",") if job]):
+    if not (jobs := [job_named(job) for word in words for job in word.split(",") if job]):
         raise HocketError("name a job")
     return jobs

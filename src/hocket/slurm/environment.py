@@ -3,18 +3,21 @@
 import os
 import re
 
+from hocket.agent.shim.launcher import UMASK_VARIABLE
 from hocket.model.batch import TORCHRUN_VARIABLE
+from hocket.model.errors import HocketError
 
 # These find the site and the user's credentials, for a job that runs `scontrol` or `sbatch`.
 _ALWAYS = "HOCKET_SITE", "HOCKET_USER"
 # These describe the caller's own job or server.
 _NEVER = re.compile(r"(HOCKET|SLURM|SLURMD)_.*|CUDA_VISIBLE_DEVICES|HOSTNAME|_")
 _NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
+_ITEM = re.compile(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
 
 
 def exported(export: str) -> dict[str, str]:
     """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA."""
-    items = export.split(",")
+    items = _items(export)
     everything = any(item.upper() == "ALL" for item in items)
     shells = os.environ.get(TORCHRUN_VARIABLE, "").split(",")  # true only of the caller's shell
     variables = {
@@ -25,3 +28,22 @@ def exported(export: str) -> dict[str, str]:
         if not _NOT_TEXT.search(name + value)
     }
     return variables | dict(item.split("=", 1) for item in items if "=" in item)
+
+
+def umask_variable() -> dict[str, str]:
+    """The caller's umask, which a job or a step gets whatever is exported."""
+    os.umask(mask := os.umask(0o077))
+    return {UMASK_VARIABLE: f"{mask:04o}"}
+
+
+def job_named(word: str) -> str:
+    """In an array's element, $SLURM_JOB_ID stands for that element."""
+    return os.environ.get("HOCKET_JOB", word) if word == os.environ.get("SLURM_JOB_ID") else word
+
+
+def _items(export: str) -> list[str]:
+    """As in Slurm, quotes protect commas, and only those around a whole item are taken off."""
+    if _ITEM.sub("", export).strip(","):
+        raise HocketError("--export has a quote that is not closed")
+    items = _ITEM.findall(export)
+    return [item[1:-1] if item[0] == item[-1] in "\"'" else item for item in items]

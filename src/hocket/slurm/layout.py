@@ -4,12 +4,13 @@ import os
 import socket
 from typing import BinaryIO, NamedTuple
 
+from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
-from hocket.slurm.gpus import Gpus, Taken
 from hocket.slurm.options import Options, number
-from hocket.slurm.shape import GPU_OPTIONS, Shape, gpus_per_task, in_short, shape_of
+from hocket.slurm.shape import GPU_OPTIONS, Shape, gpus_per_task, in_full, in_short, shape_of
+from hocket.slurm.shares import Share, Shares, Taken
 
 
 class Task(NamedTuple):
@@ -27,23 +28,25 @@ class Task(NamedTuple):
         return file_patterns.values_of(*job, self.host, self.node_rank, self.rank) | step
 
 
-def lay_out(options: Options, shared: BinaryIO) -> list[Task]:
+def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     """The step's tasks in order of rank. `shared` is the file that the job's sruns all open."""
     hosts = os.environ["HOCKET_ADDRESSES"].split(",")
-    devices = os.environ.get("CUDA_VISIBLE_DEVICES", "").split(",")
+    devices = os.environ["SLURM_JOB_GPUS"].split(",")
     candidates = _candidates(options, hosts)
-    asked = _inherited(options, len(candidates)) | options
+    asked = _inherited(options, len(candidates), len(hosts)) | options
     shape = shape_of(asked, len(devices), len(candidates))
     if (nodes := len(shape.tasks)) > len(candidates):
         raise HocketError(f"it asks for {nodes} nodes, and can have {len(candidates)}")
     each = gpus_per_task(asked)
     if each * shape.tasks[0] > shape.gpus:
         raise HocketError(f"{shape.tasks[0]} tasks of {each} GPUs need more than {shape.gpus}")
-    taken = _take(options, shape, candidates, Gpus(shared, len(devices)), len(devices))
+    shares = Shares(shared, _wholes(len(hosts), len(devices)))
+    taken = _take(options, _needs(options, shape, has_input), candidates, shares, len(devices))
     shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, [hosts[node] for node in taken], shared.tell() - 1)
     tasks: list[Task] = []
-    for node_id, (node, places) in enumerate(taken.items()):
+    for node_id, node in enumerate(taken):
+        places = taken[node] or range(shape.gpus or len(devices))
         for local in range(shape.tasks[node_id]):
             own = places[local * each : (local + 1) * each] if each else places
             variables = {
@@ -78,13 +81,17 @@ def _candidates(options: Options, hosts: list[str]) -> list[int]:
     return found
 
 
-def _inherited(options: Options, nodes: int) -> Options:
-    """What a step takes from its job, where its own options do not say otherwise."""
-    inherited = {}
+def _inherited(options: Options, nodes: int, job_nodes: int) -> Options:
+    """What a step that may use so many `nodes` takes from its job, unless its options differ.
+
+    On fewer nodes it still has all the job's tasks, unless the job counted those by the node.
+    """
+    inherited: dict[str, str | None] = {}
     if not options.keys() & {"ntasks", "ntasks-per-node"}:
-        inherited["ntasks-per-node"] = os.environ.get("SLURM_NTASKS_PER_NODE")
-        if not options.keys() & {"nodes", "nodelist", "exclude", "relative"}:
-            inherited = {"ntasks": os.environ.get("SLURM_NTASKS"), "nodes": str(nodes)}
+        inherited = {"ntasks": os.environ.get("SLURM_NTASKS"), "nodes": str(nodes)}
+        is_on_all = options.get("nodes", str(nodes)).partition("-")[0] == str(job_nodes)
+        if not is_on_all and (on_each := os.environ.get("SLURM_NTASKS_PER_NODE")):
+            inherited = {"ntasks-per-node": on_each, "nodes": str(nodes)}
     if not options.keys() & GPU_OPTIONS:
         inherited["gpus-per-task"] = os.environ.get("SLURM_GPUS_PER_TASK")
         if not options.keys() >= {"ntasks", "ntasks-per-node"}:
@@ -92,14 +99,33 @@ def _inherited(options: Options, nodes: int) -> Options:
     return {name: value for name, value in inherited.items() if value}
 
 
-def _take(options: Options, shape: Shape, candidates: list[int], gpus: Gpus, width: int) -> Taken:
-    """A step that counts its GPUs waits for them. Any other prefers nodes that no step has."""
-    nodes, taken = len(shape.tasks), None
-    if shape.gpus and "overlap" not in options:
-        taken = gpus.wait_for(candidates, nodes, shape.gpus)
-    elif not options.keys() & {"overlap", *GPU_OPTIONS}:
-        taken = gpus.take(candidates, nodes, width)
-    return taken or {node: [*range(shape.gpus or width)] for node in candidates[:nodes]}
+def _wholes(nodes: int, width: int) -> list[Share]:
+    """A job that has its servers to itself counts no CPUs."""
+    cpus = in_full(os.environ.get("SLURM_JOB_CPUS_PER_NODE", "")) + [0] * nodes
+    return [Share(width, each, MOST_STEPS, MOST_PROCESSES) for each in cpus[:nodes]]
+
+
+def _needs(options: Options, shape: Shape, has_input: bool) -> list[Share]:
+    """On each of the step's nodes. A step that counts its GPUs is held back by those alone."""
+    if has_input and shape.tasks[0] > MOST_STEPS:
+        raise HocketError(f"only {MOST_STEPS} tasks on a node can have input; add `</dev/null`")
+    gpus, cpus = shape.gpus, 0
+    if "overlap" in options:
+        gpus = 0
+    elif not gpus and options.keys() & {"exclusive", "exact"}:
+        usual = {"cpus-per-task": os.environ.get("SLURM_CPUS_PER_TASK") or "1"}
+        cpus = number(usual | options, "cpus-per-task") or 1
+    return [Share(gpus, cpus * tasks, tasks if has_input else 1, tasks) for tasks in shape.tasks]
+
+
+def _take(
+    options: Options, needs: list[Share], candidates: list[int], shares: Shares, width: int
+) -> Taken:
+    """A step waits for what it needs. One that names no GPUs prefers nodes that no step has."""
+    taken = None
+    if not (needs[0].gpus or options.keys() & {"overlap", *GPU_OPTIONS}):
+        taken = shares.take(candidates, [need._replace(gpus=width) for need in needs])
+    return taken or shares.wait_for(candidates, needs)
 
 
 def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]:

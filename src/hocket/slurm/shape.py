@@ -60,6 +60,12 @@ def in_short(tasks: list[int]) -> str:
     return ",".join(f"{count}(x{nodes})" if nodes > 1 else str(count) for count, nodes in runs)
 
 
+def in_full(text: str) -> list[int]:
+    """Reads what `in_short` writes."""
+    runs = re.findall(r"([0-9]{1,12})(?:\(x([0-9]{1,6})\))?", text)
+    return [int(count) for count, nodes in runs for _ in range(int(nodes or 1))]
+
+
 def _gpus(options: Options, name: str) -> tuple[str, int]:
     if (text := options.get(name, "none")) == "none":
         return "", 0

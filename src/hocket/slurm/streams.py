@@ -10,21 +10,25 @@ from hocket.model import file_patterns
 from hocket.model.errors import HocketError
 from hocket.slurm.options import Options
 
-LONGEST_LINE_BYTES = 1 << 16
+LONGEST_LINE_BYTES = 1 << 20
 
 
 class Streams:
-    """Only srun writes to the files, so tasks on several servers can share one on any disk."""
+    """Only srun writes to the files, so tasks on several servers can share one on any disk.
+
+    It writes whole lines, so that those of different tasks and steps are not cut into each other.
+    """
 
     def __init__(self, options: Options) -> None:
         output, error = options.get("output"), options.get("error")
         self._patterns = {"stdout": output, "stderr": error or output}
         self._appends = options.get("open-mode", os.environ.get("SLURM_OPEN_MODE", ""))[:1] == "a"
         self._labels = "label" in options
+        self._is_unbuffered = "unbuffered" in options
         self._has_complained = False
         self._by_path: dict[Path, int] = {}
         self._targets: dict[tuple[int, str], int] = {}
-        self._unfinished: dict[tuple[int, str], bytes] = {}
+        self._unfinished: dict[tuple[int, str], bytearray] = {}
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # for a file for each task
 
@@ -34,12 +38,11 @@ class Streams:
             self._targets[task, stream] = self._open(pattern, values) if pattern else own
 
     def write(self, task: int, stream: str, data: bytes) -> None:
-        if self._labels:
-            *lines, rest = (self._unfinished.pop((task, stream), b"") + data).split(b"\n")
-            if len(rest) > LONGEST_LINE_BYTES or (rest and not data):
-                lines.append(rest)
-            else:
-                self._unfinished[task, stream] = rest
+        """No data ends the stream."""
+        if not self._goes_straight(task, stream):
+            data = self._whole_lines(task, stream, data)
+        if self._labels and data:
+            lines = data.removesuffix(b"\n").split(b"\n")
             data = b"".join(b"%d: %s\n" % (task, line) for line in lines)
         while data:
             try:
@@ -55,6 +58,24 @@ class Streams:
     def finish(self, task: int) -> None:
         for stream in self._patterns:
             self.write(task, stream, b"")
+
+    def _goes_straight(self, task: int, stream: str) -> bool:
+        """A lone task on a terminal may be showing a prompt."""
+        is_alone = len(self._targets) == len(self._patterns)
+        is_at_once = self._is_unbuffered or (is_alone and os.isatty(self._targets[task, stream]))
+        return is_at_once and not self._labels
+
+    def _whole_lines(self, task: int, stream: str, data: bytes) -> bytes:
+        held = self._unfinished.setdefault((task, stream), bytearray())
+        end = data.rfind(b"\n") + 1
+        is_progress_bar = stream == "stderr" and b"\r" in data[end:] and not self._labels
+        if not data or is_progress_bar or (not end and len(held) > LONGEST_LINE_BYTES):
+            end = len(data)
+        elif not end:
+            held += data
+            return b""
+        self._unfinished[task, stream] = bytearray(data[end:])
+        return bytes(held) + data[:end]
 
     def _open(self, pattern: str, values: Mapping[str, object]) -> int:
         try:

@@ -39,6 +39,18 @@ def test_nothing_that_a_submitter_chooses_acts_before_the_launcher(
     assert log.endswith(f"77\n{own} {own}:/bin 0 a $b\n'\n0\n")
 
 
+def test_a_umask_acts_only_after_the_launcher(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    sandbox = script_file(tmp_path / "sandbox", 'umask; exec "$@"')
+    unstarted.start(scheduler, f"--launcher={sandbox}")
+    scheduler.desire(launch("1", "umask", env={"SLURM_UMASK": "0173"}, output=f"{tmp_path}/out"))
+    scheduler.exit_of("1")
+    before, after = (tmp_path / "out").read_text().split()
+    assert before != after == "0173"
+    assert (tmp_path / "out").stat().st_mode & 0o777 == 0o604
+
+
 def test_a_launcher_that_cannot_be_found_is_refused() -> None:
     with pytest.raises(HocketError, match="no-such-sandbox"):
         find_launcher(["no-such-sandbox", "--"])

@@ -3,7 +3,6 @@
 An interactive job gets the same variables and commands, as it would from `salloc`.
 """
 
-import os
 import re
 import signal
 from pathlib import Path
@@ -53,19 +52,20 @@ def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
     )
 
 
-def path_with_commands(path: str | None, folder: Path) -> str:
-    return os.pathsep.join([str(folder / COMMANDS_FOLDER), path or os.defpath])
+def script_command(
+    batch: Batch, arguments: tuple[str, ...], rank: str | None, folder: Path
+) -> list[str]:
+    """Reads the #! line as the kernel would, since /dev/shm may not allow programs.
 
-
-def script_command(batch: Batch, arguments: tuple[str, ...], folder: Path) -> list[str]:
-    """Reads the #! line as the kernel would, since /dev/shm may not allow programs."""
+    The shim knows a process by its RANK. The script gets the one that was submitted, or none.
+    """
     first_line = batch.script[:_FIRST_LINE_LETTERS].partition("\n")[0]
     interpreter = first_line[2:].strip().split(maxsplit=1) if first_line.startswith("#!") else []
     if _LOGIN_SHELL.fullmatch(" ".join(interpreter)):  # whose profile may replace the PATH
         interpreter += ["-c", f'PATH="{folder / COMMANDS_FOLDER}:$PATH"; . "$0"']
-    without_rank = ["/usr/bin/env", "-u", "RANK"]  # by which the shim knows a process
     return [
-        *without_rank,
+        "/usr/bin/env",
+        *(["-u", "RANK"] if rank is None else [f"RANK={rank}"]),
         *(interpreter or [USUAL_INTERPRETER]),
         str(folder / SCRIPT_FILE),
         *arguments,

@@ -42,6 +42,12 @@ def make_batch_folder(batch: BatchOrders, owner: tuple[int, int] | None) -> None
             os.chown(folder / name, *owner)
 
 
+def with_commands(path: str, folder: Path) -> str:
+    """A PATH that has the commands of this batch folder."""
+    commands = str(folder / COMMANDS_FOLDER)
+    return path if commands in path.split(os.pathsep) else os.pathsep.join([commands, path])
+
+
 def asks_for_requeue(batch: BatchOrders | None) -> bool:
     with suppress(OSError):
         if batch and batch["may_requeue"]:

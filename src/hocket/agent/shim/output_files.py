@@ -12,6 +12,8 @@ import subprocess
 from collections.abc import Mapping, Sequence
 from typing import TypedDict
 
+from hocket.agent.shim.launcher import PREFIX, umask_command
+
 _WARNINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
 _OPEN = 'PATH=/usr/bin:/bin; mkdir -p -- "${{1%/*}}/" && : {redirection} "$1"'
 _COPY = 'PATH=/usr/bin:/bin; exec tee -a -- "$1" 2>&1'
@@ -27,7 +29,14 @@ def copy_output_to(file: OutputFile, launcher: Sequence[str], variables: Mapping
     """For the job's process, before its exec. Raises OSError if the file cannot be opened."""
 
     def shell(script: str) -> list[str]:
-        return [*launcher, "/bin/sh", "-c", script, "hocket", file["path"]]
+        return [
+            *launcher,
+            "/bin/sh",
+            "-c",
+            umask_command(variables, PREFIX) + script,
+            "hocket",
+            file["path"],
+        ]
 
     opening = shell(_OPEN.format(redirection=">" if file["truncate"] else ">>"))
     opened = subprocess.run(opening, env=variables, capture_output=True, check=False)

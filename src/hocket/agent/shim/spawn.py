@@ -11,8 +11,9 @@ import termios
 from pathlib import Path
 from typing import NoReturn
 
+from hocket.agent.shim.batch_folder import with_commands
 from hocket.agent.shim.cgroups import Cgroup
-from hocket.agent.shim.launcher import STEP_PREFIX, through_launcher
+from hocket.agent.shim.launcher import STEP_PREFIX, apply_umask, through_launcher
 from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
 from hocket.agent.shim.output_files import copy_output_to
 from hocket.agent.shim.workdir import enter_work_folder
@@ -58,6 +59,7 @@ def become_job(
             os.chdir("/")
         elif not orders["makes_workdir"]:
             os.chdir(orders["workdir"])
+        apply_umask(orders["environment"] | variables)
         for file in orders["output_files"].get(variables.get("RANK", ""), ()):
             attempting = f"write to {file['path']!r}"
             copy_output_to(file, orders["launcher"], orders["environment"] | variables)
@@ -76,6 +78,8 @@ def fork_step(job: Orders, spec: Json, variables: dict[str, str], stdio: Stdio) 
     """Starts a process of a `model.steps.StepSpec`, inside all that the job's processes are in."""
     orders: Orders = {**job, "output_files": {}}
     variables = spec.get("env", {}) | variables
+    if job["batch"] and "PATH" in variables:  # which may name another server's commands
+        variables["PATH"] = with_commands(variables["PATH"], Path(job["batch"]["folder"]))
     workdir = str(Path("/", job["workdir"], spec.get("workdir") or ""))
     if job["wrapper"]:
         orders["command"], variables = through_launcher(

@@ -189,7 +189,7 @@ class Steps:
             raise ValueError("its name or its `abandoned_after_s` is out of bounds")
         if spec.get("terminal") and len(processes) > 1:
             raise ValueError("a step with a terminal has one process")
-        self._check_room(len(processes))
+        self._check_room(len(processes), is_own)
         step = Step(self.lock, is_own, patience_s)
         why = "the job is ending"
         try:
@@ -204,13 +204,14 @@ class Steps:
                 self._end(name, why)
                 raise Refusal("unknown" if step.processes else "conflict", why)
 
-    def _check_room(self, processes: int) -> None:
+    def _check_room(self, processes: int, is_own: bool) -> None:
         if len(self._over) >= MOST_STEPS_EVER:
             raise Refusal("conflict", f"it has already run {MOST_STEPS_EVER} steps on that server")
         processes += sum(len(step.processes) for step in self._steps.values())
         if len(self._steps) >= MOST_STEPS or processes > MOST_PROCESSES:
             most = f"{MOST_STEPS} steps, with {MOST_PROCESSES} processes in all"
-            raise Refusal("conflict", f"on one server a job can have at most {most}")
+            code = "retry_later" if is_own else "conflict"  # on which srun waits
+            raise Refusal(code, f"on one server a job can have at most {most}")
 
     def _tend(self, name: str, step: Step, now_s: float) -> None:
         if step.hung_up_s is None:

@@ -1,0 +1,77 @@
+"""Shares a job's nodes among its steps, so that `srun ... &` in a loop uses them all, and waits.
+
+Every srun of a batch script runs on the job's first server. There it holds a lock on one byte of a
+file for each GPU, or other unit of a `Share`, that its step has. The kernel releases those however
+srun ends. A step takes all that it needs at once, so no two wait for each other.
+"""
+
+import fcntl
+import itertools
+import sys
+import time
+from collections.abc import Sequence
+from typing import BinaryIO, NamedTuple
+
+LOOK_AGAIN_S = 0.5
+MOST_OF_A_KIND = 1 << 12
+
+Taken = dict[int, list[int]]  # by node rank, the GPUs' places among the job's
+
+
+class Share(NamedTuple):
+    """Of one node."""
+
+    gpus: int
+    cpus: int
+    steps: int  # as its shim counts them
+    processes: int
+
+
+class Shares:
+    def __init__(self, file: BinaryIO, wholes: Sequence[Share]) -> None:
+        """The locks last until the file is closed. `wholes` is what the job has on each node."""
+        self._file = file
+        self._wholes = wholes
+
+    def take(self, candidates: Sequence[int], needs: Sequence[Share]) -> Taken | None:
+        """Meets each need on another of these nodes, or else takes nothing at all."""
+        fcntl.lockf(self._file, fcntl.LOCK_EX, 1, 0)  # one srun at a time
+        taken: Taken = {}
+        for node in candidates:
+            if (gpus := self._take_on(node, needs[len(taken)])) is not None:
+                taken[node] = gpus
+            if len(taken) == len(needs):
+                fcntl.lockf(self._file, fcntl.LOCK_UN, 1, 0)
+                return taken
+        fcntl.lockf(self._file, fcntl.LOCK_UN)
+        return None
+
+    def wait_for(self, candidates: Sequence[int], needs: Sequence[Share]) -> Taken:
+        if (taken := self.take(candidates, needs)) is None:
+            wanted = "GPUs" if needs[0].gpus else "CPUs" if needs[0].cpus else ""
+            what = f"other steps' {wanted}; --overlap shares them"
+            print(f"srun: waiting for {what if wanted else 'other steps to end'}", file=sys.stderr)
+        while taken is None:
+            time.sleep(LOOK_AGAIN_S)
+            taken = self.take(candidates, needs)
+        return taken
+
+    def _take_on(self, node: int, need: Share) -> list[int] | None:
+        """Returns the GPUs. A need for more than the node has is met by all of it."""
+        node_bytes = len(need) * MOST_OF_A_KIND
+        start, found = 1 + node * node_bytes, []
+        for kind, (wanted, whole) in enumerate(zip(need, self._wholes[node], strict=True)):
+            first, units = start + kind * MOST_OF_A_KIND, range(min(whole, MOST_OF_A_KIND))
+            free = (unit for unit in units if self._lock(first + unit))
+            found.append([*itertools.islice(free, wanted)])
+            if len(found[-1]) < min(wanted, len(units)):
+                fcntl.lockf(self._file, fcntl.LOCK_UN, node_bytes, start)
+                return None
+        return found[0]
+
+    def _lock(self, byte: int) -> bool:
+        try:
+            fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+        except (BlockingIOError, PermissionError):
+            return False
+        return True

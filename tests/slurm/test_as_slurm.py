@@ -1,0 +1,155 @@
+"""Scripts that must do what they would under Slurm, and once did other work in silence."""
+
+from pathlib import Path
+
+import pytest
+
+from hocket.agent.shim.steps import MOST_PROCESSES
+from hocket.client import Client
+from hocket.client.steps import StepSpec
+from hocket.model.errors import HocketError
+from hocket.slurm.environment import exported
+from tests.slurm.test_scripts import output, printed, submit
+from tests.waiting import DEADLINE_S, eventually
+
+FARM = """
+    for shard in $(seq {shards}); do
+        srun {options} sh -c "touch began.$shard; until [ -e go ]; do sleep 0.5; done; echo done" &
+    done
+    wait
+    """
+
+
+def text_of(job: str) -> str:
+    return file.read_text() if (file := Path(f"slurm-{job}.out")).exists() else ""
+
+
+def run_farm(client: Client, lines: str, options: str, shards: int) -> int:
+    """Returns how many shards ran at once."""
+    job = submit(f"\n    #SBATCH {lines}" + FARM.format(shards=shards, options=options))
+
+    def began() -> int:
+        return len([*Path().glob("began.*")])
+
+    eventually(lambda: began() + text_of(job).count("srun: ") == shards)
+    at_once = began()
+    Path("go").touch()
+    assert [line for line in output(client, job) if "error" in line] == []
+    assert began() == shards
+    return at_once
+
+
+def test_srun_keeps_the_job_s_tasks_whatever_nodes_it_names(client: Client) -> None:
+    job = submit("""
+        #SBATCH --nodes=2 --ntasks=6
+        for nodes in -N2 -w$SLURM_JOB_NODELIST -N1 -r1 '-N1 -n1'; do srun $nodes echo | wc -l; done
+        SLURM_NTASKS_PER_NODE=3 srun -N1 echo | wc -l
+        srun -N1 --gpus-per-task=2 echo || true
+        """)
+    *counts, refusal = output(client, job)
+    assert counts == ["6", "6", "6", "6", "1", "3"]
+    assert "12 GPUs on a node" in refusal
+
+
+@pytest.mark.parametrize(
+    ("lines", "options", "at_once"),
+    [
+        ("--ntasks=2", "--exclusive -n1", 2),
+        ("-N2 --ntasks=3", "--exact -N1 -n1", 3),
+        ("--cpus-per-task=2", "--exact -n1 -c1", 2),
+        ("--exclusive", "--exclusive -n1", 4),
+    ],
+)
+def test_exclusive_steps_keep_to_the_job_s_cpus(
+    client: Client, lines: str, options: str, at_once: int
+) -> None:
+    assert run_farm(client, lines, options, 4) == at_once
+
+
+@pytest.mark.slow
+def test_a_farm_waits_for_room_on_its_server(client: Client) -> None:
+    assert run_farm(client, "--ntasks=4", "-n1", 68) == 64
+
+
+def test_srun_waits_for_room_that_a_step_from_outside_has(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1
+        echo ready
+        until [ -e full ]; do sleep 0.1; done
+        srun echo ran
+        """)
+    eventually(lambda: text_of(job))
+    with client.start_step(job, StepSpec(("true",), processes=({},) * MOST_PROCESSES)):
+        Path("full").touch()
+        eventually(lambda: "srun: " in text_of(job))
+    assert output(client, job)[-1] == "ran"
+
+
+def test_tasks_lines_stay_whole(client: Client) -> None:
+    Path("halves").write_text("""
+        printf "a$SLURM_PROCID"; touch half$SLURM_PROCID
+        until [ -e half0 -a -e half1 ]; do sleep 0.1; done
+        sleep 1; echo "b$SLURM_PROCID"
+        """)
+    job = submit("""
+        #SBATCH -n2
+        srun sh halves | sort
+        srun -n1 printf 'no end'; echo
+        srun -n1 -u sh -c 'printf early; until [ -s seen ]; do sleep 0.1; done' >seen
+        """)
+    assert output(client, job) == ["a0b0", "a1b1", "no end"]
+
+
+def test_each_task_has_its_own_server_s_commands(client: Client) -> None:
+    own = "sh -c '[ $(command -v scontrol) = ${HOCKET_SRUN_FILE%/*}/bin/scontrol ]; echo $?'"
+    job = submit(f"\n#SBATCH -N2\nsrun {own}\nsrun --export=NONE {own}\n")
+    assert output(client, job) == ["0"] * 4
+
+
+def test_a_step_is_given_the_job_s_gpus_anew(client: Client) -> None:
+    job = submit("""
+        #SBATCH --gpus-per-node=3
+        unset CUDA_VISIBLE_DEVICES
+        srun printenv CUDA_VISIBLE_DEVICES SLURM_GPUS_ON_NODE
+        """)
+    assert output(client, job) == ["0,1,2", "3"]
+
+
+def test_a_program_is_looked_for_in_the_working_folder_last(client: Client) -> None:
+    Path("inner").mkdir()
+    for name in "task", "echo", "inner/other":
+        Path(name).write_text(f"#!/bin/sh\necho {name}")
+        Path(name).chmod(0o755)
+    job = submit("\n#SBATCH -n1\nsrun task; srun echo usual; srun -D inner other")
+    assert output(client, job) == ["task", "usual", "inner/other"]
+
+
+def test_a_variable_named_rank_is_the_user_s(client: Client) -> None:
+    job = submit("\n#SBATCH -N2 --export=ALL,RANK=64\necho $RANK; srun printenv RANK")
+    assert output(client, job) == ["64"] * 3
+
+
+def test_export_does_not_split_within_quotes() -> None:
+    variables = exported("""NONE,"SEEDS=1,2,3",'A=x,"y',B="4,5",C=6""")
+    assert variables.items() >= {"SEEDS": "1,2,3", "A": 'x,"y', "B": '"4,5"', "C": "6"}.items()
+    with pytest.raises(HocketError, match="--export has a quote that is not closed"):
+        exported('ALL,"SEEDS=1,2')
+
+
+def test_the_umask_goes_from_sbatch_to_the_script_and_from_srun_to_its_tasks(
+    client: Client,
+) -> None:
+    Path("job.sh").write_text("#SBATCH -n1\ntouch script; umask 002; srun touch task")
+    output(client, job := printed("umask 077; hocket submit job.sh"))
+    modes = [Path(name).stat().st_mode & 0o777 for name in (f"slurm-{job}.out", "script", "task")]
+    assert modes == [0o600, 0o600, 0o664]
+
+
+def test_an_element_can_have_a_job_wait_for_it(client: Client) -> None:
+    array = submit("""
+        #SBATCH --array=1 -o next
+        sbatch --parsable --dependency=afterok:$SLURM_JOB_ID --wrap true
+        """)
+    assert client.wait(array, DEADLINE_S).state == "succeeded"
+    following = client.wait(Path("next").read_text().strip(), DEADLINE_S)
+    assert (following.state, following.spec.dependency) == ("succeeded", f"afterok:{array}_1")
