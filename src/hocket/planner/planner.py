@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -60,6 +60,9 @@ class Planner(ABC):
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
         self._quotas: dict[str, int] = {}
+        # Where pools share a quota, `_quotas` has this pool's part for now. Their owner sets these.
+        self.site_quotas: Mapping[str, int] = self._quotas
+        self.short_of_quota: Container[str] = ()  # tenants whose jobs in all pools want more
         self.held: Counter[str] = Counter()  # accelerators, by tenant
         self._lingering: dict[int, str] = {}  # the tenant, by server
 
@@ -138,6 +141,9 @@ class Planner(ABC):
         if request.exclude:
             return self.slots.could_hold(request)
         return self._is_small_enough(request)
+
+    def _quota_could_hold(self, request: Request) -> bool:
+        return request.accelerators <= self.site_quotas.get(request.tenant, request.accelerators)
 
     def _is_small_enough(self, request: Request) -> bool:
         """Its exclusions aside, which are too slow to read for every job in the queue."""

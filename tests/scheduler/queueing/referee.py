@@ -45,6 +45,7 @@ class Referee:
         if job is None or pool_of(state, job) != self._pool:
             return
         if isinstance(decision, Start):
+            self._judge_quota(job)
             found = self._claims if self._starts else claims_in(state)
             self._starts.append((job, found))
             if decision.standing and decision.standing.first_s is not None:
@@ -56,6 +57,16 @@ class Referee:
                 self.excuse()
         elif isinstance(decision, Standing) and decision.latest_start_s is not None:
             self._judge_promise(job, decision.latest_start_s)
+
+    def _judge_quota(self, started: Job) -> None:
+        """A quota excuses the first job's wait, so no job from behind it may use that up."""
+        state, first = self._site.state, self._first
+        if first is None or first.id not in state.by_state["queued"] or first.id == started.id:
+            return
+        tenant = first.spec.tenant
+        if tenant == started.spec.tenant and not self._must_yield(first, started):
+            room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
+            assert first.accelerators + started.accelerators <= room, "P14: its quota was taken"
 
     def _note_use_of_quota(self, started: Job, first: Job) -> None:
         if started.spec.tenant == first.spec.tenant and self._rank(started) < self._rank(first):
@@ -102,6 +113,8 @@ class Referee:
         job = self._first = queued[name]
         self._quota = site.state.ledger.quotas.get(job.spec.tenant, math.inf)
         assert job.standing and job.standing.first_s, "P14: the log does not know who is first"
+        if any(self._has_a_room_above(other, job) for other in queued.values()):
+            self.excuse()
         sure_s = sure_room_s(site.state, job, claims_in(site.state))
         if latest_s is None:
             assert sure_s == self._due_s == math.inf, "P14: a latest start is missing"
@@ -111,6 +124,12 @@ class Referee:
         assert latest_s <= bound_s + 1e-3, "P14: a latest start is later than limits now give"
         self._due_s = min(self._due_s, latest_s)
         assert site.now_s <= self._due_s + SLACK_S, "P14: a job waits past its latest start"
+
+    def _has_a_room_above(self, other: Job, first: Job) -> bool:
+        """A higher priority goes first, though one that excludes most servers is not called so."""
+        state = self._site.state
+        is_above = pool_of(state, other) == self._pool and other.spec.priority > first.spec.priority
+        return is_above and bool(other.room) and excludes_most(state, other)
 
     def _must_yield(self, job: Job, successor: Job | None) -> bool:
         """It is outranked, too few servers are left, or its tenant's quota holds it back.
@@ -127,16 +146,9 @@ class Referee:
             if other.spec.tenant == spec.tenant and other.spec.accelerators <= quota
             if self._rank(other) < self._rank(job)
         )
-
-        def outranks_and_excludes_most(other: Job) -> bool:
-            """Such a job goes ahead, though it is never called first."""
-            is_rival = pool_of(state, other) == self._pool and other.spec.priority > spec.priority
-            return is_rival and excludes_most(state, other)
-
         is_over_quota = state.held_by[spec.tenant] + claimed + spec.accelerators > quota
         return (
             (successor is not None and self._rank(successor) < self._rank(job))
-            or (successor is None and any(map(outranks_and_excludes_most, queued)))
             or len(open_to(state, job)) < needed
             or (is_over_quota and (claimed > 0 or quota != self._quota))
         )

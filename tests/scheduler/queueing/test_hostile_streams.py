@@ -168,3 +168,10 @@ def test_a_planted_bug_is_caught(
     with pytest.raises(AssertionError, match="P14"):
         for seed in range(200):
             Adversary(Random(seed), max_delay_s=0.0).play()
+
+
+def test_a_start_that_takes_the_first_jobs_quota_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:
+    """In this stream the first job loses its place for a reason that would excuse it."""
+    let_later_jobs_take_the_quota(monkeypatch)
+    with pytest.raises(AssertionError, match="P14: its quota was taken"):
+        Adversary(Random(107), max_delay_s=0.0).play()

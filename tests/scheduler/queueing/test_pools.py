@@ -74,7 +74,7 @@ def keep_no_servers(patch: pytest.MonkeyPatch) -> None:
 
 
 def claim_no_quotas(patch: pytest.MonkeyPatch) -> None:
-    patch.setattr(Pools, "_claims", lambda pools, pool, now_s: [])
+    patch.setattr(Pools, "_claims", lambda pools, pool, now_s: {})
 
 
 @pytest.mark.parametrize(

@@ -12,7 +12,7 @@ is the sum of its users' levels, divided by its shares. Levels act in three ways
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from operator import attrgetter
 from typing import Any
 
@@ -66,29 +66,41 @@ class FairShare:
         jobs = self._in_turns(jobs, attrgetter("tenant"), tenants_s, self._site.shares)
         return self._passed_over(now_s) + jobs
 
-    def admit(self, eligible: Iterable[Request], depth: int, now_s: float) -> Iterable[Request]:
+    def note_next(self, jobs: Iterable[Request], now_s: float) -> None:
+        """Begins the maximum wait of each user's foremost job.
+
+        That is before quotas are claimed, since a job can lose those by fair share alone.
+        """
+        seen = set[User]()
+        for job in jobs if self._site.on else ():
+            if user_of(job) not in seen and not self._slots.is_choosy(job):
+                seen.add(user_of(job))
+                if self._promises.standing(job.name).next_s is None:
+                    self._promises.change(job.name, next_s=now_s)
+
+    def admit(
+        self, eligible: Iterable[Request], have_rooms: Container[str], depth: int, now_s: float
+    ) -> Iterable[Request]:
         """Of the jobs that could start, in order, those that packing may choose from."""
         if not self._site.on:
             return eligible
         jobs, own = list(eligible), defaultdict[User, list[Request]](list)
         for job in jobs:
             own[user_of(job)].append(job)
-        for next_job, *_ in own.values():
-            if self._promises.standing(next_job.name).next_s is None:
-                self._promises.change(next_job.name, next_s=now_s)
         self._weigh(own, now_s)
-        return self._admitted(jobs, own, depth, now_s)
+        owed = self._promises.promised(self._queue) + self._passed_over(now_s)
+        owed += (job for job in jobs if job.name in have_rooms)
+        return self._admitted(jobs, own, depth, {job.name for job in owed})
 
     def _admitted(
-        self, jobs: list[Request], own: _ByUser, depth: int, now_s: float
+        self, jobs: list[Request], own: _ByUser, depth: int, exempt: set[str]
     ) -> Iterator[Request]:
         """The first few of each line and every user's next, unless their user must give way."""
         excessive, room = self._excessive(own), self._slots.free_accelerators
-        owed = self._promises.promised(self._queue) + self._passed_over(now_s)
-        exempt, lines = {job.name for job in owed}, Counter[object]()
+        lines = Counter[object]()
         for job in jobs:
             if (user := user_of(job)) not in excessive:
-                room -= job.accelerators
+                room -= 0 if self._slots.is_choosy(job) else job.accelerators
             elif room < 0 and job.name not in exempt:
                 continue
             lines[line := self._queue.line_of(job)] += 1

@@ -14,7 +14,7 @@ from hocket.planner.planner import Job
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
 
-LONGEST_S = 1800.0  # a room that is not ready by then is given up
+LONGEST_S = 1800.0  # a room is given up so long after its jobs should have left it
 
 
 class Leaving(NamedTuple):
@@ -22,12 +22,16 @@ class Leaving(NamedTuple):
     since_s: float
     saving: bool  # a checkpoint, to run again
 
+    @property
+    def killed_s(self) -> float:
+        return self.since_s + max(self.job.request.grace_s, self.job.request.save_limit_s)
+
 
 @dataclass(slots=True)
 class _Room:
     servers: tuple[int, ...]
     logged: bool
-    since_s: float | None = None
+    span_s: tuple[float, float] | None = None  # from its stops until its jobs must have left
 
 
 class Rooms:
@@ -39,6 +43,9 @@ class Rooms:
 
     def __contains__(self, name: object) -> bool:
         return name in self._rooms
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(list(self._rooms))
 
     def __len__(self) -> int:
         return len(self._rooms)
@@ -64,22 +71,17 @@ class Rooms:
             self._given_up.append(name)
         return self._drop(name)
 
-    def give_up_all(self) -> None:
-        for name in list(self._rooms):
-            self.give_up(name)
-
     def release(self, queue: Queue, now_s: float) -> Iterator[tuple[str, tuple[int, ...]]]:
         """The rooms that are ready, each with its job. Those that cannot be are given up."""
         slots, being_left = self._slots, self.slots_being_left() if self._rooms else Counter()
         for name, room in list(self._rooms.items()):
             request, leaving = queue.get(name), self.leaving.get(name)
-            if room.since_s is None:
-                room.since_s = max(self._stops_ordered_s(room), default=now_s)
+            since_s, until_s = room.span_s = room.span_s or self._span_s(room, now_s)
             wanted = min(slots.width, request.accelerators) if request else slots.width
             if (
                 not (request or (leaving and leaving.saving))
                 or not slots.are_usable(room.servers)
-                or abs(now_s - room.since_s) > LONGEST_S
+                or not since_s - LONGEST_S <= now_s <= until_s + LONGEST_S
                 or any(slots.free_on(s) + being_left[s] < wanted for s in room.servers)
             ):
                 self.give_up(name)
@@ -100,11 +102,12 @@ class Rooms:
                 news.append(RoomKept(name, room.servers))
         return news
 
-    def _stops_ordered_s(self, room: _Room) -> Iterator[float]:
-        """These date a room, so that a new planner does not wait for it all over again."""
-        for leaving in self.leaving.values():
-            if not set(room.servers).isdisjoint(leaving.job.placement.servers):
-                yield leaving.since_s
+    def _span_s(self, room: _Room, now_s: float) -> tuple[float, float]:
+        """Its stops date a room, so that a new planner does not wait for it all over again."""
+        servers = set(room.servers)
+        own = [e for e in self.leaving.values() if not servers.isdisjoint(e.job.placement.servers)]
+        since_s = max((each.since_s for each in own), default=now_s)
+        return since_s, max((each.killed_s for each in own), default=now_s)
 
     def _drop(self, name: str) -> tuple[int, ...]:
         servers = self._rooms.pop(name).servers if name in self._rooms else ()

@@ -8,10 +8,14 @@ Only quotas join the pools. Before a pool's planner decides, it is told how much
 may use. Waiting jobs claim their tenant's quota in the order of the queue, but only the tenant's
 first in each pool does so against other pools. So small jobs in one pool cannot starve a large one
 in another, and a long queue in a full pool ties up only one job's worth of the quota.
+
+Each tenant's claims are put in one order, which keeps that of each pool, and which all pools go by.
+If they went by different ones, two jobs could each wait for the other.
 """
 
 import heapq
-from collections import Counter
+import math
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 
 from hocket.model.cluster import Cluster
@@ -28,6 +32,7 @@ from hocket.model.planning import (
     QuotaSet,
     Standing,
     Start,
+    UsageCounted,
 )
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
@@ -45,6 +50,9 @@ class _Pool:
         self.quotas: dict[str, int] = {}  # as its planner has been told them
 
 
+_Claims = dict[_Pool, dict[str, list[Request]]]  # and then by tenant
+
+
 class Pools:
     def __init__(self, policy: Policy, cluster: Cluster) -> None:
         self._cluster = cluster
@@ -52,7 +60,11 @@ class Pools:
         self._pools = {name: _Pool(policy, cluster, name) for name in names}
         self._pool_of: dict[str, _Pool] = {}  # by job
         self._quotas: dict[str, int] = {}
-        self._promised: set[str] = set()  # waiting jobs that have been first in their pool
+        for pool in self._pools.values():
+            pool.planner.site_quotas = self._quotas
+        self._standings: dict[str, Standing] = {}  # of waiting jobs
+        self._max_wait_s = math.inf  # of fair share
+        self._now_s = 0.0
         self.busy = False
 
     def tell(self, fact: Fact) -> None:
@@ -63,7 +75,7 @@ class Pools:
             case JobGone(name):
                 self._tell_of_job(name, fact)
                 self._pool_of.pop(name, None)
-                self._promised.discard(name)
+                self._standings.pop(name, None)
             case QuotaSet(tenant, int(accelerators)):
                 self._quotas[tenant] = accelerators
                 for pool in self._pools.values():
@@ -77,15 +89,19 @@ class Pools:
                 self._note(fact)
                 self._tell_of_job(job, fact)
             case _:
+                if isinstance(fact, UsageCounted):
+                    self._max_wait_s = fact.max_wait_s if fact.on else math.inf
                 for pool in self._pools.values():
                     if own := pool.part.fact_within(fact):
                         pool.planner.tell(own)
 
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
+        self._now_s = now_s
         claims = {pool: self._claims(pool, now_s) for pool in self._pools.values()}
         for pool in claims:
             self._allow(pool, self._allowances(pool, claims))
+            pool.planner.short_of_quota = self._short_of_quota(claims)
             for decision in pool.planner.decide(now_s):
                 self._note(decision)
                 decisions.append(pool.part.decision_outside(decision))
@@ -107,40 +123,63 @@ class Pools:
             pool.planner.tell(own)
 
     def _note(self, news: Fact | Decision) -> None:
-        if isinstance(news, Standing) and news.first_s is not None:
-            self._promised.add(news.job)
-        elif isinstance(news, Standing | Start):
-            self._promised.discard(news.job)
+        if isinstance(news, Standing):
+            self._standings[news.job] = news
+        elif isinstance(news, Start):
+            self._standings.pop(news.job, None)
 
-    def _claims(self, pool: _Pool, now_s: float) -> list[Request]:
-        """The foremost waiting jobs that a quota applies to and could hold, in order."""
-        waiting, quotas = pool.planner.in_order(now_s) if self._quotas else (), self._quotas
-        return [each for each in waiting if each.accelerators <= quotas.get(each.tenant, 0)]
+    def _claims(self, pool: _Pool, now_s: float) -> dict[str, list[Request]]:
+        """By tenant, the foremost waiting jobs that its quota could hold, in order."""
+        claims = defaultdict[str, list[Request]](list)
+        for request in pool.planner.in_order(now_s) if self._quotas else ():
+            if request.accelerators <= self._quotas.get(request.tenant, 0):
+                claims[request.tenant].append(request)
+        return claims
 
-    def _allowances(self, pool: _Pool, claims: dict[_Pool, list[Request]]) -> dict[str, int]:
+    def _unheld(self) -> Counter[str]:
+        left = Counter(self._quotas)
+        for pool in self._pools.values():
+            left.subtract(pool.planner.held)
+        return left
+
+    def _short_of_quota(self, claims: _Claims) -> set[str]:
+        left = self._unheld()
+        for own in claims.values():
+            left.subtract({name: sum(j.accelerators for j in jobs) for name, jobs in own.items()})
+        return {name for name in self._quotas if left[name] < 0}
+
+    def _allowances(self, pool: _Pool, claims: _Claims) -> dict[str, int]:
         """By tenant, the most that it may hold in this pool for now."""
-        left, granted = Counter(self._quotas), Counter[str]()
-        for each in claims:
-            left.subtract(each.planner.held)
-        elsewhere = (self._against_others(claims[each]) for each in claims if each is not pool)
-        for request in heapq.merge(claims[pool], *elsewhere, key=self._place):
-            left[request.tenant] -= request.accelerators
-            if self._pool_of[request.name] is pool and left[request.tenant] >= 0:
-                granted[request.tenant] += request.accelerators
+        left, granted = self._unheld(), Counter[str]()
+        for tenant in {tenant for own in claims.values() for tenant in own}:
+            for request in self._counted_in(pool, [own.get(tenant, []) for own in claims.values()]):
+                left[tenant] -= request.accelerators
+                if left[tenant] < 0:
+                    break
+                if self._pool_of[request.name] is pool:
+                    granted[tenant] += request.accelerators
         held = pool.planner.held
         return {name: held[name] + granted[name] + max(0, left[name]) for name in self._quotas}
 
-    def _against_others(self, claims: list[Request]) -> Iterator[Request]:
-        """Those that hold in other pools too: each tenant's first, and any with a promise."""
-        seen: set[str] = set()
-        for request in claims:
-            if request.tenant not in seen or request.name in self._promised:
-                seen.add(request.tenant)
+    def _counted_in(self, pool: _Pool, by_pool: list[list[Request]]) -> Iterator[Request]:
+        """Of a tenant's claims in order: the pool's own, each other's first, and those owed."""
+        firsts = {own[0].name for own in by_pool if own}
+        for request in heapq.merge(*by_pool, key=self._place):
+            name = request.name
+            if self._pool_of[name] is pool or name in firsts or min(self._owed_s(name)) < math.inf:
                 yield request
 
-    def _place(self, request: Request) -> tuple[int, bool, float, int]:
-        is_promised = request.name in self._promised
-        return -request.priority, not is_promised, request.submit_s, request.number
+    def _place(self, request: Request) -> tuple[int, tuple[float, float], float, int]:
+        return -request.priority, self._owed_s(request.name), request.submit_s, request.number
+
+    def _owed_s(self, name: str) -> tuple[float, float]:
+        """Since when a job has been first, and since when next if that is the maximum wait ago."""
+        if (standing := self._standings.get(name)) is None:
+            return math.inf, math.inf
+        first_s, next_s = standing.first_s, standing.next_s
+        if next_s is None or next_s > self._now_s - self._max_wait_s:
+            next_s = math.inf
+        return (math.inf, next_s) if first_s is None else (first_s, math.inf)
 
     def _allow(self, pool: _Pool, allowances: dict[str, int]) -> bool:
         """Returns whether anything changed."""
