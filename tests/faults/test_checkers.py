@@ -154,6 +154,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P1", "nobody asked", [END], [shown(100.5, "cancelled")]),
     ("P1", "none was lost", [END], [FAILED, Fault("power cut", 3.0, 4.0, servers=(1,))]),
     ("P1", "none was lost", [END], [FAILED, CUT_OFF]),
+    ("P1", "none was lost", [END, RUNNING], [FAILED, CUT_OFF]),
     ("P1", "none was lost", [END], [FAILED, POWER_CUT, Window("no excuse", 0.5, 2.0)]),
     ("P1", "none was lost", [RUNNING, END], [NOT_IN_INVENTORY, AGENT_KILLED]),
     ("P1", "none was lost", NEVER_RAN, [FAILED, AGENT_KILLED]),
@@ -274,7 +275,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
 # What looks wrong, and is allowed.
 EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P1", [END], [FAILED, POWER_CUT]),
-    ("P1", [END, RUNNING], [FAILED, CUT_OFF]),
+    ("P1", [END, RUNNING], [FAILED, FULL_DISK]),
     ("P3", [], [OTHER]),
     ("P7", [], [*PLACED_ANEW, accept(4.9, version=2)]),
     ("P7", [], [*PLACED_ANEW, accept(5.2, version=2), DROPPED]),

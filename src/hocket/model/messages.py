@@ -20,6 +20,9 @@ An agent's disk may be old or empty, so nothing rests on it. Instead:
    that status until a `Desired` that it accepts omits the launch, and its processes are gone.
 5. If it has been registered, and a `Desired` that is not below its floors has another incarnation
    (the server was fenced, or a backup restored), it goes back to step 1.
+
+The launches of a job of several servers are at first on *standby*. The agent does not start such a
+launch, but says whether it could. `scheduler.core.standby` has the reason.
 """
 
 from typing import Annotated, Literal
@@ -46,6 +49,8 @@ MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_TASKS = 256  # in one status
 MAX_RELEASED = 2000  # likewise
 MAX_LOOPS = 128  # in one measurement
+
+NOT_CHECKED_YET = "its health check has not finished yet"  # every new agent's first problem
 
 RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempts above this
 
@@ -84,6 +89,7 @@ class Launch(Struct, frozen=True, gc=False):
     step_secret: bytes = b""  # of this attempt, if its own processes may start steps
     size: ServerSize = ServerSize()  # of this server, as its pool declares it
     spare_slots: int = 0  # the last of `slots`, which it holds only for their cores or memory
+    standby: bool = False  # do not start it yet, but list it in `Status.ready` while it could be
 
     @property
     def accelerators(self) -> tuple[int, ...]:
@@ -201,6 +207,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     # Until it is registered: the released jobs that it has begun, which a backup may not know of.
     released: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_RELEASED)] = ()
     machine: Machine = UNMEASURED  # likewise only until then
+    ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
 
 
 class Ping(Struct, frozen=True, tag=True):

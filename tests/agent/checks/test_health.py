@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.checks import nvidia
-from hocket.agent.core import health
 from hocket.agent.core.events import (
     CheckHealth,
     HealthCheckDue,
@@ -17,7 +16,7 @@ from hocket.agent.core.events import (
     TaskStarted,
 )
 from hocket.agent.core.state import AgentState
-from hocket.model.messages import TaskStatus
+from hocket.model.messages import NOT_CHECKED_YET, TaskStatus
 from tests.agent.core.test_state import DONE, ONE, desired, feed, status
 from tests.agent.launches import launch
 
@@ -31,7 +30,7 @@ def state() -> AgentState:
 
 def test_nothing_starts_until_the_first_check_has_passed(state: AgentState) -> None:
     first = replace(desired(1, launch()), accelerators=8)
-    assert feed(state, first) == [CheckHealth(8), replace(status(), problem=health.NOT_YET)]
+    assert feed(state, first) == [CheckHealth(8), replace(status(), problem=NOT_CHECKED_YET)]
     assert feed(state, HealthChecked("no fan")) == [
         replace(status(), problem="health check: no fan")
     ]

@@ -20,6 +20,7 @@ from hocket.agent.core.events import (
     TaskId,
     TaskLasted,
     TaskStarted,
+    Unready,
 )
 from hocket.agent.core.state import AgentState
 from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, Status, TaskStatus
@@ -63,6 +64,15 @@ def test_it_obeys_nothing_until_it_is_registered(state: AgentState) -> None:
     ]
     assert verdicts(state, Pong(0, 0, epoch=7)) == []
     assert state.epoch == 0
+
+
+def test_a_launch_on_standby_is_only_said_to_be_ready(state: AgentState) -> None:
+    job = launch()
+    ready = replace(status(), ready=(TaskStatus("1", 1),))
+    assert feed(state, desired(1, replace(job, standby=True))) == [ready]
+    assert feed(state, Unready("full")) == [replace(status(), problem="full")]
+    assert feed(state, Unready("")) == [ready]
+    assert feed(state, desired(2, job)) == [StartTask(job), status()]
 
 
 def test_a_task_runs_once_and_is_remembered_until_it_is_omitted(state: AgentState) -> None:

@@ -11,6 +11,7 @@ from tests.faults.history import History, Process, grouped
 from tests.faults.records import Call, FaultKind, Seen
 
 DESTROYING: frozenset[FaultKind] = frozenset({"power cut", "kill job"})
+FULL: frozenset[FaultKind] = frozenset({"full disk"})
 SILENCING: frozenset[FaultKind] = frozenset({"kill", "pause", "partition", "full disk"})
 
 
@@ -50,7 +51,7 @@ def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
 
 
 def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
-    """Silence may end a gang that has started in part. Only death may end any other job."""
+    """A full disk may end a gang that has started in part. Only death may end any other job."""
     calls = history.calls_of[acknowledged.key]
     views = [(call.answered_s, call.seen) for call in calls if call.seen]
     ran = any((seen.attempt, seen.state) == (end.attempt, "running") for _, seen in views)
@@ -58,7 +59,7 @@ def _lost_a_host(history: History, acknowledged: Call, end: Seen) -> bool:
     to_s = min(at_s for at_s, seen in views if seen.state in FINISHED)
     began = any(p.started.attempt == end.attempt for p in history.processes_of[acknowledged.key])
     waited = began and not ran and "came back without it" not in end.reason
-    kinds = DESTROYING | SILENCING if waited else DESTROYING
+    kinds = DESTROYING | FULL if waited else DESTROYING
     faults = history.struck(end.servers, from_s, to_s, kinds)
     strict = any(w.began_s < from_s < w.ended_s for w in history.windows("no excuse"))
     return any(fault.began_s > from_s or not strict for fault in faults)
@@ -116,11 +117,18 @@ def _was_stopped(history: History, key: str, job: str, attempt: int) -> bool:
 
 
 def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
-    """None of it began, and a server had a full disk, or its agent handed it back with cause."""
+    """None of it began, and it never left standby, met a full disk or was rightly handed back."""
     if any(process.started.attempt == attempt for process in history.processes_of[key]):
         return False
+    is_gang = any(call.order and call.order.servers > 1 for call in history.calls_of[key])
     servers = history.ordered_to[job, attempt]
     from_s, to_s = _span_s(history, key, attempt)
+    meanwhile = (
+        fault for fault in history.faults if fault.began_s < to_s and fault.ended_s > from_s
+    )
+    could_go_unheard = any(fault.kind != "full disk" for fault in meanwhile)
+    if is_gang and (job, attempt) not in history.told_to_start and (servers or could_go_unheard):
+        return True
     if history.struck(servers, from_s, to_s, {"full disk"}):
         return True
     is_handed_back = len(servers) == 1 and (job, attempt) in history.handed_back

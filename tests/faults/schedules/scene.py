@@ -157,4 +157,4 @@ class Scene:
 
 def launch_in(message: object, key: str) -> Launch | None:
     launches = message.launches if isinstance(message, Desired) else ()
-    return next((launch for launch in launches if launch.key == key), None)
+    return next((one for one in launches if one.key == key and not one.standby), None)

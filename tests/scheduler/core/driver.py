@@ -100,6 +100,13 @@ class Driver:
         status = Status(boot, replaces, f"host{server}", 9000, tasks, problem=problem)
         self.do(commands.Reported(server, 0, status))
 
+    def ready(self, job: str, *servers: int) -> None:
+        """These servers say that they could start their tasks of the job."""
+        ready = (TaskStatus(job, self.state.jobs[job].attempt),)
+        for server in servers:
+            status = Status("boot", "", f"host{server}", 9000, ready=ready)
+            self.do(commands.Reported(server, 0, status))
+
     def fence(self, number: int) -> None:
         self.do(commands.Detached(0, (number,)))
         server = self.state.servers[number]

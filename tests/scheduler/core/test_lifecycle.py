@@ -201,20 +201,9 @@ def test_what_is_left_of_a_partly_released_gang_runs_free(site: Driver) -> None:
     assert (launch.plan.turns, launch.version) == (None, 3)
 
 
-def test_half_a_gang_is_aborted_if_the_other_server_stays_silent(site: Driver) -> None:
-    job = site.submit(PAIR)
-    site.place(job, 0, 1)
-    site.report(0, job)
-    site.do(commands.AbortGang(job, 1))
-    assert site.state_of(job) == "starting"
-    site.do(commands.Detached(0, (1,)), commands.AbortGang(job, 1))
-    assert (site.state_of(job), site.busy_slots) == ("stopping", [8, 8, 0, 0])
-
-
 def test_the_schedulers_own_absence_does_not_count_against_a_gang(site: Driver) -> None:
     job = site.submit(PAIR)
     site.place(job, 0, 1)
-    site.report(0, job)
     site.do(commands.Detached(0, (1,)))
     watchdog, looks_s = Watchdog(), [*range(10), *range(30, 50)]
     assert [now_s for now_s in looks_s if watchdog.overdue(site.state, [], now_s)] == [45]

@@ -80,6 +80,7 @@ def test_a_launch_that_cannot_start_is_queued_again_only_if_no_task_began(
     site: Driver, other_task: Exit, state: str
 ) -> None:
     site.place(job := site.submit(GANG), 0, 1)
+    site.ready(job, 0, 1)
     say(site, "boot", problem=FULL)
     site.do(commands.AbortGang(job, 1))
     say(site, "boot", TaskStatus(job, 1, Exit("unstarted")), problem=FULL)

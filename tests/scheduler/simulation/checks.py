@@ -45,6 +45,7 @@ class Checks:
         self.agents: dict[int, str] = {}  # the incarnation of each that is running
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
+        self._withdrawn: set[tuple[str, int]] = set()  # attempts, of which no task may ever start
         self._completed: set[tuple[str, int, int]] = set()  # tasks that did all their work
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
@@ -89,20 +90,23 @@ class Checks:
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
             assert not saving or job.state != "failed", "P13: a stop failed a job"
-            excused = job.cancelled or saving or (job_id, attempt) in self._harmed
+            if is_withdrawn := job.stop_cause == "withdrawal" and job.state in ("queued", "held"):
+                run = _run_key(job.key, job_id), attempt
+                assert run not in self._placements, "P2: an attempt that had begun was withdrawn"
+                self._withdrawn.add((job_id, attempt))
+            excused = job.cancelled or saving or is_withdrawn or (job_id, attempt) in self._harmed
             assert excused or not unwell, f"P7: a sound job was stopped: {job.reason}"
         for server, launches in self._alive.items():
             held = {(task.job, task.attempt) for task in self.truth.servers[server].tasks}
             assert held >= launches.keys(), "P3: slots were freed under a live process"
 
     def _note_harm(self) -> None:
-        """A task that is not alive may be lost with its agent, or given up on a silent server."""
+        """A task that is not alive may be lost with its agent. Silence harms none."""
         for number, server in enumerate(self.truth.servers):
             for task in server.tasks:
                 attempt = task.job, task.attempt
                 rebooted = self.agents.get(number) != server.incarnation
-                lost = rebooted and attempt not in self._alive[number]
-                if lost or (server.replica is None and not task.started):
+                if rebooted and attempt not in self._alive[number] and not task.standby:
                     self._harmed.add(attempt)
 
     def started(self, server: int, launch: Launch) -> None:
@@ -110,8 +114,9 @@ class Checks:
         key, attempt = _run_key(launch.key, launch.job), launch.attempt
         assert (key, attempt, launch.node_rank) not in self._started, "P2: a task started twice"
         self._started[key, attempt, launch.node_rank] = launch.job
-        stops = sum((launch.job, earlier) in self._stopped for earlier in range(attempt))
-        assert attempt <= launch.spec.restarts + stops + 1, "P2: a restart that nobody asked for"
+        assert (launch.job, attempt) not in self._withdrawn, "P2: a withdrawn attempt began"
+        free = sum(self._is_free(launch.job, earlier) for earlier in range(attempt))
+        assert attempt <= launch.spec.restarts + free + 1, "P2: a restart that nobody asked for"
         placement = launch.slots, [peer.server for peer in launch.peers]
         assert self._placements.setdefault((key, attempt), placement) == placement, "P2: placement"
         assert launch.key not in self.refused, "P8: a refused job ran"
@@ -124,6 +129,10 @@ class Checks:
                 assert not shared, "P3: a slot holds two jobs"
         self._alive[server][launch.job, attempt] = launch
         self._waits.started(launch, (it for each in self._alive.values() for it in each.values()))
+
+    def _is_free(self, job_id: str, attempt: int) -> bool:
+        """Whether the attempt uses none of the job's restarts."""
+        return (job_id, attempt) in self._stopped or (job_id, attempt) in self._withdrawn
 
     def _check_pool(self, server: int, launch: Launch) -> None:
         spec, width = launch.spec, self.truth.ledger.cluster.pool_of(server).accelerators_per_server
@@ -188,7 +197,7 @@ class Checks:
                 (key, job.attempt, node_rank) in self._completed for node_rank in range(tasks)
             )
             assert done or job.state != "succeeded", "P13: a job succeeded with work left to do"
-            failures = sum((job_id, n + 1) not in self._stopped for n in range(job.attempt))
+            failures = sum(not self._is_free(job_id, n + 1) for n in range(job.attempt))
             is_out_of_time = job.stop_cause == "time_limit" and job.spec.time_limit_s
             failed = job.state == "failed" and not is_out_of_time
             assert not failed or failures > job.spec.restarts, "P13: a restart was lost"

@@ -122,6 +122,7 @@ class AuditedLaunch(Struct, frozen=True):
     turns: Turns | None
     stop: bool
     save: bool = False
+    standby: bool = False
 
 
 class Audit(Struct, frozen=True):

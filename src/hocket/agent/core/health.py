@@ -6,15 +6,14 @@ and of a failed check together, and places nothing in between.
 """
 
 from hocket.agent.core.events import Event, HealthCheckDue, HealthChecked, TaskGone, TaskId
-from hocket.model.messages import Exit
+from hocket.model.messages import NOT_CHECKED_YET, Exit
 
-NOT_YET = "its health check has not finished yet"
 _NEVER_RAN = "spawn_failed", "unstarted"
 
 
 class Health:
     def __init__(self, enabled: bool) -> None:
-        self.problem = NOT_YET if enabled else ""
+        self.problem = NOT_CHECKED_YET if enabled else ""
         self._enabled = self._due = enabled
         self._for_next: set[TaskId] = set()
         self._for_current: set[TaskId] | None = None  # none: no run is under way

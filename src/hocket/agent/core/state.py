@@ -203,7 +203,9 @@ class AgentState:
 
     def _audit(self, desired: Desired, launches: Iterable[Launch], objection: str = "") -> Audit:
         audited = tuple(
-            AuditedLaunch(one.job, one.attempt, one.version, one.plan.turns, one.stop, one.save)
+            AuditedLaunch(
+                one.job, one.attempt, one.version, one.plan.turns, one.stop, one.save, one.standby
+            )
             for one in launches
         )
         stamp = self.incarnation, desired.epoch, desired.position
@@ -226,7 +228,7 @@ class AgentState:
             elif self._ramp_up.hands_back and len(launch.peers) == 1:
                 self._tasks[name] = _Task(launch.slots, launch.version, HANDED_BACK)
                 yield self._audit(desired, [launch], HANDED_BACK.detail)
-            elif self._has_room_for(launch) and not self._health.problem:
+            elif not launch.standby and self._may_start(launch):
                 if len(launch.peers) == 1 and not self._ramp_up.admit(name):
                     continue
                 self._tasks[name] = _Task(launch.slots, launch.version, starting=True, listed=False)
@@ -246,8 +248,8 @@ class AgentState:
             task.stopping, task.saving = True, save
             yield StopTask(name, "the scheduler says so" if launch else "it is an orphan", save)
 
-    def _has_room_for(self, launch: Launch) -> bool:
-        return all(
+    def _may_start(self, launch: Launch) -> bool:
+        return not self._health.problem and all(
             task.exit or (name.job != launch.job and set(task.slots).isdisjoint(launch.slots))
             for name, task in self._tasks.items()
         )
@@ -265,6 +267,7 @@ class AgentState:
             for name, task in self._tasks.items()
             if task.listed
         )
+        standby = () if self._unready else (one for one in self.launches if one.standby)
         status = Status(
             self.incarnation,
             self._replaces,
@@ -276,6 +279,7 @@ class AgentState:
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
             machine=UNMEASURED if self.registered else self._machine,
+            ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._may_start(it)),
         )
         if status == self._sent:
             return []

@@ -1,7 +1,7 @@
 """What moves a job from its placement to its end, along the tables in `transitions`.
 
-An attempt is over only when every task is proven gone, by its agent or by a fence. Nothing here
-frees a slot, or lets the next attempt begin, for any other reason.
+An attempt is over only when every task is proven gone: by its agent, by a fence, or by never
+leaving `standby`. Nothing here frees a slot, or lets the next attempt begin, for any other reason.
 """
 
 from collections.abc import Iterable
@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.batch import Batch
-from hocket.model.messages import Exit
+from hocket.model.messages import NOT_CHECKED_YET, Exit
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, TaskLeft, TaskLingers
-from hocket.scheduler.core import backoff, bad_servers, checkpoints, elements, exits, holds
+from hocket.scheduler.core import backoff, bad_servers, checkpoints, elements, exits, holds, standby
 from hocket.scheduler.core.commands import (
     AbortGang,
     PartialRelease,
@@ -23,7 +23,7 @@ from hocket.scheduler.core.commands import (
 )
 from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.plans import put_plan
-from hocket.scheduler.core.records import Job, Task
+from hocket.scheduler.core.records import Job, Server, Task
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import Event, ending, may_stop, move, stop, stop_to_save
 
@@ -53,7 +53,9 @@ def finish_held(state: State, job_ids: Iterable[str]) -> None:
 
 
 def task_started(state: State, number: int, task: Task) -> None:
-    put_task(state, number, task, replace(task, started=True))
+    if task.standby:  # against its orders, so there is no proof left
+        standby.end(state, state.jobs[task.job])
+    put_task(state, number, task, replace(task, started=True, standby=""))
     job = state.jobs[task.job]
     job = replace(job, started_tasks=job.started_tasks + 1, standing=None)
     if state.servers[number].connected_s > job.placed_uptime_s:
@@ -84,16 +86,35 @@ def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.
         _end_attempt(state, job)
 
 
+def task_lost(state: State, number: int, task: Task, end: Exit) -> None:
+    """Its server has been rebooted or fenced, which harms no job that was still on standby."""
+    if task.standby:
+        _withdraw(state, state.jobs[task.job], f"{state.server_name(number)} went down")
+    else:
+        task_gone(state, number, task, end)
+
+
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
     if job and job.attempt == command.attempt and (reason := launch_obstacle(state, job)):
-        stop(state, job, "failure" if job.started_tasks else "withdrawal", reason)
+        if standby.is_on_standby(state, job):
+            _withdraw(state, job, reason)
+        else:
+            stop(state, job, "failure" if job.started_tasks else "withdrawal", reason)
+
+
+def _withdraw(state: State, job: Job, reason: str) -> None:
+    """Ends an attempt that is on standby at once, since no agent has anything to stop."""
+    stop(state, job, "withdrawal", reason)
+    for number, task in list(standby.tasks_of(state, job)):
+        task_gone(state, number, task, Exit("unstarted"))
 
 
 def launch_obstacle(state: State, job: Job) -> str | None:
     """Why a starting job should be given up, if it should.
 
-    Either a server cannot start its task, or a silent server keeps the started tasks waiting.
+    Once any task may have begun, that could fail the job. So it then waits for an agent that is
+    away or has only just come back, as a running job does.
     """
     for number in job.placement.servers if job.state == "starting" else ():
         server = state.servers[number]
@@ -101,11 +122,16 @@ def launch_obstacle(state: State, job: Job) -> str | None:
             continue
         if (task := server.task_of(job.id)) is None or task.started:
             continue
-        if server.replica is not None:
+        if server.replica is None:
+            if task.standby:
+                return f"{state.server_name(number)} went silent before any task had started"
+        elif task.standby or len(job.peers) == 1 or not _is_coming_back(server):
             return f"{state.server_name(number)} could not start its task ({server.problem})"
-        if job.started_tasks:
-            return f"{state.server_name(number)} went silent before its task was seen to start"
     return None
+
+
+def _is_coming_back(server: Server) -> bool:
+    return server.incomplete or server.problem == NOT_CHECKED_YET
 
 
 def release_partly(state: State, command: PartialRelease) -> None:

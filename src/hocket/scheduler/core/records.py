@@ -259,6 +259,7 @@ class Task(Struct, frozen=True, array_like=True, gc=False):
     slots: tuple[int, ...]
     started: bool = False
     stalled: bool = False  # its agent says that it has stopped looping
+    standby: Literal["", "asked", "ready"] = ""  # empty once it may start; see `standby`
 
 
 class PowerOrder(Struct, frozen=True, array_like=True, gc=False):

@@ -13,6 +13,7 @@ it has begun.
 from msgspec.structs import replace
 
 from hocket.model.arrays import id_order
+from hocket.scheduler.core import standby
 from hocket.scheduler.core.arrays import make_all
 from hocket.scheduler.core.commands import Restored
 from hocket.scheduler.core.holds import hold
@@ -36,4 +37,5 @@ def begin_again(state: State, command: Restored) -> None:
         if "restore" not in job.holds:
             hold(state, job, "restore")
     for job in list(state.placed()):
+        standby.end(state, job)
         state.put_job(replace(job, restored=True, version=beyond))

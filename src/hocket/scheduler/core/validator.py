@@ -97,7 +97,8 @@ def _start(state: State, job: Job, start: Start) -> None:
         server = state.servers[number]
         port = server.first_port + min(placement.slots)
         peers.append(Peer(number, server.address, port, ledger.cluster.rack_of[number]))
-        tasks = (*server.tasks, Task(job.id, attempt, node_rank, placement.slots))
+        task = Task(job.id, attempt, node_rank, placement.slots)
+        tasks = (*server.tasks, replace(task, standby="asked") if placement.servers[1:] else task)
         state.put_server(number, replace(server, tasks=tasks))
     placed = replace(
         job,

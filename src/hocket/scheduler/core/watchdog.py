@@ -1,6 +1,6 @@
 """The watchdog: the commands that the leader proposes when something has lasted too long.
 
-None of them frees a slot.
+None of them frees a slot on which a task may have begun.
 """
 
 from collections.abc import Collection, Iterator

@@ -1,0 +1,52 @@
+"""The two phases in which a job of several servers starts.
+
+A task that has begun can never be run again, and waits for its peers only so long. So all tasks are
+at first on standby: their agents say whether they could start them, and start nothing. Once all are
+ready at the same time, all are told to start. Until then the log itself is proof that none has
+begun, so the attempt can be withdrawn whatever has become of its servers. A restore takes that
+proof away.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from hocket.model.messages import Status
+from hocket.scheduler.core.records import Job, Server, Task
+from hocket.scheduler.core.state import State
+
+
+def tasks_of(state: State, job: Job) -> Iterator[tuple[int, Task]]:
+    """Those that are not gone, each with its server."""
+    for number in job.placement.servers:
+        if task := state.servers[number].task_of(job.id):
+            yield number, task
+
+
+def is_on_standby(state: State, job: Job) -> bool:
+    return any(task.standby for _, task in tasks_of(state, job))
+
+
+def as_reported(server: Server, status: Status | None) -> tuple[Task, ...]:
+    """A server's tasks, with those on standby ready or not. Without a status none is ready."""
+    ready = {(task.job, task.attempt) for task in status.ready} if status else set()
+    return tuple(
+        replace(task, standby="ready" if (task.job, task.attempt) in ready else "asked")
+        if task.standby
+        else task
+        for task in server.tasks
+    )
+
+
+def start_those_ready(state: State, number: int) -> None:
+    for job in [state.jobs[task.job] for task in state.servers[number].tasks if task.standby]:
+        if job.state == "starting" and all(t.standby == "ready" for _, t in tasks_of(state, job)):
+            end(state, job)
+
+
+def end(state: State, job: Job) -> None:
+    """From now on any of its tasks may have begun."""
+    for number, _ in tasks_of(state, job):
+        server = state.servers[number]
+        tasks = (replace(task, standby="") if task.job == job.id else task for task in server.tasks)
+        state.put_server(number, replace(server, tasks=tuple(tasks)))

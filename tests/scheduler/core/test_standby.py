@@ -1,0 +1,90 @@
+"""No agent's absence fails a job of several servers that is starting."""
+
+from collections.abc import Callable
+
+import pytest
+
+from hocket.model.messages import NOT_CHECKED_YET, Status
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.presence import desired
+from tests.scheduler.core.driver import OK, Driver
+
+PAIR = JobSpec(("train",), 16)
+
+
+def on_standby(site: Driver) -> list[bool]:
+    return [launch.standby for n in range(4) for launch in desired(site.state, n).launches]
+
+
+def fall_silent(site: Driver) -> None:
+    site.do(commands.Detached(0, (1,)))
+
+
+def check_health(site: Driver) -> None:
+    site.report(1, problem=NOT_CHECKED_YET)
+
+
+def fail_to_register(site: Driver) -> None:
+    status = Status("next", "boot", "host1", 9000, problem="something runs here", incomplete=True)
+    site.do(commands.Reported(1, 0, status))
+
+
+def fill_the_disk(site: Driver) -> None:
+    site.report(1, problem="its disk is full")
+
+
+def reboot(site: Driver) -> None:
+    site.report(1, boot="next", replaces="boot")
+
+
+def be_fenced(site: Driver) -> None:
+    site.fence(1)
+
+
+def test_no_task_starts_until_all_servers_are_ready_at_once(site: Driver) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    site.ready(job, 1)
+    fall_silent(site)
+    site.ready(job, 0)
+    assert on_standby(site) == [True, True]
+    site.ready(job, 1)
+    assert on_standby(site) == [False, False] and site.state.changes.servers == {0, 1}
+
+
+def test_a_job_of_one_server_is_never_on_standby(site: Driver) -> None:
+    site.place(site.submit(JobSpec(("train",), 8)), 0)
+    assert on_standby(site) == [False]
+
+
+@pytest.mark.parametrize("fault", [fall_silent, check_health, fill_the_disk, reboot, be_fenced])
+def test_a_job_on_standby_goes_back_to_the_queue_whatever_befalls_a_server(
+    site: Driver, fault: Callable[[Driver], None]
+) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    site.ready(job, 0)
+    fault(site)
+    site.do(commands.AbortGang(job, 1))
+    assert (site.state_of(job), site.state.jobs[job].restarts_used) == ("queued", 0)
+    assert site.busy_slots == [0, 0, 0, 0]
+
+
+@pytest.mark.parametrize("fault", [fall_silent, check_health, fail_to_register])
+def test_half_a_gang_waits_for_an_agent_that_is_away(
+    site: Driver, fault: Callable[[Driver], None]
+) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    site.ready(job, 0, 1)
+    site.report(0, job)
+    fault(site)
+    site.do(commands.AbortGang(job, 1))
+    assert (site.state_of(job), site.busy_slots) == ("starting", [8, 8, 0, 0])
+    for server in 1, 0:
+        site.report(server, job, OK)
+    assert site.state_of(job) == "succeeded"
+
+
+def test_a_backup_is_no_proof_that_no_task_has_begun(site: Driver) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    site.do(commands.Restored(int(site.now_s)), commands.AbortGang(job, 1))
+    assert (site.state_of(job), site.busy_slots) == ("starting", [8, 8, 0, 0])
