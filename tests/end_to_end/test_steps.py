@@ -280,7 +280,7 @@ def test_a_job_s_steps_get_each_signal_once(client: Client, stop: str) -> None:
     log = b"".join(page.data for page in first_attempt(client, job)).decode()
     assert log.count("signals: 1\n") == 4, log
     if stop == "requeue":
-        assert client.status(job).stops[0].outcome == "saved"
+        assert client.status(job).stops[0].outcome == "unconfirmed"
 
 
 def first_attempt(client: Client, job: str) -> Iterator[Any]:

@@ -63,7 +63,8 @@ def test_an_emulated_job_is_moved_and_each_view_shows_the_stop(
 ) -> None:
     before = sum(row["stops"] for row in hocket.json("usage")["rows"])
     emulate = f"hocket-emulate --loops=-1 --iteration-ms 20 --gbps 0.001 --checkpoint {tmp_path}/at"
-    job = hocket.run(f"submit {PAIR} --stoppable --signal USR1 -- {emulate}")
+    options = f"--stoppable --checkpoint {tmp_path}/at --signal USR1"
+    job = hocket.run(f"submit {PAIR} {options} -- {emulate}")
     servers = move(hocket, job, 1, "loop")
     assert f"saved after {(tmp_path / 'at').read_text()} " in hocket.run(f"logs {job} --attempt 1")
     for view in "status", "why":
@@ -76,10 +77,13 @@ def test_an_emulated_job_is_moved_and_each_view_shows_the_stop(
     hocket.run(f"cancel {job}")
 
 
-def test_the_planner_stops_a_stoppable_job_for_an_urgent_one_and_no_other(hocket: Terminal) -> None:
+def test_the_planner_stops_a_stoppable_job_for_an_urgent_one_and_no_other(
+    hocket: Terminal, tmp_path: Path
+) -> None:
     hocket.run("stops on --min-run 0s")
-    saves = "trap 'exit 0' TERM; while :; do sleep 0.1; done"
-    unmarked, stoppable = (hocket.script(PAIR + mark, saves) for mark in ("", " --stoppable"))
+    saves = f"trap 'touch {tmp_path}/at; exit 0' TERM; while :; do sleep 0.1; done"
+    marks = "", f" --stoppable --checkpoint {tmp_path}/at"
+    unmarked, stoppable = (hocket.script(PAIR + mark, saves) for mark in marks)
     eventually(lambda: [job["state"] for job in hocket.json("jobs")] == ["running"] * 2)
     urgent = hocket.script(f"{PAIR} --priority 1", "true")
     hocket.run(f"wait {urgent}")
@@ -112,8 +116,23 @@ def test_a_save_to_a_full_disk_is_shown_as_failed_until_another_succeeds(
     hocket.run(f"cancel {job}")
 
 
-def test_a_job_is_requeued_at_its_time_limit_until_it_is_done(hocket: Terminal) -> None:
-    script = "[ $HOCKET_ATTEMPT = 3 ] && exit 0; trap 'exit 0' TERM; while :; do sleep 0.1; done"
-    job = hocket.script(f"{PAIR} --stoppable --time-limit 1s --requeue-at-limit", script)
+def test_a_job_is_requeued_at_its_time_limit_until_it_is_done(
+    hocket: Terminal, tmp_path: Path
+) -> None:
+    saves = f"trap 'touch {tmp_path}/at; exit 0' TERM; while :; do sleep 0.1; done"
+    options = f"--stoppable --checkpoint {tmp_path}/at --time-limit 1s --requeue-at-limit"
+    job = hocket.script(f"{PAIR} {options}", f"[ $HOCKET_ATTEMPT = 3 ] && exit 0; {saves}")
     hocket.run(f"wait {job}")
     assert [stop["outcome"] for stop in hocket.json(f"status {job}")["stops"]] == ["saved"] * 2
+
+
+def test_a_job_that_cannot_show_a_save_is_told_so_or_refused(hocket: Terminal) -> None:
+    made = hocket.attempt("submit --stoppable -- true")
+    assert "names no --checkpoint" in made.stderr
+    hocket.run(f"wait {made.stdout}")
+    for options, why in (
+        ("--time-limit 1h --requeue-at-limit", "needs --checkpoint"),
+        ("--checkpoint /dev/shm/run", "would not find the checkpoint"),
+    ):
+        refused = hocket.attempt(f"submit --stoppable {options} -- true")
+        assert refused.returncode and why in refused.stderr

@@ -171,7 +171,10 @@ def test_a_stoppable_script_saves_on_its_signal_and_does_not_go_on(client: Clien
     Path("train.py").write_text(
         dedent("""
         import os, signal, sys
-        signal.signal(signal.SIGUSR1, lambda *_: sys.exit(os.write(1, b"saved\\n") * 0))
+        def save(*_):
+            open("weights", "w").close()
+            sys.exit(os.write(1, b"saved\\n") * 0)
+        signal.signal(signal.SIGUSR1, save)
         if "SLURM_RESTART_COUNT" not in os.environ:
             os.write(1, b"ready\\n")
             signal.pause()
@@ -182,7 +185,7 @@ def test_a_stoppable_script_saves_on_its_signal_and_does_not_go_on(client: Clien
         srun python train.py
         echo published
         """
-    job = submit(script, "--stoppable job.sh")
+    job = submit(script, "--stoppable --checkpoint weights job.sh")
     file = Path(f"slurm-{job}.out")
     eventually(lambda: file.exists() and file.read_text().count("ready") == 2)
     client.requeue(job)

@@ -1,5 +1,6 @@
 """What a user submits, with the bounds that every part of Hocket may rely on."""
 
+import posixpath
 import re
 import secrets
 import time
@@ -153,6 +154,14 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         ):
             if getattr(self, field):
                 raise ValueError(f"an interactive job cannot set `{field}`")
+
+    @property
+    def lasting_checkpoint(self) -> str | None:
+        """Its checkpoint, unless that is in a folder which each attempt gets anew."""
+        path = posixpath.normpath(posixpath.join(self.workdir or "", self.checkpoint or ""))
+        is_in_new_folder = not (self.workdir or path.startswith("/"))
+        is_in_memory = f"/{path.lstrip('/')}/".startswith("/dev/shm/")
+        return None if is_in_new_folder or is_in_memory else self.checkpoint
 
     def mesh_between_servers(self, accelerators_per_server: int) -> Mesh:
         """The declared mesh, or an empty one. Raises `ValueError` if the job does not fit it."""

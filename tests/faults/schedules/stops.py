@@ -16,7 +16,7 @@ from tests.faults.schedules.mayhem import mayhem
 from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, URGENT, Scene
 from tests.faults.schedules.settings import drain
 
-STOPPABLE = replace(RESIDENT_GANG, stoppable=True, save_s=3.0)
+STOPPABLE = replace(RESIDENT_GANG, stoppable=True, save_s=3.0, names_checkpoint=True)
 BRIEF_JOBS = 30
 MIN_RUN_S = 1800.0
 
@@ -116,7 +116,7 @@ def failed_saves(scene: Scene) -> None:
     Gangs of those two recipes then fill the cluster. The next leader's planner must leave them
     alone, though a more urgent job waits.
     """
-    sound = replace(STOPPABLE, names_checkpoint=True)
+    sound = STOPPABLE
     faulty = replace(sound, save_fault="crash"), replace(sound, save_fault="nothing")
     with scene.load.without_gangs(), _stops_allowed(scene):
         for order in (*faulty, sound):

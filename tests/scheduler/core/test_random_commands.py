@@ -22,7 +22,14 @@ from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import OK, WHOLE, Driver
 from tests.scheduler.invariants import contents, loaded
 
-ENDS = [None, OK, OK, Exit("exited", 3), Exit("time_limit"), Exit("exited", 0, save="in_time")]
+ENDS = [
+    None,
+    OK,
+    OK,
+    Exit("exited", 3),
+    Exit("time_limit"),
+    Exit("exited", 0, save="in_time", checkpoint_changed=True),
+]
 
 
 class Meddler:
@@ -59,7 +66,8 @@ class Meddler:
             dependency=choice([None, f"{after}:{self._some_job()}:{self._some_job()}"]),
             hold=choice([False, False, True]),
             restarts=choice([0, 1]),
-            stoppable=choice([False, True]),
+            stoppable=(stoppable := choice([False, True])),
+            checkpoint="/run" if stoppable else None,
         )
         return commands.Submit(choice(["alice", "bob"]), str(self._random.random()), spec)
 

@@ -21,8 +21,8 @@ from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.watchdog import Watchdog
 from tests.scheduler.core.driver import OK, START_S, Driver
 
-STOPPABLE = JobSpec(("train",), 16, stoppable=True)
-SAVED = Exit("exited", 0, save="in_time")
+STOPPABLE = JobSpec(("train",), 16, stoppable=True, checkpoint="/run")
+SAVED = Exit("exited", 0, save="in_time", checkpoint_changed=True)
 FAILED = Exit("exited", 1, save="failed", fault="it exited with code 1", output="No space left")
 
 
@@ -63,7 +63,7 @@ def test_a_stopped_job_saves_and_runs_again_without_a_restart(site: Driver) -> N
 def test_any_other_stop_is_refused_and_the_planner_is_put_right(
     site: Driver, obstacle: str
 ) -> None:
-    job = site.run(replace(STOPPABLE, stoppable=obstacle != "unmarked"), 0, 1)
+    job = site.run(JobSpec(("train",), 16) if obstacle == "unmarked" else STOPPABLE, 0, 1)
     site.wait(100 if obstacle == "young" else 2000)
     site.do(commands.SetStops(StopSettings(on=obstacle != "switched off")))
     if obstacle == "ending":
@@ -85,7 +85,7 @@ def test_any_other_stop_is_refused_and_the_planner_is_put_right(
         (FAILED, "queued", False),
         (Exit("exited", 1), "queued", False),
         (Exit("unstarted"), "queued", True),
-        (Exit("time_limit", save="in_time"), "failed", True),
+        (replace(SAVED, cause="time_limit"), "failed", True),
     ],
 )
 def test_a_job_has_succeeded_only_if_the_signal_reached_none_of_it(
@@ -214,12 +214,27 @@ def test_tasks_do_not_wait_to_save_for_one_that_never_started(site: Driver) -> N
 
 
 def test_a_named_checkpoint_must_change_in_every_stop_as_seen_by_any_task(site: Driver) -> None:
-    job = stopped(site, replace(STOPPABLE, checkpoint="run"))
-    leave(site, job, replace(SAVED, checkpoint_changed=True), SAVED)
+    job, unchanged = stopped(site), replace(SAVED, checkpoint_changed=False)
+    leave(site, job, SAVED, unchanged)
     site.place(job, 0, 1)
     site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
-    leave(site, job, SAVED, SAVED)
+    leave(site, job, unchanged, unchanged)
     assert [stop.outcome for stop in site.state.jobs[job].stops] == ["saved", "failed"]
+
+
+@pytest.mark.parametrize("checkpoint", [None, "run", "/dev/shm/run"])
+def test_without_a_checkpoint_that_lasts_no_stop_is_saved_planned_or_repeated(
+    site: Driver, checkpoint: str | None
+) -> None:
+    job = stopped(site, spec := replace(STOPPABLE, checkpoint=checkpoint))
+    assert site.state_of(job) == "running"
+    site.do(commands.Requeue(job, "alice"))
+    leave(site, job, SAVED, SAVED)
+    assert (site.state_of(job), site.state.jobs[job].stops[0].outcome) == ("queued", "unconfirmed")
+    job = site.run(replace(spec, time_limit_s=1000, requeue_at_limit=True), 2, 3)
+    site.wait(1020)
+    leave(site, job, AT_LIMIT, AT_LIMIT)
+    assert site.state_of(job) == "failed"
 
 
 def test_a_drain_does_not_move_a_job_whose_last_save_failed(site: Driver) -> None:

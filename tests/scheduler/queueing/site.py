@@ -162,4 +162,5 @@ class Site:
             return self.now_s + stubborn * spec.grace_s, Exit("exited", 143)
         if stubborn:
             return self.now_s + spec.save_limit_s, Exit("exited", 137, save="too_late")
-        return self.now_s + min(30.0, spec.save_limit_s), Exit("exited", 0, save="in_time")
+        saved = Exit("exited", 0, save="in_time", checkpoint_changed=True)
+        return self.now_s + min(30.0, spec.save_limit_s), saved

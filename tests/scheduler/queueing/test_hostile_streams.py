@@ -66,7 +66,8 @@ class Adversary:
             tenant=random.choice(["default", "vision"]),
             time_limit_s=None if random.random() < self._unlimited else limit_s,
             grace_s=random.choice([0, 10, 3600]),
-            stoppable=random.random() < self._stoppable,
+            stoppable=(stoppable := random.random() < self._stoppable),
+            checkpoint="/run" if stoppable else None,
             save_limit_s=random.choice([60, 3600]),
         )
 

@@ -130,7 +130,7 @@ def test_backfill_counts_the_time_that_a_job_has_after_its_limit(
 
 def test_a_priority_does_not_wait_for_a_job_that_is_stopping_on_a_dead_server() -> None:
     site = site_of(1, 4)
-    jobs = [submit(site, 1, 30 * DAY_S, stoppable=True) for _ in range(4)]
+    jobs = [submit(site, 1, 30 * DAY_S, stoppable=True, checkpoint="/run") for _ in range(4)]
     site.run(HOUR_S)
     site.silence(site.state.jobs[jobs[0]].placement.servers[0])
     site.do(commands.Cancel(jobs[0], "alice"))
@@ -147,7 +147,9 @@ def test_a_job_cannot_shed_its_limit_by_ending_one_of_its_tasks() -> None:
 
 def test_older_jobs_that_come_back_to_the_queue_do_not_hide_the_first() -> None:
     site = site_of(1, 5)
-    older = [submit(site, 0, DAY_S, accelerators=1, stoppable=True) for _ in range(40)]
+    older = [
+        submit(site, 0, DAY_S, accelerators=1, stoppable=True, checkpoint="/run") for _ in range(40)
+    ]
     first = submit(site, 0, HOUR_S, accelerators=1)
     for job in older[: DEPTH + 1]:
         site.do(commands.Requeue(job, "alice"))
@@ -194,7 +196,7 @@ def test_no_room_is_kept_from_the_first_job_past_its_latest_start() -> None:
     site = site_of(1, 3, max_delay_s=0)
     slow = Conduct(DAY_S, stubborn=True)
     submit(site, 1, DAY_S)
-    submit(site, 1, DAY_S, slow, stoppable=True, save_limit_s=1500)
+    submit(site, 1, DAY_S, slow, stoppable=True, checkpoint="/run", save_limit_s=1500)
     site.run(HOUR_S)
     gathering = submit(site, 2, DAY_S)
     assert site.state.jobs[gathering].room

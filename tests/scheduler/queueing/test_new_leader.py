@@ -77,7 +77,7 @@ def test_it_counts_each_past_run_once_and_knows_how_long_saves_take() -> None:
 
     site = Site(Cluster.regular(1, 2))
     for run_s in (100, 400, 900):
-        job = site.submit(JobSpec(("train",), 8, stoppable=True), Conduct(run_s))
+        job = site.submit(JobSpec(("train",), 8, stoppable=True, checkpoint="/run"), Conduct(run_s))
         site.run(60)
         site.do(commands.Requeue(job, "alice"))
         site.run(HOUR_S)

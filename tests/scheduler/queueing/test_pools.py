@@ -154,7 +154,7 @@ def test_a_higher_priority_stops_a_job_only_on_servers_that_it_may_use() -> None
     site, decisions = Site(ONE_POOL), list[Decision]()
     site.before_commit = decisions.append
     low = [
-        site.submit(job(8, stoppable=True, exclude=exclude), FOR_EVER)
+        site.submit(job(8, stoppable=True, checkpoint="/run", exclude=exclude), FOR_EVER)
         for exclude in ("server[1-5]", "server[0-4]")
     ]
     site.run(HOUR_S)

@@ -222,7 +222,7 @@ class Host:
             self._checks.exited(self.number, process.launch, failed=code in (1, AT_ITS_LIMIT))
             exit_ = Exit("time_limit") if code == AT_ITS_LIMIT else Exit("exited", code)
             if process.saving:
-                exit_ = replace(exit_, save=SAVES[code])
+                exit_ = replace(exit_, save=SAVES[code], checkpoint_changed=not code)
             elif code == 0:
                 self._checks.completed(process.launch)
             self.disk[name] = Survivor(name, process.launch.slots, process.version, exit_)

@@ -136,7 +136,8 @@ class World:
             command=("sleep", str(random.expovariate(1 / 4))),
             accelerators=random.choice([1, 2, 4, 8, 16, 16, 24, 32]),
             restarts=random.choice([0, 0, 2]),
-            stoppable=self._stops and self.timeline.chance(0.5),
+            stoppable=(stoppable := self._stops and self.timeline.chance(0.5)),
+            checkpoint="/run" if stoppable else None,
         )
 
     def _submit(self, number: int) -> None:

@@ -10,6 +10,7 @@ from hocket.model.flows import describe_outflows
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import ReadLog
 from hocket.model.planning import Running, Waiting
+from hocket.model.spec import JobSpec
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
@@ -29,10 +30,27 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
     key, spec = call.input.key, call.input.spec
     if spec.exclude:  # read here first, where the time counts against its user's share
         pools.excluded_names(spec.exclude)
+    _check_checkpoint(spec)
     command = commands.Submit(call.caller.name, key, spec, not call.is_operator, recipe_of(spec))
     result = await call.replica.write(command)
     assert isinstance(result, api.Acknowledgement)
     return result
+
+
+def _check_checkpoint(spec: JobSpec) -> None:
+    """Checked here and not in the log, whose older entries must make the jobs that they did."""
+    if spec.checkpoint and not spec.lasting_checkpoint:
+        raise Refused(
+            "malformed",
+            f"the next attempt would not find the checkpoint {spec.checkpoint}; give the job a "
+            "`workdir` or an absolute `checkpoint`, on a shared file system",
+        )
+    if spec.requeue_at_limit and not spec.checkpoint:
+        raise Refused(
+            "malformed",
+            "--requeue-at-limit needs --checkpoint, or a job that saves nothing would repeat the "
+            "same work for ever",
+        )
 
 
 @handlers.of(routes.CANCEL)

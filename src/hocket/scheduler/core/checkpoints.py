@@ -4,11 +4,25 @@ An exit code cannot tell a job that saved from one that finished: on their signa
 with 0, and submitit with 255. So a job that was signalled always runs again, and it has succeeded
 only if every task had ended well before the signal reached it.
 
-A stop counts as saved only on evidence: every training process exited cleanly, and the checkpoint
-path changed if the job named one. After a stop without it the job runs again from whatever it saved
-earlier, and the planner stops no job of that recipe until one of them has saved.
+A stop counts as saved only on evidence that the next attempt can find. Each shim says how its
+trainers left (see `agent.shim.saving`), and the first row that holds for any task applies:
+
+    facts                                                         outcome      at its time limit
+    it was never started, or was refused a step                   unstarted    it is renewed
+    its server was lost                                           lost         it is renewed
+    a trainer left with an error                                  failed       it fails
+    a trainer, or a script's trap, was there at the save limit    killed       it fails
+    its trainers left well, and then `_WITHOUT_EVIDENCE` applies
+        the job has no checkpoint that outlasts the attempt       unconfirmed  it fails
+        no task saw that checkpoint change                        failed       it fails
+        otherwise                                                 saved        it is renewed
+    it ended by itself before the signal                          finished     it has succeeded
+
+After `failed`, `killed` or `unconfirmed` the job runs again from whatever it saved earlier, and the
+planner stops no job of that recipe until one of them has saved.
 """
 
+from collections.abc import Callable
 from typing import get_args
 
 from msgspec.structs import replace
@@ -25,6 +39,10 @@ STOPS_KEPT = 10
 
 _WORSE: tuple[StopOutcome, ...] = get_args(StopOutcome)
 _OUTCOMES: dict[str, StopOutcome] = {"in_time": "saved", "failed": "failed", "too_late": "killed"}
+_WITHOUT_EVIDENCE: list[tuple[Callable[[Job], bool], StopOutcome, str]] = [
+    (lambda job: not job.spec.lasting_checkpoint, "unconfirmed", "it names no --checkpoint"),
+    (lambda job: not job.checkpoint_changed, "failed", "its checkpoint path did not change"),
+]
 
 
 def begin(state: State, job: Job, reason: str) -> Job:
@@ -82,8 +100,9 @@ def conclude(state: State, job: Job) -> Job:
 
     The time needed to load the checkpoint is not counted against the job's time limit.
     """
-    if job.stops[-1].outcome == "saved" and job.spec.checkpoint and not job.checkpoint_changed:
-        job = _amend(job, outcome="failed", fault="its checkpoint path did not change")
+    for holds, instead, fault in _WITHOUT_EVIDENCE:
+        if job.stops[-1].outcome == "saved" and holds(job):
+            job = _amend(job, outcome=instead, fault=fault)
     outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - job.stopped_uptime_s
     cost = 0.0 if outcome == "finished" else took_s * job.accelerators
     job = _amend(job, took_s=took_s, accelerator_s=cost)
@@ -91,7 +110,8 @@ def conclude(state: State, job: Job) -> Job:
         spent = state.ledger.accounts[job.user].spent
         spent[job.spec.tenant] = spent[job.spec.tenant].stopped(cost)
     if outcome in UNSAVED and not job.cancelled:  # a cancellation cuts the saving short
-        job = state.put_job(job, f"did not save: {job.stops[-1].fault or 'its time ran out'}")
+        did_not = "is not known to have saved" if outcome == "unconfirmed" else "did not save"
+        job = state.put_job(job, f"{did_not}: {job.stops[-1].fault or 'its time ran out'}")
         _set_failed_save(state, job, has_failed=True)
     if outcome != "saved":
         return job

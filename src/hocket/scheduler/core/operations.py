@@ -6,7 +6,7 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.model.api import UNSAVED, Done
+from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
 from hocket.scheduler.core import bad_servers, commands, elements, pools, transitions
 from hocket.scheduler.core.commands import Refused
@@ -44,7 +44,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
     jobs = [state.jobs[task.job] for task in server.tasks]
     for job in jobs:
-        has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in UNSAVED
+        has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in ("killed", "failed")
         would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
         if job.is_stoppable and not (job.stop_cause or job.gone_tasks or would_lose_work):
             transitions.stop_to_save(state, job, f"{name} is being drained")

@@ -420,4 +420,5 @@ class Ledger(Struct):
         return self.failed_saves.get(job.user, {}).get(job.recipe) if job.spec.stoppable else None
 
     def planner_may_stop(self, job: Job) -> bool:
-        return self.stops and job.is_stoppable and not self.failed_save(job)
+        can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
+        return self.stops and can_show_a_save and not self.failed_save(job)
