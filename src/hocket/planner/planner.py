@@ -22,12 +22,14 @@ from hocket.model.planning import (
     QuotaSet,
     Running,
     ServerChanged,
+    Standing,
     StoppableChanged,
     TaskLeft,
     TaskLingers,
     TimingSwitched,
     Waiting,
 )
+from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
 
@@ -56,6 +58,7 @@ class Planner(ABC):
         self.cluster = cluster
         self.slots = Slots(cluster)
         self.queue = Queue()
+        self._promises = Promises(self.slots, cluster.max_delay_s)
         self.running: dict[str, Job] = {}
         self.timing_on = True
         self.busy = False  # the last `decide` used up its budget and left work to do
@@ -78,15 +81,21 @@ class Planner(ABC):
                 self._run(Job(request, placement, started_s, plan, profile))
             case JobGone(name):
                 self.queue.discard(name)
+                self._promises.forget(name)
                 if job := self.running.pop(name, None):
                     self.slots.release(job.placement)
+                    self._promises.release(job.placement)
                     self.held[job.request.tenant] -= job.request.accelerators
-            case TaskLingers(server, tenant):
+            case Standing():
+                self._promises.recall(fact)
+            case TaskLingers(server, tenant, killed_s):
                 self._lingering[server] = tenant
                 self.slots.take(self.slots.whole(server))
+                self._promises.take(self.slots.whole(server), killed_s)
                 self.held[tenant] += self.slots.width
             case TaskLeft(server):
                 self.slots.release(self.slots.whole(server))
+                self._promises.release(self.slots.whole(server))
                 self.held[self._lingering.pop(server)] -= self.slots.width
             case _:
                 self._change_site(fact)
@@ -95,6 +104,7 @@ class Planner(ABC):
         match fact:
             case ServerChanged(server, usable):
                 self.slots.set_usable(server, usable)
+                self._promises.note(fact)
             case LinkChanged(link, gbps):
                 self.slots.set_link(link, gbps)
             case QuotaSet(tenant, None):
@@ -132,6 +142,23 @@ class Planner(ABC):
         """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
         quota = self._quotas.get(request.tenant)
         return quota is None or self.held[request.tenant] + claimed + request.accelerators <= quota
+
+    def _after_the_promised(self, front: Iterable[Request], now_s: float) -> list[Request]:
+        """Those that could fit. Within a priority, one that has been first stays ahead."""
+        slots, returning = self.slots, self._promises.returning(now_s)
+        most = (slots.largest + len(returning)) * slots.width
+        fitting = {
+            each.name: each
+            for each in (*self._promises.promised(self.queue), *front)
+            if (slots.could_hold(each, returning) if each.exclude else each.accelerators <= most)
+        }
+        return sorted(fitting.values(), key=lambda each: (-each.priority, slots.is_choosy(each)))
+
+    def _withdraw_promises(self, eligible: Container[str]) -> None:
+        """A job that its quota holds back loses its promise, so that it cannot break the next."""
+        for request in self._promises.promised(self.queue):
+            if self._could_fit(request) and request.name not in eligible:
+                self._promises.change(request.name, first_s=None, latest_start_s=None)
 
     def _may_start(self, request: Request) -> bool:
         """Once there is room. One that could not must hold up nobody."""
@@ -181,5 +208,6 @@ class Planner(ABC):
     def _run(self, job: Job) -> None:
         self.queue.discard(job.request.name)
         self.slots.take(job.placement)
+        self._promises.take(job.placement, job.request.killed_s(job.started_s))
         self.running[job.request.name] = job
         self.held[job.request.tenant] += job.request.accelerators

@@ -37,7 +37,8 @@ class Conduct(NamedTuple):
 
 class Site:
     def __init__(self, cluster: Cluster, policy: Policy = "hocket") -> None:
-        self._policy: Policy = policy
+        self.policy: Policy = policy  # of the next leader
+        self.stands_in = False  # likewise: best-fit does, as for a planner that keeps dying
         self.state, self.now_s, self._epoch = State(), START_S, 1
         self.before_commit: Callable[[Decision], object] = lambda decision: None
         self.after_round: Callable[[], object] = lambda: None
@@ -129,7 +130,7 @@ class Site:
         facts = self._facts + with_new_requests(state, self._new_requests)
         if self._generation != state.ledger.generation:
             self._generation, facts = state.ledger.generation, list(briefing(state))
-            self.planner = planner_for(self._policy, state.ledger.cluster)
+            self.planner = planner_for(self.policy, state.ledger.cluster, self.stands_in)
         self._facts, self._new_requests = [], []
         for fact in facts:
             self.planner.tell(fact)

@@ -168,7 +168,7 @@ class Cassini(BestFit):
         return no_cycle, mean(scores or [1.0])
 
     def _arcs(self, request: Request, servers: list[int]) -> dict[int, Arc]:
-        if (profile := request.declared) is None:
+        if (profile := request.profile) is None:
             return {}
         shares = link_shares(self.cluster, servers, request.mesh or mesh_of("ring", len(servers)))
         return {

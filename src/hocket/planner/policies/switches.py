@@ -26,8 +26,10 @@ class Switches(BestFit):
         self._seen_s: dict[str, float] = {}  # when each job came among those that are looked at
 
     def decide(self, now_s: float) -> list[Decision]:
+        if self._is_promising():
+            return super().decide(now_s)
         decisions: list[Decision] = []
-        self.busy = False
+        self.busy, self._promise = False, None
         while not self.busy and (front := self._look(now_s)):
             if now_s - self._seen_s[front[0].name] < self._patience_s:
                 chosen = self._largest_compact(front)

@@ -231,7 +231,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             name=self.id,
             accelerators=self.accelerators,
             submit_s=self.queued_uptime_s,
-            declared=self.profile,
+            declared=spec.declared,
             time_limit_s=time_left_s and time_left_s + self.ran_s,
             priority=spec.priority,
             tenant=spec.tenant,
@@ -247,6 +247,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             number=int(split_id(self.id)[0]),
             pool=spec.pool,
             exclude=spec.exclude,
+            learned=None if self.profile == spec.declared else self.profile,
         )
 
 

@@ -25,8 +25,7 @@ class PlannerHost:
 
     def play(self, round_: Round) -> PlannerReply:
         if round_.cluster:
-            policy = "best-fit" if round_.plainly else self._policy
-            self._planner = planner_for(policy, _as_steered(round_.cluster))
+            self._planner = planner_for(self._policy, _as_steered(round_.cluster), round_.plainly)
         planner = self._planner
         for fact in round_.facts:
             if isinstance(fact, JobQueued | JobAdopted):

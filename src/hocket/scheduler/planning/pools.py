@@ -16,7 +16,8 @@ If they went by different ones, two jobs could each wait for the other.
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
@@ -36,17 +37,24 @@ from hocket.model.planning import (
 )
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
+from hocket.planner.policies.baselines import BestFit, StandIn
 from hocket.scheduler.planning.pool_cluster import PoolCluster
 
+_Make = Callable[[Cluster], Planner]
 
-def planner_for(policy: Policy, cluster: Cluster) -> "Planner | Pools":
-    return Pools(policy, cluster) if len(cluster.pools) > 1 else make_planner(policy, cluster)
+
+def planner_for(policy: Policy, cluster: Cluster, stands_in: bool = False) -> "Planner | Pools":
+    """With `stands_in`, the plain one that takes the place of a planner that keeps dying."""
+    make: _Make = partial(make_planner, policy)
+    if stands_in:
+        make = StandIn if policy.startswith("hocket") else BestFit
+    return Pools(make, cluster) if len(cluster.pools) > 1 else make(cluster)
 
 
 class _Pool:
-    def __init__(self, policy: Policy, cluster: Cluster, name: str) -> None:
+    def __init__(self, make: _Make, cluster: Cluster, name: str) -> None:
         self.part = PoolCluster(cluster, name)
-        self.planner = make_planner(policy, self.part.cluster)
+        self.planner = make(self.part.cluster)
         self.quotas: dict[str, int] = {}  # as its planner has been told them
 
 
@@ -54,10 +62,10 @@ _Claims = dict[_Pool, dict[str, list[Request]]]  # and then by tenant
 
 
 class Pools:
-    def __init__(self, policy: Policy, cluster: Cluster) -> None:
+    def __init__(self, make: _Make, cluster: Cluster) -> None:
         self._cluster = cluster
         names = dict.fromkeys(cluster.pool_of(server).name for server in range(cluster.servers))
-        self._pools = {name: _Pool(policy, cluster, name) for name in names}
+        self._pools = {name: _Pool(make, cluster, name) for name in names}
         self._pool_of: dict[str, _Pool] = {}  # by job
         self._quotas: dict[str, int] = {}
         for pool in self._pools.values():

@@ -1,0 +1,58 @@
+"""A new leader knows that a job's loop was measured, and so leaves its plan alone."""
+
+from random import Random
+from statistics import fmean, pstdev
+
+import pytest
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import Report
+from hocket.model.planning import JobMeasured, Running
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from tests.scheduler.queueing.site import DAY_S, Conduct, Site
+
+
+def loop_steadily(site: Site, random: Random, seconds: int) -> None:
+    for _ in range(seconds // 10):
+        for job in site.state.placed():
+            computes_ms = [random.gauss(300, 5) for _ in range(20)]
+            bursts_ms = [200 + abs(random.gauss(0, 2)) for _ in computes_ms]
+            compute_ms, burst_ms, turns = fmean(computes_ms), fmean(bursts_ms), job.plan.turns
+            hold_ms = max(0.0, turns.period_ms - compute_ms - burst_ms) if turns else 0.0
+            times_ms = compute_ms, pstdev(computes_ms), burst_ms, min(bursts_ms)
+            report = Report(20, *times_ms, 1e10, hold_ms, free_loops=0 if turns else 20)
+            site.planner.tell(JobMeasured(job.id, report, site.now_s - 10))
+        site.run(10)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_change_of_leader_replans_no_steady_job(seed: int) -> None:
+    site = Site(Cluster.regular(3, 2, oversubscription=2, hash_known=False, flows_seen=False))
+    jobs = [site.submit(JobSpec((user,), 24), Conduct(DAY_S), user) for user in ("alice", "bob")]
+    site.settle()
+    loop_steadily(site, random := Random(seed), 1800)
+    plans = [site.state.jobs[job].plan for job in jobs]
+    assert all(plan.turns for plan in plans)
+    site.elect()
+    site.settle()
+    why = site.planner.explain(jobs[0])
+    assert isinstance(why, Running) and why.profile_source == "measured"
+    loop_steadily(site, random, 120)
+    assert [site.state.jobs[job].plan for job in jobs] == plans
+
+
+def test_a_job_that_is_queued_again_keeps_its_measured_loop() -> None:
+    site = Site(Cluster.regular(3, 1))
+    job = site.submit(JobSpec(("train",), 24, stoppable=True), Conduct(DAY_S))
+    site.settle()
+    loop_steadily(site, Random(0), 300)
+    learned = site.state.jobs[job].profile
+    site.do(commands.Drain(0, "repair"), commands.Requeue(job, "alice"))
+    site.run(60)
+    site.elect()
+    site.do(commands.Drain(0, None))
+    site.run(60)
+    why = site.planner.explain(job)
+    assert isinstance(why, Running) and why.profile_source == "measured"
+    assert learned and site.state.jobs[job].profile == learned
