@@ -84,7 +84,7 @@ def _validate_waits(state: State) -> None:
         assert sum(counts.values()) == indices.count
         assert index.admitted <= (limit or indices.count)
         assert array.state == "queued" or not index.by_state["queued"]
-        is_stuck = array.state == "queued" and not index.admitted and counts.get("queued")
+        is_stuck = array.state == "queued" and not state.admitted(array.id) and counts.get("queued")
         assert array.id in due or not (is_stuck or counts.keys() <= FINISHED)
 
 

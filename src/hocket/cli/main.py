@@ -45,6 +45,7 @@ COMMANDS: dict[str, dict[str, list[str]]] = {
             "set-shares",
             "priority-limit",
             "members",
+            "trust-keys",
             "handover",
         ],
         "pools": ["pool"],

@@ -154,6 +154,12 @@ def max_delay(
         _report(client.call(routes.MAX_DELAY, api.MaxDelay(delay)), as_json)
 
 
+def trust_keys(site: SiteFolder = None, as_json: AsJson = False) -> None:
+    """After a restore, stop holding new jobs whose keys may have made a job that it forgot."""
+    with Client.for_site(site) as client:
+        _report(client.call(routes.TRUST_KEYS, api.Input()), as_json)
+
+
 def quota(
     tenant: str,
     accelerators: Annotated[str, Argument(help="The most that it may hold at once, or none.")],

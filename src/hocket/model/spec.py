@@ -60,6 +60,7 @@ _PROFILE_BOUNDS = {
 }
 _SPLITS_A_MOUNT = re.compile(r'[:,\\"\x00-\x1f]')  # in an option of a container runtime
 _DATED_KEY = re.compile(r"([0-9]{13})\.")
+_KEY_WITH_RESTORE = re.compile(r"[0-9]{13}\.[0-9a-f]{16}\.r([0-9]{1,18})")
 
 
 class Window(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
@@ -222,13 +223,21 @@ def as_line(text: str) -> str:
     return "".join(letter if letter.isprintable() else " " for letter in text[:256])
 
 
-def new_key() -> str:
+def new_key(restored_s: int | None = None) -> str:
     """A submission key that begins with its date.
 
     The scheduler can forget a dated key along with its job, since the date is enough to refuse it
     ever after. Any other key must be remembered for good, so a user has a limited number of those.
+
+    `Client.new_key` also names the store's last restore in it, which shows that the key is newer.
     """
-    return f"{time.time_ns() // 1_000_000:013}.{secrets.token_hex(8)}"
+    restore = "" if restored_s is None else f".r{restored_s}"
+    return f"{time.time_ns() // 1_000_000:013}.{secrets.token_hex(8)}{restore}"
+
+
+def key_restored_s(key: str) -> int | None:
+    match = _KEY_WITH_RESTORE.fullmatch(key)
+    return int(match[1]) if match else None
 
 
 def key_date_s(key: str) -> float | None:

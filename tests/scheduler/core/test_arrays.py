@@ -168,7 +168,7 @@ def test_after_a_restore_each_element_is_held_since_any_may_have_run(site: Drive
     assert site.refusal(Release("1_7", "alice", by_user=True)) == "forbidden"
     answer = site.do(Release(array, "admin"))
     assert isinstance(answer, Done) and "but not 1: job 1_250" in answer.message
-    assert queued(site) == ["1_0", "1_1"] and site.state.jobs["1_299"].attempt >= RELEASED_ATTEMPTS
+    assert queued(site) == ["1_0"] and site.state.jobs["1_299"].attempt >= RELEASED_ATTEMPTS
     assert desired(site.state, 0).spared == ("1_250",)
     site.do(Cancel(array, "alice"))
     assert not desired(site.state, 0).spared and not site.state.jobs[array].is_finished

@@ -16,7 +16,7 @@ from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Command, Refused, Result
 from hocket.scheduler.core.power_orders import obstacle
-from hocket.scheduler.core.records import PowerOrder, Server
+from hocket.scheduler.core.records import FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, REQUEST_S, now_s
@@ -49,7 +49,9 @@ class Fencing:
         """For `hocket servers`: whether the server will be switched off, or why not."""
         server, power = state.servers[number], self._power
         if server.power_orders and server.replica is not None:
-            return f"replica {server.power_orders[0].replica} may still switch it off"
+            if (replica := server.power_orders[0].replica) == FORGOTTEN_REPLICA:
+                return "a power command from before the restore may still switch it off"
+            return f"replica {replica} may still switch it off"
         if power is None or server.state != "silent" or not server.tasks:
             return ""
         if why := obstacle(state, number, power.most_at_once, power.most_an_hour):

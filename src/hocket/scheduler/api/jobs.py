@@ -21,6 +21,7 @@ from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.timeouts import RECONNECTING_S
 
 handlers = Handlers()
 
@@ -70,7 +71,16 @@ async def hold(call: Call[api.Input]) -> api.Done:
 @handlers.of(routes.RELEASE)
 async def release(call: Call[api.Input]) -> api.Done:
     job = await call.job()
+    if call.is_operator:
+        check_agents_have_called(call.replica.state)
     return await call.change(commands.Release(job.id, call.caller.name, not call.is_operator))
+
+
+def check_agents_have_called(state: State) -> None:
+    """A server that a restored backup lacks is known only once its agent calls."""
+    ledger = state.ledger
+    if ledger.restored_s and ledger.uptime_s < ledger.restored_uptime_s + RECONNECTING_S:
+        raise Refused("retry_later", "agents have not had time to call since the restore")
 
 
 @handlers.of(routes.UPDATE)

@@ -15,7 +15,7 @@ from hocket.model import words
 from hocket.model.api import Acknowledgement
 from hocket.model.arrays import parse_array
 from hocket.model.spec import DEFAULT_TENANT, JobSpec, key_date_s
-from hocket.scheduler.core import dependencies, holds, pacing, pools, resources
+from hocket.scheduler.core import dependencies, forgotten_keys, holds, pacing, pools, resources
 from hocket.scheduler.core.array_progress import Progress
 from hocket.scheduler.core.commands import Refused, Submit
 from hocket.scheduler.core.job_facts import introduce
@@ -82,16 +82,18 @@ def submit(state: State, command: Submit) -> Acknowledgement:
     job = Job(job_id, user, key, spec, size_bytes, ledger.at_s, spec.timing, profile=spec.declared)
     recipe = command.recipe or recipe_of(spec)
     job = replace(job, recipe=recipe, spare_slots=spare_slots, queued_uptime_s=ledger.uptime_s)
-    if spec.array or spec.dependency or spec.hold:
+    job = replace(job, may_repeat=forgotten_keys.may_repeat(ledger, key))
+    if spec.array or spec.dependency or spec.hold or job.may_repeat:
         _begin_held(state, job)
     else:
         state.changes.facts += introduce(state.put_job(job), ledger)
-    return Acknowledgement(job_id, duplicate=False, spare_slots=spare_slots)
+    return Acknowledgement(job_id, False, spare_slots, job.may_repeat)
 
 
 def _begin_held(state: State, job: Job) -> None:
     spec = job.spec
-    job = replace(job, state="held", holds=("user",) * spec.hold, awaits=dependencies.of(spec))
+    job = replace(job, state="held", awaits=dependencies.of(spec))
+    job = replace(job, holds=("user",) * spec.hold + ("restore",) * job.may_repeat)
     if spec.array:
         job = replace(job, array=Progress(parse_array(spec.array).indices))
     holds.reconsider(state, state.put_job(job))
@@ -164,8 +166,8 @@ def check_room(state: State, user: str, size_bytes: int) -> None:
 def _check_key(state: State, account: Account, key: str) -> None:
     if key in account.kept_keys:
         raise Refused("key_expired", f"the key {key} made a job that finished long ago")
-    date_s = key_date_s(key)
-    if date_s is not None and date_s <= max(account.forgotten_until_s, state.ledger.restored_s + 1):
+    forgotten_keys.check(state.ledger, key)
+    if (date_s := key_date_s(key)) is not None and date_s <= account.forgotten_until_s:
         raise Refused("key_expired", f"the key {key} is too old to tell whether it made a job")
     if _credible_date_s(state, key) is None:
         all_held = sum(len(other.kept_keys) for other in state.ledger.accounts.values())

@@ -26,7 +26,7 @@ def advance(state: State, array: Job) -> bool:
         _end(state, array)
         return True
     waiting = index.ready[:1] + ([turn(array, unmade.first)] if unmade.count else [])
-    if array.state == "held" or not waiting or (limit and index.admitted >= limit):
+    if array.state == "held" or not waiting or (limit and state.admitted(array.id) >= limit):
         return False
     minus_priority, next_index = min(waiting)
     if index.queued_at[-minus_priority] >= MOST_QUEUED:
@@ -45,9 +45,9 @@ def backlogs(state: State) -> dict[str, int]:
     for name, index in state.arrays.items():
         if len(queued := index.by_state["queued"]) >= MOST_QUEUED:
             array = state.jobs[name]
-            room = (elements.limit_of(array) or MOST_ELEMENTS) - index.admitted
+            room = (elements.limit_of(array) or MOST_ELEMENTS) - state.admitted(name)
             waiting = len(index.ready) + array.progress.unmade.count
-            found[element_id(name, max(queued))] = min(waiting, room)
+            found[element_id(name, max(queued))] = min(waiting, max(0, room))
     return found
 
 

@@ -39,6 +39,17 @@ class Restored(_Command, frozen=True):
     """The store was restored from a backup, so everything after the last entry is forgotten."""
 
     at_s: int
+    switches_off: bool = False  # the site has a power command
+
+
+class TrustKeys(_Command, frozen=True):
+    """Ends the doubt about keys that a restore began. See `forgotten_keys`."""
+
+
+class Unlisted(_Command, frozen=True):
+    """These servers' agents have called since a restore, and the state has no such servers."""
+
+    servers: tuple[int, ...]
 
 
 class Submit(_Command, frozen=True):
@@ -247,6 +258,8 @@ class Once(_Command, frozen=True):
 Command = (
     Bootstrap
     | Restored
+    | TrustKeys
+    | Unlisted
     | Submit
     | Cancel
     | PutOnHold

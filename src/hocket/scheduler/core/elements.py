@@ -88,6 +88,7 @@ def _unmade(state: State, job_id: str) -> Job | None:
         return None
     job = replace(array, id=job_id, array=None, state="held", reason="", history=())
     job = replace(job, holds=(), awaits=(), unmet="", exit_code=None, as_submitted=None)
+    job = replace(job, may_repeat=False)
     if index in array.array.unmade:
         return job
     if (dropped := array.array.dropped) and index in dropped.indices:
@@ -97,6 +98,6 @@ def _unmade(state: State, job_id: str) -> Job | None:
 
 
 def _why_not_queued(state: State, array: Job) -> str:
-    if (limit := limit_of(array)) and state.arrays[array.id].admitted >= limit:
+    if (limit := limit_of(array)) and state.admitted(array.id) >= limit:
         return f"its array runs only {limit:,} at once"
     return "earlier elements of its array go first"

@@ -85,6 +85,8 @@ def why_held(state: State, job: Job) -> str:
 def _why(state: State, job: Job, why: Hold) -> str:
     if why != "restore":
         return f"{job.user if why == 'user' else 'an operator'} put it on hold"
+    if job.released_to is None and job.may_repeat:
+        return "its key may have made a job that a restore forgot"
     if job.released_to is None:
         return "it may have run since the backup that was restored"
     server = state.server_name(job.released_to)

@@ -10,7 +10,16 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import PENDING, STATES_NAMED, Done, Hold, JobState
 from hocket.model.messages import RELEASED_ATTEMPTS
-from hocket.scheduler.core import arrays, commands, dependencies, elements, holds, lifecycle, pacing
+from hocket.scheduler.core import (
+    arrays,
+    commands,
+    dependencies,
+    elements,
+    forgotten_keys,
+    holds,
+    lifecycle,
+    pacing,
+)
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
@@ -133,13 +142,15 @@ def _objection(state: State, job: Job) -> str | None:
         advice = "cancel it, and submit it anew if it should run again"
         return f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
     doubt = state.why_it_may_run(job.id)
+    if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state)):
+        doubt = f"{other}, and may have the same key"
     return doubt and f"job {job.id} cannot be released yet, because {doubt}"
 
 
 def _end_restore_hold(state: State, job: Job, by: str) -> None:
     beyond_any_that_ran = max(job.attempt, RELEASED_ATTEMPTS, 1000 * state.ledger.restored_s)
     job = replace(job, restored=False, attempt=beyond_any_that_ran, restarts_used=job.spec.restarts)
-    job = replace(job, holds=tuple(why for why in job.holds if why != "restore"))
+    job = replace(job, may_repeat=False, holds=tuple(why for why in job.holds if why != "restore"))
     if job.unmet:
         dependencies.give_up(state, job, job.unmet)
     else:

@@ -35,7 +35,7 @@ def cancel(state: State, job: Job, reason: str) -> None:
     state.changes.servers |= state.orphaned_on(job.id)
     if job.is_placed:
         stop(state, job, "cancellation", reason)
-    elif "restore" in job.holds and state.why_it_may_run(job.id):
+    elif job.may_have_run and state.why_it_may_run(job.id):
         holds.hold_cancelled(state, job)
     else:
         state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))

@@ -1,5 +1,6 @@
 """What operators change: servers, links, tenants, timing and the leader."""
 
+from itertools import islice
 from typing import TypeVar
 
 from msgspec import to_builtins
@@ -11,7 +12,7 @@ from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
 from hocket.scheduler.core import bad_servers, commands, elements, pools, transitions
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
-from hocket.scheduler.core.records import Server
+from hocket.scheduler.core.records import FORGOTTEN_REPLICA, Server
 from hocket.scheduler.core.state import State
 
 MOST_TENANTS = 1_000  # with a quota, with a priority limit, with shares, or with members
@@ -76,7 +77,13 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         server_names=(*names, new.name),
     ).with_pools(cluster.pools, pool_numbers)
     # A restore may have forgotten this server, along with the jobs that run on it.
-    state.put_server(cluster.servers, Server(restored=bool(state.ledger.restored_s)))
+    orders = (
+        order for n in sorted(state.with_power_orders) for order in state.servers[n].power_orders
+    )
+    forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
+    added = Server(restored=bool(state.ledger.restored_s), power_orders=forgotten)
+    state.put_server(cluster.servers, added)
+    state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)
     state.ledger.generation += 1
     in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")

@@ -57,6 +57,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     reason: str = ""  # why it is held, stopping or finished
     cancelled: bool = False  # from the request on, while it may still be stopping or held
     restored: bool = False  # it comes from a backup, and may have run since
+    may_repeat: bool = False  # it is held for its key; see `forgotten_keys`
     released_to: int | None = None  # a server where it ran, after a release that the backup lacks
     finished_s: float | None = None
     finished_uptime_s: float = 0.0
@@ -144,6 +145,11 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
         """Whether it is an element that is held only until its array lets it into the queue."""
         is_free = not (self.holds or self.unmet or self.cancelled)
         return self.state == "held" and self.is_element and is_free
+
+    @property
+    def may_have_run(self) -> bool:
+        """Whether a restore holds it for what it may have done itself, and not just for its key."""
+        return "restore" in self.holds and (self.restored or not self.may_repeat)
 
     @property
     def is_placed(self) -> bool:
@@ -261,6 +267,9 @@ class Task(Struct, frozen=True, array_like=True, gc=False):
     started: bool = False
     stalled: bool = False  # its agent says that it has stopped looping
     standby: Literal["", "asked", "ready"] = ""  # empty once it may start; see `standby`
+
+
+FORGOTTEN_REPLICA = 1_000_000  # of a power order that stands for any that a restore forgot
 
 
 class PowerOrder(Struct, frozen=True, array_like=True, gc=False):
@@ -389,6 +398,9 @@ class Ledger(Struct):
     next_job: int = 1
     first_version: int = 1
     restored_s: int = 0  # when the store was last restored
+    restored_uptime_s: float = 0.0
+    keys_in_doubt: bool = False  # from then until an operator trusts them
+    unlisted: tuple[int, ...] = ()  # servers whose agents have called since, though they were lost
     cluster: Cluster = NO_CLUSTER
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True

@@ -2,8 +2,12 @@
 
 The epoch, job numbers and plan versions jump to the time of the restore, which is beyond anything
 that they reached since the backup. Agents must register again, which shows what became of the
-placed jobs. No job starts again until an operator releases it, and no key dated before the restore
-makes a new job. Every element of an array gets a record, since each may have run or not.
+placed jobs. No job starts again until an operator releases it, and `forgotten_keys` sees to those
+that are submitted again. Every element of an array gets a record, since each may have run or not.
+
+The backup may also lack servers and power orders. An agent that calls from such a server counts as
+a server that has not reported. And each server gets a power order that no replica works on, which
+the leader closes once any power command has had its time.
 
 The same backup may be restored again, which forgets those releases too. So a released job's
 attempts are numbered from the time of the restore, and each agent that registers says which of them
@@ -15,9 +19,10 @@ from msgspec.structs import replace
 from hocket.model.arrays import id_order
 from hocket.scheduler.core import standby
 from hocket.scheduler.core.arrays import make_all
-from hocket.scheduler.core.commands import Restored
+from hocket.scheduler.core.commands import Restored, Unlisted
 from hocket.scheduler.core.holds import hold
 from hocket.scheduler.core.presence import disowned
+from hocket.scheduler.core.records import FORGOTTEN_REPLICA, PowerOrder
 from hocket.scheduler.core.state import State
 
 
@@ -25,17 +30,29 @@ def begin_again(state: State, command: Restored) -> None:
     ledger = state.ledger
     beyond = max(1000 * command.at_s, ledger.next_job)
     ledger.next_job = ledger.first_version = beyond
-    ledger.restored_s = command.at_s
+    ledger.restored_s, ledger.restored_uptime_s = command.at_s, ledger.uptime_s
+    ledger.keys_in_doubt = True
+    forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
         silent = replace(disowned(state, server), silent_since_s=ledger.uptime_s)
-        state.put_server(number, replace(silent, restored=True))
+        orders = server.power_orders + forgotten
+        state.put_server(number, replace(silent, restored=True, power_orders=orders))
     for array in list(state.arrays):
         make_all(state, state.jobs[array])
     for job_id in sorted([*state.by_state["held"], *state.by_state["queued"]], key=id_order):
         job = state.jobs[job_id]
         if "restore" not in job.holds:
             hold(state, job, "restore")
+        elif job.may_repeat:
+            state.put_job(replace(job, restored=True))
     for job in list(state.placed()):
         standby.end(state, job)
         state.put_job(replace(job, restored=True, version=beyond))
+
+
+def note_unlisted(state: State, command: Unlisted) -> None:
+    called = {*state.ledger.unlisted, *command.servers}
+    state.ledger.unlisted = tuple(
+        number for number in sorted(called) if number >= len(state.servers)
+    )

@@ -61,6 +61,7 @@ class State:
         self.silent: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
+        self.orphaned_elements: dict[str, Counter[str]] = {}  # by array: on how many servers
         self.counters = ServerCounters()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
         self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
@@ -100,10 +101,21 @@ class State:
         """Why an attempt that the restored backup does not know of may still be running."""
         if servers := self.orphaned_on(job_id):
             return f"it still runs on {self.server_name(min(servers))}"
+        return (server := self.unheard_server()) and f"it may be running on {server}"
+
+    def unheard_server(self) -> str | None:
+        """A server on which anything may be running since a restore, and why, in words."""
+        if self.ledger.unlisted:
+            why = "whose agent calls, but which the backup lacks; add it again"
+            return f"server {self.ledger.unlisted[0]}, {why}"
         if self.unheard:
-            name, since = self.server_name(min(self.unheard)), "since the restore"
-            return f"it may be running on {name}, which has not reported or been fenced {since}"
+            name = self.server_name(min(self.unheard))
+            return f"{name}, which has not reported or been fenced since the restore"
         return None
+
+    def admitted(self, array: str) -> int:
+        """How many elements count against an array's limit, orphans among them."""
+        return self.arrays[array].admitted + len(self.orphaned_elements.get(array, ()))
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
@@ -171,6 +183,9 @@ class State:
             (self.set_aside, server.set_aside),
         ):
             (index.add if belongs else index.discard)(number)
+        if server.orphans != old.orphans:
+            self._count_orphans(old, -1)
+            self._count_orphans(server, +1)
         self.orphans.pop(number, None)
         if server.orphans:
             self.orphans[number] = server.orphans
@@ -232,6 +247,17 @@ class State:
                 del self.dependents[other][job.id]
                 if not self.dependents[other]:
                     del self.dependents[other]
+
+    def _count_orphans(self, server: Server, sign: int) -> None:
+        for job in server.orphans:
+            array, index = split_id(job)
+            if index is not None:
+                counts = self.orphaned_elements.setdefault(array, Counter())
+                counts[job] += sign
+                if not counts[job]:
+                    del counts[job]
+                if not counts:
+                    del self.orphaned_elements[array]
 
     def _count_active(self, job: Job, times: int) -> None:
         self.active_bytes += times * job.size_bytes

@@ -1,0 +1,84 @@
+"""After a restore nothing runs twice unasked, whatever the key, the clock or the servers."""
+
+import pytest
+
+from hocket.model.api import NewServer
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.presence import desired
+from tests.scheduler.core.driver import START_S, Driver, dated_key
+from tests.scheduler.invariants import contents, loaded
+
+ONE, SWEEP = JobSpec(("train",), 8), JobSpec(("train",), 8, array="0-2%1")
+RESTORED_S = int(START_S) + 60
+
+
+def restore(site: Driver, *found: str | None) -> None:
+    """Two minutes after the backup, every server has reported, the first few with these jobs."""
+    site.do(commands.Restored(RESTORED_S))
+    site.now_s = RESTORED_S + 60
+    for server, job in enumerate([*found, None, None, None, None][:4]):
+        site.report(server, job, boot="again", replaces=desired(site.state, server).incarnation)
+
+
+@pytest.mark.parametrize("spec", [ONE, SWEEP], ids=["job", "array"])
+def test_a_chosen_key_waits_for_an_operator_and_for_the_forgotten_jobs(
+    site: Driver, spec: JobSpec
+) -> None:
+    restore(site, "999")
+    job = site.submit(spec, "sweep7")
+    assert site.state_of(job) == "held" and not site.state.count("queued")
+    assert contents(loaded(snapshot.encode(site.state))) == contents(site.state)
+    assert site.refusal(commands.Release(job, "alice", by_user=True)) == "forbidden"
+    assert site.refusal(commands.Release(job, "admin")) == "conflict"
+    site.report(0, boot="again")
+    assert site.refusal(commands.Release(job, "admin")) is None
+    assert site.state_of(job) == "queued" and site.state.by_state["queued"]
+
+
+@pytest.mark.parametrize("ahead_s", [600, 7200, 10**9])
+@pytest.mark.parametrize("later_s", [0, 900, 86_400])
+def test_a_key_from_a_fast_clock_does_not_run_again(
+    site: Driver, ahead_s: float, later_s: float
+) -> None:
+    key = dated_key(START_S + ahead_s)  # it made a job just after the backup
+    restore(site)
+    site.wait(later_s)
+    assert site.state_of(site.submit(ONE, key)) == "held"
+    assert site.state_of(site.submit(ONE, dated_key(site.now_s))) == "queued"
+
+
+def test_an_operator_ends_the_doubt_about_keys_until_the_next_restore(site: Driver) -> None:
+    restore(site, "999")
+    assert site.refusal(commands.TrustKeys()) == "conflict"
+    site.report(0, boot="again")
+    site.do(commands.TrustKeys())
+    assert site.state_of(site.submit(ONE, "first")) == "queued"
+    site.do(commands.Restored(int(site.now_s)))
+    second = site.submit(ONE, "second")
+    assert site.state_of(second) == "held"
+    site.do(commands.Restored(int(site.now_s) + 1), commands.Cancel(second, "alice"))
+    assert site.state_of(second) == "held", "by now it may have been released, and be running"
+
+
+def test_nothing_is_released_while_an_agent_calls_that_the_backup_lacks(site: Driver) -> None:
+    job, cancelled = site.submit(ONE), site.submit(ONE)
+    restore(site)
+    site.do(commands.Unlisted((4,)), commands.Cancel(cancelled, "alice"))
+    assert site.refusal(commands.Release(job, "admin")) == "conflict"
+    site.do(commands.AddServer(NewServer("late", 0)))
+    assert site.refusal(commands.Release(job, "admin")) == "conflict"
+    assert site.state_of(cancelled) == "held"
+    site.fence(4)
+    assert site.refusal(commands.Release(job, "admin")) is None
+    assert site.state_of(cancelled) == "cancelled"
+
+
+def test_an_element_that_runs_unknown_to_the_backup_counts_against_the_limit(site: Driver) -> None:
+    array = site.submit(SWEEP)
+    restore(site, f"{array}_0")
+    site.do(commands.Release(array, "admin"))
+    assert not site.state.by_state["queued"]
+    assert loaded(snapshot.encode(site.state)).admitted(array) == 1
+    site.report(0, boot="again")
+    assert list(site.state.by_state["queued"]) == [f"{array}_1"]

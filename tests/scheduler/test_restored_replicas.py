@@ -1,0 +1,96 @@
+"""What real replicas and clients do about that which a restore has forgotten."""
+
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from unittest.mock import Mock, patch
+
+import pytest
+
+from hocket.client import Refused
+from hocket.model.spec import JobSpec
+from hocket.scheduler import service
+from hocket.scheduler.api import jobs
+from hocket.site.authority import issue
+from hocket.site.identity import Identity
+from hocket.site.power import Power
+from tests.scheduler.served import Served, request
+from tests.waiting import eventually
+
+JOB = JobSpec(("train",))
+
+
+@pytest.fixture
+def restored(tmp_path: Path) -> Iterator[Served]:
+    """A site whose backup was empty."""
+    served = Served(tmp_path / "restored", replicas=1)
+    served.store.restored_s = int(time.time()) - 10
+    with served:
+        yield served
+
+
+@pytest.mark.parametrize("ahead_s", [0, 600])
+def test_the_clients_own_key_is_refused_after_a_restore_whatever_its_clock(
+    served: Served, restored: Served, ahead_s: int
+) -> None:
+    alice, true_ns = served.client("alice"), time.time_ns
+    with patch("time.time_ns", lambda: true_ns() + ahead_s * 10**9):
+        keys = alice.status(alice.submit(JOB).job).key, alice.new_key()
+    alice = restored.client("alice")
+    for key in keys:
+        with pytest.raises(Refused, match="restore"):
+            alice.submit(JOB, key)
+
+
+@pytest.mark.parametrize("ahead_s", [-600, 0, 600])
+def test_its_new_keys_are_taken_whatever_its_clock(restored: Served, ahead_s: int) -> None:
+    alice, true_ns = restored.client("alice"), time.time_ns
+    with patch("time.time_ns", lambda: true_ns() + ahead_s * 10**9):
+        made = alice.submit(JOB), alice.submit(JOB, alice.new_key())
+    assert [alice.status(one.job).state for one in made] == ["queued"] * 2
+
+
+def test_an_agent_that_the_backup_lacks_holds_back_a_release(
+    restored: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(jobs, "RECONNECTING_S", 0.0)
+    admin, site, newer = restored.client(), restored.site, Identity.server(4)
+    job = admin.submit(JOB, "chosen").job
+    issue(site, [newer])
+
+    def is_noted() -> bool:
+        with suppress(OSError), restored.connect(newer, site.replicas[0].agent_port) as connection:
+            connection.recv(1)
+        with pytest.raises(Refused) as refusal:
+            admin.release(job)
+        return "server 4" in str(refusal.value)
+
+    eventually(is_noted)
+
+
+def test_a_release_waits_until_every_agent_has_had_time_to_call(
+    restored: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(jobs, "RECONNECTING_S", 1e6)
+    job = restored.client().submit(JOB, "chosen").job
+
+    def is_put_off() -> bool:
+        admin = restored.http(Identity("operator", "admin"))
+        return b"time to call" in request(admin, "POST", f"/v1/jobs/{job}/release", b"{}")[1]
+
+    eventually(is_put_off)
+
+
+def test_no_job_is_placed_until_a_forgotten_power_command_has_had_its_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    power = Mock(Power, timeout_s=1e6, silent_s=1e6, most_at_once=1, most_an_hour=1)
+    monkeypatch.setattr(service, "load_power", lambda _: power)
+    served = Served(tmp_path, replicas=1)
+    served.store.restored_s = int(time.time()) - 10
+    with served:
+        served.agent(0)
+        assert served.client().servers()[0].state == "unready"
+        power.timeout_s = 0.0
+        eventually(lambda: not served.store.truth.with_power_orders)
