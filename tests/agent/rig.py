@@ -75,6 +75,7 @@ class Scheduler:
         self.measurements: list[Measurement] = []
         self.flows: Flows | None = None
         self.clock_ahead_s = 0.0
+        self.pongs = True
         self.replica: int | None = None  # the one that the agent spoke to last
         self.paused: set[int | None] = set()
         self._chunks: dict[int, LogChunk] = {}
@@ -161,7 +162,7 @@ class Scheduler:
                     adopted = (each for each in self.desired.launches if each.job in listed)
                     self._commit(message.incarnation, tuple(adopted))
                 self.status = message
-            case Ping():
+            case Ping() if self.pongs:
                 self.ping = message
                 self.send(
                     Pong(message.sent_s, time.time() + self.clock_ahead_s, self.desired.epoch)

@@ -83,6 +83,9 @@ class StepRelay(Protocol):
     async def ask_step(self, ask: AskStep) -> bytes:
         """The answer of the task's shim."""
 
+    def note_contact(self, since_s: float, until_s: float) -> None:
+        """Requests about steps could have come throughout this time."""
+
 
 class NetworkMonitor(Protocol):
     def flows(self) -> Sequence[Flows]:
@@ -134,6 +137,7 @@ class Agent:
         self._log_reads: set[asyncio.Task[None]] = set()
         self._steps = steps
         self._step_requests: set[asyncio.Task[None]] = set()
+        self._contact_s: tuple[float, float] | None = None  # from when to when, on this connection
         # When each replica was last unresponsive or stale.
         self._wasted_s: dict[tuple[str, int], float] = {}
         self._retry_s = FIRST_RETRY_S
@@ -187,6 +191,7 @@ class Agent:
         """Pings and reports until the connection ends, and says why it did."""
         answer_s = REPLICA_SILENT_S - PING_EVERY_S
         self._reporting.connected()
+        self._contact_s = None
         while not connection.closed.done():
             connection.heard = False
             self._look_for_stalls()
@@ -225,6 +230,7 @@ class Agent:
                 self._retry_s = FIRST_RETRY_S
                 round_trip_s = time.monotonic() - message.sent_s
                 self._clock_error.observe(round_trip_s, time.time(), message.now_s)
+                self._note_contact(message.sent_s)
                 self._handle(message)
             case ReadLog() if len(self._log_reads) < MOST_LOG_READS:
                 task = asyncio.create_task(self._send_log(connection, message))
@@ -236,6 +242,13 @@ class Agent:
                 task.add_done_callback(self._step_requests.discard)
             case CheckRack() if self._rack_check is None or self._rack_check.done():
                 self._rack_check = asyncio.create_task(self._check_rack(connection, message))
+
+    def _note_contact(self, pinged_s: float) -> None:
+        """A replica that is out of touch closes the connection before it answers twice."""
+        since_s, until_s = self._contact_s or (pinged_s, pinged_s)
+        self._contact_s = since_s if pinged_s - until_s < REPLICA_SILENT_S else pinged_s, pinged_s
+        if self._steps:
+            self._steps.note_contact(*self._contact_s)
 
     async def _check_rack(self, connection: Connection, request: CheckRack) -> None:
         with suppress(OSError):  # it has no right to send probes

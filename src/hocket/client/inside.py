@@ -53,7 +53,7 @@ def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
     port = int(ports[node_rank]) + steps.PORT_OFFSET if len(hosts) > 1 else None
     shim = _Shim(hosts[node_rank], port)
     attempt = int(os.environ["HOCKET_ATTEMPT"])
-    return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
+    return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s, is_inside=True).start(spec)
 
 
 @contextmanager

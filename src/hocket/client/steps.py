@@ -5,6 +5,7 @@ with client.start_step(job, StepSpec(("nvidia-smi",))) as step:
         print(event)
 """
 
+import math
 import queue
 import secrets
 import threading
@@ -32,18 +33,26 @@ class Ask(Protocol):
 class Step:
     """Its methods may be called from different threads. Close it, or use it in a `with`.
 
-    It waits out a replica or an agent that is away, for the step's `abandoned_after_s`. After that,
-    or if the step's task has gone, it raises `StepLost`.
+    Once it has started, it waits out replicas and agents for as long as they are away, as its shim
+    does. It raises `StepLost` when it is told that the step or its task has gone. From inside the
+    job there is nobody to tell it, so there it waits only for the step's `abandoned_after_s`.
     """
 
     def __init__(
-        self, ask: Ask, attempt: int, node_rank: int, abandoned_after_s: float, name: str = ""
+        self,
+        ask: Ask,
+        attempt: int,
+        node_rank: int,
+        abandoned_after_s: float,
+        name: str = "",
+        is_inside: bool = False,
     ) -> None:
         self.name = name or secrets.token_hex(16)
         self.node_rank = node_rank
         self._ask = ask
         self._where: dict[str, Any] = {"attempt": attempt, "node_rank": node_rank}
         self._patience_s = abandoned_after_s
+        self._outage_s = abandoned_after_s if is_inside else math.inf
         self._next_event = self._written_bytes = 0
         self._writing = threading.Lock()
         self._closed = threading.Event()
@@ -55,7 +64,7 @@ class Step:
         self.close()
 
     def start(self, spec: StepSpec) -> Self:
-        self._persist(routes.START_STEP, steps.StartStep(spec, **self._where))
+        self._persist(routes.START_STEP, steps.StartStep(spec, **self._where), self._patience_s)
         return self.keep_alive()
 
     def keep_alive(self) -> Self:
@@ -118,14 +127,14 @@ class Step:
     def _call(self, route: Route[Takes, Gives], given: Takes) -> Gives | None:
         """None once the step has been closed."""
         try:
-            return None if self._closed.is_set() else self._persist(route, given)
+            return None if self._closed.is_set() else self._persist(route, given, self._outage_s)
         except (Refused, OutcomeUnknown) as error:
             if self._closed.is_set():
                 return None
             raise StepLost(f"the step on node rank {self.node_rank} is lost: {error}") from None
 
-    def _persist(self, route: Route[Takes, Gives], given: Takes) -> Gives:
-        deadline_s = time.monotonic() + self._patience_s
+    def _persist(self, route: Route[Takes, Gives], given: Takes, limit_s: float) -> Gives:
+        deadline_s = time.monotonic() + limit_s
         doubt: OutcomeUnknown | None = None
         while True:
             try:

@@ -180,6 +180,9 @@ class ProcessRunner:
         task = self._tasks.get(TaskId(ask.job, ask.attempt))
         return await ask_shim(task.shim if task else None, ask)
 
+    def note_contact(self, since_s: float, until_s: float) -> None:
+        self._host.table.note_contact(since_s, until_s)
+
     async def _survivor(self, name: TaskId, exit: Exit | None) -> Survivor:
         task, note = self._tasks[name], self.stall_note(name)
         version = await task.channel.version() if task.channel else 0

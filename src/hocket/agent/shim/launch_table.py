@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 
 _CELL_BYTES = 4096  # a page, so that a kill cannot leave half of one. The first is the header.
 _NOTE = struct.Struct("2q3d")  # at the end of a cell: a tag, and the `StallNote` of that task
+_CONTACT = struct.Struct("2d")  # at the end of the header; see `note_contact`
 _TEXT_BYTES = _CELL_BYTES - _NOTE.size
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
@@ -108,6 +109,11 @@ class LaunchTable:
     def keep_stall_note(self, entry: LaunchEntry, note: StallNote) -> None:
         os.pwrite(self.descriptor, _NOTE.pack(entry.tag, *note), _note_at(entry))
 
+    def note_contact(self, since_s: float, until_s: float) -> None:
+        """Tells the shims that clients could reach them throughout this monotonic time."""
+        with suppress(OSError):
+            os.pwrite(self.descriptor, _CONTACT.pack(since_s, until_s), _TEXT_BYTES)
+
     def abandoned_entries(self) -> list[LaunchEntry]:
         tables = filter(_read_header, self._abandoned())
         return [entry for table in tables for entry in _read_entries(table)]
@@ -122,6 +128,14 @@ class LaunchTable:
 
 def write_entry(table: int, entry: LaunchEntry) -> None:
     _write_cell(table, _cell_of(entry), entry)
+
+
+def contact_s(table_file: str, after_s: float) -> float:
+    """For how long since this moment the agent is known to have had a replica, without a break."""
+    with suppress(OSError, struct.error), Path(table_file).open("rb", buffering=0) as file:
+        since_s, until_s = _CONTACT.unpack(os.pread(file.fileno(), _CONTACT.size, _TEXT_BYTES))
+        return float(until_s - max(since_s, after_s))
+    return 0.0
 
 
 def _cell_of(entry: LaunchEntry) -> int:

@@ -42,6 +42,7 @@ class Orders(TypedDict):
     limits: TaskLimits
     private_shm: bool
     table: str  # the launch table's id
+    table_file: str
     account: UnixAccount | None  # none: the shim's own
     environment: dict[str, str]
     output_files: dict[str, list[OutputFile]]  # by RANK

@@ -19,6 +19,7 @@ from itertools import takewhile
 from queue import SimpleQueue
 from typing import NamedTuple
 
+from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
 from hocket.agent.shim.signals import wake_main_thread
@@ -215,13 +216,21 @@ class Steps:
 
     def _tend(self, name: str, step: Step, now_s: float) -> None:
         if step.hung_up_s is None:
-            if now_s > step.heard_s + step.abandoned_after_s:
+            if self._is_abandoned(name, step, now_s):
                 why = f"nothing was heard from its client for {step.abandoned_after_s:g} s"
                 self._end(name, why)
         elif step.is_complete and name != SHELL:
             del self._steps[name]
         elif now_s > step.hung_up_s + STEP_HANG_UP_S:
             step.signal(signal.SIGKILL)
+
+    def _is_abandoned(self, name: str, step: Step, now_s: float) -> bool:
+        """A client outside the job needs a replica and the agent, and is not blamed for either."""
+        if now_s <= step.heard_s + step.abandoned_after_s:
+            return False
+        if step.is_own and name != SHELL:
+            return True
+        return contact_s(self._orders["table_file"], step.heard_s) > step.abandoned_after_s
 
     def _end(self, name: str, why: str) -> None:
         self._over[name] = why
