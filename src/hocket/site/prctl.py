@@ -4,7 +4,9 @@ import ctypes
 import signal
 
 _SET_PARENT_DEATH_SIGNAL = 1
+_DROP_CAPABILITY = 24
 _SET_CHILD_SUBREAPER = 36
+_CAP_SYS_RESOURCE = 24
 
 _prctl = ctypes.CDLL(None).prctl
 
@@ -17,3 +19,8 @@ def adopt_orphans() -> None:
 
 def die_with_parent() -> None:
     _prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL, 0, 0, 0)
+
+
+def forbid_raising_limits() -> None:
+    """Keeps the programs that root runs from here on from raising their hard limits."""
+    _prctl(_DROP_CAPABILITY, _CAP_SYS_RESOURCE, 0, 0, 0)

@@ -17,7 +17,7 @@ from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, write_entry
 from hocket.agent.shim.orders import entry_of
-from hocket.agent.shim.tags import any_tagged, kill_tagged
+from hocket.agent.shim.tags import kill_tagged, remains_of
 from hocket.agent.timeouts import INVENTORY_POLL_S, ORPHANS_WAIT_S
 from hocket.model.messages import Exit
 
@@ -113,4 +113,6 @@ def _is_running(entry: LaunchEntry) -> bool:
     for shim in find_shims(entry.tag.__eq__):
         with closing(shim):
             return shim.read_record()[1] is None
-    return not Cgroup(entry.cgroup).is_empty() if entry.cgroup else any_tagged({entry.tag})
+    if entry.cgroup:
+        return not Cgroup(entry.cgroup).is_empty()
+    return remains_of(entry.tag) is not None

@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from typing import NoReturn
 
-from hocket.agent.core.events import Event, Unready
+from hocket.agent.core.events import Event, TaskId, Unready
 from hocket.agent.executor.orders import Host
 from hocket.agent.shim.tags import SHARED_MEMORY
 from hocket.agent.timeouts import FAILURE_COUNTS_S, READINESS_CHECK_S
@@ -23,9 +23,17 @@ class Readiness:
         self._tell = tell
         self._told = self._disk_problem = self._failure = ""
         self._failed_s = 0.0
+        self._doubts: dict[TaskId, int] = {}
 
     def start_failed(self, error: OSError) -> None:
         self._failure, self._failed_s = f"it cannot start jobs: {error}", time.monotonic()
+        self.update()
+
+    def doubt(self, task: TaskId, pid: int | None) -> None:
+        """Names a process for which a task that has lost its shim keeps its slots, if any."""
+        self._doubts.pop(task, None)
+        if pid:
+            self._doubts[task] = pid
         self.update()
 
     def update(self) -> None:
@@ -33,6 +41,9 @@ class Readiness:
         if time.monotonic() - self._failed_s > FAILURE_COUNTS_S:
             self._failure = ""
         problem = self._shared_memory_problem() or self._disk_problem or self._failure
+        if self._doubts:
+            task, pid = min(self._doubts.items())
+            problem = f"process {pid} may be left of job {task.job}, whose shim died; end it"
         if problem != self._told:
             self._told = problem
             log.warning("This server %s.", f"takes no jobs: {problem}" if problem else "is ready")

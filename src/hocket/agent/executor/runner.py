@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NoReturn
 
 from hocket.agent.core.events import (
@@ -277,7 +278,8 @@ class ProcessRunner:
     async def _watch(self, task: _Task) -> None:
         exit = await _outcome_of(task.shim) if task.shim else None
         if exit is None:
-            await end_processes(task.entry)
+            await end_processes(task.entry, partial(self._readiness.doubt, task.name))
+            self._readiness.doubt(task.name, None)
         await self._end(task, exit or SHIM_DIED)
 
     async def _end(self, task: _Task, exit: Exit) -> None:

@@ -39,6 +39,7 @@ from hocket.agent.shim.tags import (
     kill_tagged,
     name_of,
     process_ids,
+    remains_of,
     remove_channel,
     socket_path,
 )
@@ -216,10 +217,18 @@ def _shim_tag(pid: int) -> int:
     return int(arguments[-2])
 
 
-async def end_processes(entry: LaunchEntry) -> None:
-    """Kills the processes of a task that has no shim. Returns only once they are all gone."""
+async def end_processes(entry: LaunchEntry, doubt: Callable[[int], None] = lambda _: None) -> None:
+    """Kills the processes of a task that has no shim. Returns only once they are all gone.
+
+    `doubt` is told of a process that may be the task's, and so is waited for but not killed.
+    """
     kill = Cgroup(entry.cgroup).destroy if entry.cgroup else partial(kill_tagged, {entry.tag})
     pause_s = KILL_AGAIN_S
-    while not await asyncio.to_thread(kill):
+    while True:
+        if await asyncio.to_thread(kill):
+            if entry.cgroup or (pid := await asyncio.to_thread(remains_of, entry.tag)) is None:
+                return
+            if pid:
+                doubt(pid)
         await asyncio.sleep(pause_s)
         pause_s = min(2 * pause_s, 2.0)

@@ -9,6 +9,7 @@ import os
 
 from hocket.agent.shim.orders import TMPFS, Orders
 from hocket.agent.shim.shm import mount_privately, own_ipc
+from hocket.agent.shim.tags import seal
 
 _KEYCTL = {"x86_64": 250, "aarch64": 219, "riscv64": 219, "ppc64le": 271, "s390x": 280}
 _JOIN_SESSION_KEYRING = 1
@@ -16,9 +17,11 @@ _JOIN_SESSION_KEYRING = 1
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def isolate(orders: Orders) -> None:
+def isolate(orders: Orders, tag: int) -> None:
     """Call it before any thread is made, since each has its own keyring and namespaces."""
     os.chdir("/")
+    if not orders["cgroup"]:
+        seal(tag, runs_as_root=not (orders["account"] or os.geteuid()))
     if orders["account"]:
         _join_new_keyring()
     if orders["private_shm"]:
