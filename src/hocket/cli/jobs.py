@@ -189,6 +189,7 @@ def _job_fields(job: JobDetail) -> dict[str, object]:
         "Folder": words.printable(spec.workdir or ""),
         "Output": spec.output,
         "Errors": spec.error,
+        "Lost output": words.printable(job.lost_output),
         "Recipe": job.recipe,
         "Pool": job.pool != DEFAULT_POOL and job.pool,
         "Excludes": spec.exclude,

@@ -13,13 +13,14 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial
-from typing import Any, cast
+from typing import Any, Literal, TypeVar, cast
 
-from msgspec import Raw, json
+from msgspec import Raw, Struct, json
 
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
+from hocket.client.step_news import OwnStep, Teller
 from hocket.client.steps import Step, merged
-from hocket.client.timeouts import STEP_FORWARD_S
+from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
 from hocket.model import routes, steps
 from hocket.model.api import Problem
 from hocket.model.errors import HocketError
@@ -34,6 +35,8 @@ FORWARDED = [
     signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2")
 ]
 
+Answer = TypeVar("Answer")
+
 _VERBS: dict[Route[Any, Any], StepVerb] = {
     routes.START_STEP: "start",
     routes.READ_STEP: "read",
@@ -41,19 +44,30 @@ _VERBS: dict[Route[Any, Any], StepVerb] = {
     routes.SIGNAL_STEP: "signal",
     routes.END_STEP: "end",
 }
+_MAKING_TELLER = threading.Lock()
 
 
 def start_step(node_rank: int, spec: steps.StepSpec) -> Step:
     """Starts a step on one of this job's servers. It waits for one that is still starting."""
     if steps.KEY_VARIABLE not in os.environ:
         raise HocketError("steps can be started only inside a job with `--process-per job`")
+    shim, attempt = _shim_on(node_rank), int(os.environ["HOCKET_ATTEMPT"])
+    with _MAKING_TELLER:
+        teller = _teller(os.getpid())
+    return OwnStep(teller, shim.ask, attempt, node_rank, spec.abandoned_after_s).start(spec)
+
+
+@cache
+def _teller(pid: int) -> Teller:
+    return Teller(_shim_on(0).tell)
+
+
+def _shim_on(node_rank: int) -> "_Shim":
     hosts, ports = (os.environ[f"HOCKET_{name}"].split(",") for name in ("ADDRESSES", "PORTS"))
     if not 0 <= node_rank < len(hosts):
         raise HocketError(f"this job has no server of node rank {node_rank}")
     port = int(ports[node_rank]) + steps.PORT_OFFSET if len(hosts) > 1 else None
-    shim = _Shim(hosts[node_rank], port)
-    attempt = int(os.environ["HOCKET_ATTEMPT"])
-    return Step(shim.ask, attempt, node_rank, spec.abandoned_after_s, is_inside=True).start(spec)
+    return _Shim(hosts[node_rank], port)
 
 
 @contextmanager
@@ -122,8 +136,27 @@ class _Shim:
         self._has_answered = False
 
     def ask(self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str) -> Gives:
+        answer = self._send(_VERBS[route], step, given, route.gives, within_s)
+        if route is routes.END_STEP:
+            self._close()
+        return answer
+
+    def tell(self, teller: str, news: steps.News) -> None:
+        """For the first server's shim, which was there before any process of the job."""
+        self._has_answered = True
+        self._send("tell", teller, news, steps.Accepted, STEP_RETRY_S)
+        self._close()
+
+    def _send(
+        self,
+        verb: StepVerb | Literal["tell"],
+        step: str,
+        given: Struct,
+        gives: type[Answer],
+        within_s: float,
+    ) -> Answer:
         job, key = os.environ["HOCKET_JOB"], os.environ["HOCKET_KEY"]
-        request = steps.ShimRequest(_VERBS[route], step, Raw(json.encode(given)), job, key)
+        request = steps.ShimRequest(verb, step, Raw(json.encode(given)), job, key)
         if len(line := json.encode(request) + b"\n") > steps.MAX_REQUEST_BYTES:
             raise Refused(
                 "too_large", f"the step is over the limit of {steps.MAX_REQUEST_BYTES} bytes"
@@ -132,7 +165,7 @@ class _Shim:
         try:
             connection.sendall(line)
             with connection.makefile("rb") as lines:
-                answer = steps.decode_reply(lines.readline(MAX_STEP_REPLY_BYTES), route.gives)
+                answer = steps.decode_reply(lines.readline(MAX_STEP_REPLY_BYTES), gives)
         except OSError as error:
             answer = Problem("unknown", str(error))
         if isinstance(answer, Problem):
@@ -142,9 +175,11 @@ class _Shim:
             raise Refused(answer.code, answer.message)
         self._has_answered = True
         self._idle.append(connection)
-        while route is routes.END_STEP and self._idle:
-            self._idle.pop().close()
         return answer
+
+    def _close(self) -> None:
+        while self._idle:
+            self._idle.pop().close()
 
     def _connect(self, within_s: float) -> ssl.SSLSocket:
         with suppress(IndexError):
@@ -160,7 +195,9 @@ class _Shim:
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 return tls.wrap_socket(plain)
         except OSError as error:
-            is_not_there = isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError)
+            is_not_there = isinstance(
+                error, ConnectionRefusedError | FileNotFoundError | ssl.SSLCertVerificationError
+            )
             if is_not_there and self._has_answered:
                 raise Refused("conflict", f"the job has ended on {host}") from None
             raise Unavailable("unavailable", f"{host} cannot be reached ({error})") from None

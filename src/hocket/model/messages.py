@@ -170,6 +170,18 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     # If any process of it was killed for lack of memory: its limit, or 0 if it had none.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`
+    cut_short: (
+        Literal[  # why its work may have ended against the job's will, whatever its code
+            "told",  # it was still at work when it was told to end, or its server was shut down
+            "step_refused",  # the job could not start a step, because it was ending
+            "step_lost",  # a step of the job's was lost, on the server of node rank `lost_peer`
+        ]
+        | None
+    ) = None
+    lost_peer: Natural = 0
+    left_steps: bool = False  # the job had started steps, and had not seen them all end
+    lost_output: Line = ""  # why some of what it printed is not in its log or its output file
+    short_log: bool = False  # the end of its log may be missing
     # The rest is set only if it was told to save before it had ended.
     save: (
         Literal[
@@ -185,6 +197,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
 
     @property
     def is_success(self) -> bool:
+        """Whether it left well. Only the scheduler's `verdicts` say if its job's work is done."""
         return (self.cause, self.code, self.save) == ("exited", 0, None)
 
 

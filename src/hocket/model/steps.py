@@ -17,6 +17,7 @@ KEY_VARIABLE = "HOCKET_STEP_KEY"  # a file with which a job's own processes star
 SOCKET_VARIABLE = "HOCKET_STEP_SOCKET"  # at which a job of one server reaches its shim
 PORT_OFFSET = 437  # a job of several servers reaches each shim this far above its task's port
 SHELL = "shell"  # the name of the step that an interactive job's command runs as
+ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"  # in a shim's refusals
 
 MAX_REQUEST_BYTES = 256 * 1024  # to a shim
 MAX_WRITE_BYTES = 64 * 1024
@@ -111,12 +112,19 @@ class Accepted(Struct, frozen=True):
     """The request has been carried out."""
 
 
+class News(Struct, frozen=True):
+    """What the job itself tells the shim on its first server. See `client.step_news`."""
+
+    what: Literal["open", "over", "refused", "lost"]
+    node_rank: Position = 0  # of the step that was refused or lost
+
+
 class ShimRequest(Struct, frozen=True):
     """What a shim is sent, as a line of JSON. It refuses one that is meant for another job."""
 
-    verb: StepVerb
+    verb: StepVerb | Literal["tell"]
     step: StepName
-    body: Raw  # the `ToStep`
+    body: Raw  # the `ToStep`, or the `News`
     job: Name
     key: str  # of the job's submission, since a restored backup may use a job's number again
     user: str = ""  # empty from the job's own processes

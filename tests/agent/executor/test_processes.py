@@ -93,7 +93,7 @@ def test_a_paused_job_is_woken_to_hear_its_warning(scheduler: Scheduler) -> None
     for process in processes_of(scheduler, "1"):
         process.suspend()
     scheduler.desire(replace(job, stop=True))
-    assert scheduler.exit_of("1") == Exit("exited", 0)
+    assert scheduler.exit_of("1") == Exit("exited", 0, cut_short="told")
     assert scheduler.log("1").endswith("saved\n")
 
 

@@ -74,6 +74,7 @@ def run(scheduler: Scheduler, one: Launch = SLEEPER) -> RawStep:
 def test_the_shim_agrees_with_the_api() -> None:
     assert get_args(steps.StepSignal) == shim_steps.SIGNAL_NAMES
     assert shim_steps.SHELL == steps.SHELL
+    assert (shim_steps.ENDING, shim_steps.SHUT_DOWN) == (steps.ENDING, steps.SHUT_DOWN)
     assert StepSpec(("ls",)).abandoned_after_s == timeouts.ABANDONED_AFTER_S
     assert step_server.MOST_REQUEST_BYTES == steps.MAX_REQUEST_BYTES
 

@@ -30,6 +30,7 @@ from hocket.agent.shim.orders import (
     Orders,
     owner_of,
 )
+from hocket.agent.shim.outcome import SO_FAR
 from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.signals import SIGNALS
@@ -64,8 +65,8 @@ class ShimHandle:
     bell: int
     channel: int
 
-    def read_record(self) -> tuple[Orders, Exit | None]:
-        return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0))
+    def read_record(self, so_far: bool = False) -> tuple[Orders, Exit | None]:
+        return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0), so_far)
 
     def descendants(self) -> set[int]:
         found: set[int] = set()
@@ -90,13 +91,16 @@ def format_record(orders: Orders) -> bytes:
     return json.dumps(orders).encode() + b"\n"
 
 
-def parse_record(record: bytes) -> tuple[Orders, Exit | None]:
-    """A record's orders and exit.
+def parse_record(record: bytes, so_far: bool = False) -> tuple[Orders, Exit | None]:
+    """A record's orders and exit. With `so_far`, even one that does not prove the processes gone.
 
     Raises ValueError if it is damaged, but skips an unfinished line.
     """
-    orders, *outcomes, _ = record.split(b"\n")
-    return json.loads(orders), make_exit(**json.loads(outcomes[0])) if outcomes else None
+    orders, *lines, _ = record.split(b"\n")
+    outcome = json.loads(lines[-1]) if lines else {}
+    if SO_FAR in outcome:
+        outcome = outcome[SO_FAR] if so_far else {}
+    return json.loads(orders), make_exit(**outcome) if outcome else None
 
 
 def make_exit(cause: str, detail: str, code: int | None = None, **more: object) -> Exit:

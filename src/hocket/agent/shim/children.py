@@ -15,6 +15,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.container import Container
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.outcome import ExitRecord, describe_exit
+from hocket.agent.shim.output_files import Tees
 from hocket.agent.shim.saving import Save
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.spawn import CANNOT_RUN, become_job
@@ -32,7 +33,9 @@ class Children:
         self.runtime = 0  # the id of the process that keeps the job's container, if any
         self.failure: ExitRecord | None = None  # the first
         self.save: Save | None = None  # which is told of every exit
+        self.tees = Tees()
         self.are_told_to_end = False
+        self._spares_tees = True
         self._orders = orders
         self._steps = steps
         self._complaints, self._complain = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
@@ -49,7 +52,8 @@ class Children:
             if owner := owner_of(self._orders):
                 os.fchown(output, *owner)  # so that it can open /dev/stdout
             if (pid := os.fork()) == 0:
-                become_job(self._orders, variables, (None, output, output), self._complain)
+                stdio = None, output, output
+                become_job(self._orders, variables, stdio, self._complain, self.tees.announce)
             os.close(output)
             self.running[pid] = variables["RANK"]
         return pipes
@@ -59,11 +63,11 @@ class Children:
         return self.running.keys() | self._steps.pids(own=True)
 
     def of_the_job(self) -> set[int]:
-        """All but the container runtime, and the steps that were started from outside."""
-        return _children() - self._steps.pids(own=False) - {self.runtime}
+        """All but those that serve it, and the steps that were started from outside."""
+        return _children() - self._steps.pids(own=False) - self._servants()
 
     def reap(self) -> bool:
-        """Reaps dead children. False once no descendant is left, but the container runtime.
+        """Reaps dead children. False once no descendant is left, but those that serve the job.
 
         It returns in good time, even if the job makes orphans faster than they can be reaped.
         """
@@ -75,7 +79,7 @@ class Children:
                 except ChildProcessError:
                     return False
                 if pid == 0:
-                    return not self.runtime or _children() != {self.runtime}
+                    return not (servants := self._servants()) or bool(_children() - servants)
                 if os.WIFSTOPPED(wait_status):
                     let_go(pid, wait_status)
                     wake_main_thread()  # for the rest
@@ -88,14 +92,19 @@ class Children:
 
     def warn(self, warned: set[int]) -> None:
         """Gives the job's warning to each target that is not in the set yet, and adds it."""
-        for target in signal_targets() - warned - {self.runtime, -self.runtime}:
+        for target in self._but_servants(signal_targets()) - warned:
             send(target, self._orders["warning_signal"])
             send(target, signal.SIGCONT)
             warned.add(target)
 
+    def kill_leftovers(self) -> None:
+        """One round of SIGKILL, which spares those that serve the job."""
+        for target in self._but_servants(signal_targets() | _children()):
+            send(target, signal.SIGKILL)
+
     def kill(self) -> None:
         """Returns once they are all gone."""
-        self.runtime = 0
+        self.runtime, self._spares_tees = 0, False
         patience_s = time.monotonic() + TRACER_WAIT_S
         while (self.reap() and not _have_all_ended()) or (
             self.cgroup and not self.cgroup.is_empty()
@@ -114,7 +123,16 @@ class Children:
                 self._steps.collected(pid, code := code_of_zombie(pid))
             self._collected(pid, code)
 
+    def _servants(self) -> set[int]:
+        """The container runtime and the copiers of output, which the job needs to its end."""
+        return ({self.runtime} - {0}) | (self.tees.running() if self._spares_tees else set())
+
+    def _but_servants(self, targets: set[int]) -> set[int]:
+        servants = self._servants()
+        return {target for target in targets if abs(target) not in servants}
+
     def _collected(self, pid: int, code: int) -> None:
+        self.tees.collected(pid, code)
         if pid == self.runtime:
             self.runtime, why = 0, f"its container failed ({self._container.last_words()})"
             self.failure = self.failure or ExitRecord(

@@ -1,8 +1,9 @@
 """A task's output on disk: a few segments, each named for the offset at which it begins.
 
-The oldest segment is dropped when a new one begins. Offsets count all that was ever kept, so a
-reader can follow a log and tell when it has missed a part. A task has one log of all its processes,
-and if they are several, a shorter one of each. Standard library only, for the shim.
+The oldest segment is dropped when a new one begins. Offsets count all that was ever printed, even
+what a full disk did not take, so a reader can follow a log and tell when it has missed a part. A
+task has one log of all its processes, and if they are several, a shorter one of each. They are
+synced before its exit is reported. Standard library only, for the shim.
 """
 
 import os
@@ -11,9 +12,12 @@ from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from hocket.agent.shim.outcome import LostOutput
+
 SEGMENT_BYTES = 16 << 20
 PROCESS_SEGMENT_BYTES = 2 << 20
-SEGMENTS = 4
+SEGMENTS = 5  # the last may be nearly empty
+MOST_SEGMENTS = 64  # short ones, since each gap begins another
 
 
 class Log:
@@ -24,19 +28,38 @@ class Log:
         self._suffix = "log" if rank is None else f"rank{rank}"
         self._segment_bytes = SEGMENT_BYTES if rank is None else PROCESS_SEGMENT_BYTES
         self._start = self._end = 0
+        self.fault = ""  # why some output was not kept
 
     def append(self, data: bytes) -> None:
         """A full or wiped disk costs output, and never the job."""
-        with suppress(OSError):
-            is_full = self._end - self._start >= self._segment_bytes
-            if is_full or self._end_of(self._start) != self._end:
+        try:
+            if self._end_of(self._start) != self._end:
+                self.fault = self.fault or "its folder was emptied"
+                self._start = self._end
+            if self._end - self._start >= self._segment_bytes:
                 self._start = self._end
             if self._start == self._end:
                 self._folder.mkdir(0o700, parents=True, exist_ok=True)
-                for old in [at for at in self._starts() if at < self._start][: 1 - SEGMENTS]:
-                    self._segment(old).unlink()
-            with self._segment(self._start).open("ab", buffering=0) as segment:
-                self._end += segment.write(data)
+                self._drop_old()
+            with self._segment(self._start).open("ab") as segment:
+                segment.write(data)
+        except OSError as error:
+            self.fault = self.fault or str(error.strerror)
+        self._end += len(data)
+
+    def sync(self) -> bool:
+        """True if its end is on the disk."""
+        if not self._end:
+            return True
+        try:
+            for path in *map(self._segment, self._kept()), self._folder, self._folder.parent:
+                _sync(path)
+            if self._end_of(self._start) == self._end:
+                return True
+            self.fault = self.fault or "its folder was emptied"
+        except OSError as error:
+            self.fault = self.fault or str(error.strerror)
+        return False
 
     def read(self, offset: int, limit_bytes: int) -> tuple[int, bytes, int]:
         """Where the first kept bytes at or after an offset begin, those bytes, and the log's end.
@@ -53,7 +76,19 @@ class Log:
                 segment.seek(at - start)
                 if data := segment.read(min(limit_bytes, end - at)):
                     return at, data, end
-        return offset, b"", end
+        return max(offset, end), b"", end
+
+    def _drop_old(self) -> None:
+        newer = newer_bytes = 0
+        for start in reversed(self._starts()):
+            size_bytes = self._end_of(start) - start
+            has_enough = newer_bytes >= (SEGMENTS - 1) * self._segment_bytes
+            if has_enough or newer >= MOST_SEGMENTS or not size_bytes:
+                self._segment(start).unlink()
+            newer, newer_bytes = newer + bool(size_bytes), newer_bytes + size_bytes
+
+    def _kept(self) -> list[int]:
+        return [start for start in self._starts() if self._end_of(start) > start]
 
     def _segment(self, start: int) -> Path:
         return self._folder / f"{start}.{self._suffix}"
@@ -68,13 +103,21 @@ class Log:
             return start
 
 
-def copy_to_logs(pipes: Mapping[int, int], folder: Path) -> None:
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def copy_to_logs(pipes: Mapping[int, int], folder: Path) -> LostOutput:
     """Drains the processes' pipes, which are given by rank, until they have all closed."""
     whole = Log(folder)
+    own = {rank: [Log(folder, rank)] if len(pipes) > 1 else [] for rank in pipes}
     with selectors.PollSelector() as open_pipes:
         for rank, pipe in pipes.items():
-            logs = [whole, Log(folder, rank)] if len(pipes) > 1 else [whole]
-            open_pipes.register(pipe, selectors.EVENT_READ, logs)
+            open_pipes.register(pipe, selectors.EVENT_READ, [whole, *own[rank]])
         while open_pipes.get_map():
             for ready, _ in open_pipes.select():
                 if data := os.read(ready.fd, 1 << 16):
@@ -82,3 +125,13 @@ def copy_to_logs(pipes: Mapping[int, int], folder: Path) -> None:
                         log.append(data)
                 else:
                     open_pipes.unregister(ready.fd)
+    logs = [whole, *(log for some in own.values() for log in some)]
+    have_ends = [log.sync() for log in logs]
+    if not (fault := next((log.fault for log in logs if log.fault), "")):
+        return LostOutput()
+    why = f"its log could not be kept in full ({fault})"
+    return (
+        LostOutput(lost_output=why)
+        if all(have_ends)
+        else LostOutput(lost_output=why, short_log=True)
+    )

@@ -1,11 +1,19 @@
-"""How a task has ended, as its shim records it. The agent reads that as a `model.messages.Exit`."""
+"""How a task has ended, as its shim records it. The agent reads that as a `model.messages.Exit`.
+
+An exit code of 0 does not prove that a job is done: many leave with it when they are interrupted.
+So the record also has every fact that may have made the job leave, and the scheduler's `verdicts`
+say what they mean. They are taken once, when the job's work ends or is told to. What happens later,
+while its leftovers are cleared away, changes none of them.
+"""
 
 import signal
 from typing import NotRequired, TypedDict
 
+SO_FAR = "so_far"  # the key of a line of the record that stands only if the shim then dies
+
 
 class Saved(TypedDict, total=False):
-    """How a save went. `model.messages.Exit` describes the fields."""
+    """How a save went. `model.messages.Exit` describes the fields, here and below."""
 
     save: str
     checkpoint_changed: bool
@@ -18,16 +26,44 @@ class Blame(TypedDict, total=False):
     failed_s: float
 
 
-class ExitRecord(Saved, Blame):
+class Circumstances(TypedDict, total=False):
+    cut_short: str
+    lost_peer: int
+    left_steps: bool
+    requeue: bool
+
+
+class LostOutput(TypedDict, total=False):
+    lost_output: str
+    short_log: bool
+
+
+class ExitRecord(Saved, Blame, Circumstances, LostOutput):
     cause: str
     code: int | None
     detail: str
     out_of_memory_gib: NotRequired[float]
-    requeue: NotRequired[bool]
 
 
 SUCCESS = ExitRecord(cause="exited", code=0, detail="")
 SHUT_DOWN = ExitRecord(cause="lost", code=None, detail="its shim got SIGTERM, as in a shutdown")
+
+
+def exit_record(
+    failure: ExitRecord | None,
+    limit: ExitRecord | None,
+    is_shut_down: bool,
+    saved: Saved,
+    circumstances: Circumstances,
+) -> ExitRecord:
+    """`limit` is given if a job that may save has reached its time limit. The first row applies."""
+    rows = [
+        limit if saved else None,  # it was signalled
+        SHUT_DOWN if is_shut_down else None,
+        limit if failure or "cut_short" in circumstances else None,  # or else it finished after all
+        failure,
+    ]
+    return {**next(filter(None, rows), SUCCESS), **saved, **circumstances}
 
 
 def describe_exit(who: str, code: int) -> ExitRecord:

@@ -3,20 +3,24 @@
 A `tee` stands between the process and the shim. It runs as the job does: under its account, in
 its cgroup, and through the site's launcher. So root neither opens nor writes a path that a user
 chose, and a shared disk that hangs holds up only the job. It ignores the job's warning signal, and
-ends when the job's output does.
+ends when the job's output does. It may still hold output then, so the shim kills it last, and
+reports it if it did not end well.
 """
 
 import os
 import signal
 import subprocess
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import TypedDict
 
 from hocket.agent.shim.launcher import PREFIX, umask_command
+from hocket.agent.shim.outcome import LostOutput
 
 _WARNINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
 _OPEN = 'PATH=/usr/bin:/bin; mkdir -p -- "${{1%/*}}/" && : {redirection} "$1"'
 _COPY = 'PATH=/usr/bin:/bin; exec tee -a -- "$1" 2>&1'
+_WRITE_FAILED = 1  # tee's code, which has then gone on copying to the log
 
 
 class OutputFile(TypedDict):
@@ -25,7 +29,33 @@ class OutputFile(TypedDict):
     truncate: bool
 
 
-def copy_output_to(file: OutputFile, launcher: Sequence[str], variables: Mapping[str, str]) -> None:
+class Tees:
+    """A task's `tee` processes, which become the shim's children. Each is announced in a pipe."""
+
+    def __init__(self) -> None:
+        self.loss = LostOutput()
+        self._announced, self.announce = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+        self._running: set[int] = set()
+
+    def running(self) -> set[int]:
+        with suppress(BlockingIOError):
+            self._running.update(map(int, os.read(self._announced, 1 << 16).split()))
+        return self._running
+
+    def collected(self, pid: int, code: int) -> None:
+        if pid not in self.running():
+            return
+        self._running.remove(pid)
+        if code == _WRITE_FAILED:
+            self.loss.setdefault("lost_output", "its output file could not be written in full")
+        elif code:
+            why = "its last output had not been written to its file when the copying was ended"
+            self.loss = LostOutput(lost_output=why, short_log=True)
+
+
+def copy_output_to(
+    file: OutputFile, launcher: Sequence[str], variables: Mapping[str, str], announce: int
+) -> None:
     """For the job's process, before its exec. Raises OSError if the file cannot be opened."""
 
     def shell(script: str) -> list[str]:
@@ -48,7 +78,10 @@ def copy_output_to(file: OutputFile, launcher: Sequence[str], variables: Mapping
             for number in _WARNINGS:
                 signal.signal(number, signal.SIG_IGN)
             log = file["descriptors"][0]
-            subprocess.Popen(shell(_COPY), env=variables, stdin=source, stdout=log, process_group=0)
+            tee = subprocess.Popen(
+                shell(_COPY), env=variables, stdin=source, stdout=log, process_group=0
+            )
+            os.write(announce, b"%d\n" % tee.pid)
             os._exit(0)
         finally:
             os._exit(1)

@@ -14,15 +14,28 @@ STOP = signal.SIGUSR1
 SAVE = signal.SIGUSR2
 SIGNALS = (signal.SIGCHLD, STOP, SAVE, signal.SIGTERM)
 
+_taken: set[int] = set()
+
 
 def await_signal(limit_s: float) -> int | None:
     caught = take_signal(SIGNALS, limit_s)
+    if caught:
+        _taken.add(caught.number)
     return caught.number if caught else None
 
 
 def waiting_orders() -> set[int]:
     """The orders to end the task that have come, and that the main thread has yet to take."""
     return {number for number in signal.sigpending() if number in (STOP, SAVE, signal.SIGTERM)}
+
+
+def orders_so_far() -> set[int]:
+    """All that have come. The job may have acted on a SIGTERM before the shim has taken its own."""
+    return (waiting_orders() | _taken) - {signal.SIGCHLD}
+
+
+def is_shutting_down() -> bool:
+    return signal.SIGTERM in orders_so_far()
 
 
 def wake_main_thread() -> None:

@@ -28,6 +28,7 @@ def become_job(
     variables: dict[str, str],
     stdio: tuple[int | None, int, int],
     complain: int | None,
+    announce_tee: int = -1,
 ) -> NoReturn:
     attempting = "join the job's cgroup"
     try:
@@ -62,7 +63,9 @@ def become_job(
         apply_umask(orders["environment"] | variables)
         for file in orders["output_files"].get(variables.get("RANK", ""), ()):
             attempting = f"write to {file['path']!r}"
-            copy_output_to(file, orders["launcher"], orders["environment"] | variables)
+            copy_output_to(
+                file, orders["launcher"], orders["environment"] | variables, announce_tee
+            )
         attempting = f"run {command[0]!r}"
         os.execvpe(command[0], command, orders["environment"] | variables)
     except OSError as error:

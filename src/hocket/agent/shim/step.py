@@ -20,6 +20,7 @@ from contextlib import ExitStack, suppress
 
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process
+from hocket.agent.shim.signals import is_shutting_down
 from hocket.agent.shim.spawn import Stdio
 from hocket.agent.shim.step_process import StepProcess, drain, open_pipes, open_terminal
 from hocket.agent.timeouts import STEP_IDLE_SHELL_S, STEP_READ_S
@@ -37,7 +38,7 @@ class Step:
         self.abandoned_after_s = abandoned_after_s
         self.heard_s = time.monotonic()
         self.hung_up_s: float | None = None
-        self.has_terminal = self.was_cut_short = False
+        self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.processes: list[StepProcess] = []
         self._changed = threading.Condition(lock)
         self._events: deque[tuple[int, Json]] = deque()  # each with its size
@@ -54,6 +55,11 @@ class Step:
     @property
     def is_complete(self) -> bool:
         return not self._copying
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether a shutdown has cut it short. Its exit codes then prove nothing."""
+        return self._ended_in_shutdown or (bool(self.running) and is_shutting_down())
 
     def add_process(
         self, fork: Callable[[Stdio], int], spec: Json, owner: tuple[int, int] | None
@@ -79,6 +85,7 @@ class Step:
     def collected(self, pid: int, code: int) -> None:
         for process in self.running:
             if process.pid == pid:
+                self._ended_in_shutdown = is_shutting_down()
                 process.code, process.reaped_s = code if code >= 0 else 128 - code, time.monotonic()
                 self._changed.notify_all()
 

@@ -91,9 +91,10 @@ class _Server:
         threading.Thread(target=self._accept, daemon=True).start()
 
     def close(self) -> None:
-        """Frees its port."""
+        """Frees its port. The flag comes last, since the other thread then closes the listener."""
+        with suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RDWR)
         self._is_closed = True
-        self._listener.shutdown(socket.SHUT_RDWR)
 
     def _accept(self) -> None:
         while not self._is_closed:

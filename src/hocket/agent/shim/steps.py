@@ -22,9 +22,10 @@ from typing import NamedTuple
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
-from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.shim.signals import is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import Step
+from hocket.agent.shim.step_news import StepNews
 from hocket.agent.timeouts import (
     ABANDONED_AFTER_S,
     MOST_ABANDONED_AFTER_S,
@@ -34,6 +35,7 @@ from hocket.agent.timeouts import (
 )
 
 SHELL = "shell"
+ENDING, SHUT_DOWN = "the job is ending", "its server is being shut down"
 MOST_STEPS = 64  # at once
 MOST_PROCESSES = 256  # of those
 MOST_STEPS_EVER = 40_000  # since each name is remembered
@@ -55,6 +57,7 @@ class _Waiting(NamedTuple):
 class Steps:
     def __init__(self, orders: Orders) -> None:
         self.lock = threading.RLock()
+        self.news = StepNews()
         self._orders = orders
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
@@ -69,12 +72,21 @@ class Steps:
         steps = (step for step in self._steps.values() if step.is_own == own)
         return {process.pid for step in steps for process in step.running}
 
+    def has_own_work(self) -> bool:
+        """Whether any of the job's own steps still runs, or was cut short by a shutdown."""
+        with self.lock:
+            return any(
+                step.is_own and (step.running or step.is_lost) for step in self._steps.values()
+            )
+
     def answer(self, request: Json, is_own: bool) -> Json:
         """Carries out a `model.steps.ShimRequest` on its own thread, for the job or the agent."""
         verb, name, body, orders = request["verb"], request["step"], request["body"], self._orders
         is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
         if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
             raise Refusal("not_found", "the job is not running on that server")
+        if verb == "tell" and is_own:
+            return self._hear(name, body)
         if verb == "start" and name == SHELL:
             raise Refusal("conflict", "that name is kept for an interactive job's command")
         if verb == "start":
@@ -86,8 +98,12 @@ class Steps:
             step.heard_s = time.monotonic()
             if verb == "end":
                 self._end(name, "its client ended it")
-                return {}
-        return _pass_to(step, verb, body)
+        answer = {} if verb == "end" else _pass_to(step, verb, body)
+        if is_own and step.is_lost and (verb == "end" or answer.get("complete")):
+            if not answer.get("events"):  # its output is given first
+                raise Refusal("conflict", SHUT_DOWN)
+            answer["complete"] = False
+        return answer
 
     def start_shell(self) -> None:
         """Starts an interactive job's command. This and all that follows is for the main thread."""
@@ -142,7 +158,7 @@ class Steps:
         with self.lock:
             self._is_closed = True
             while self._to_start:
-                self._to_start.pop().outcome.put(Refusal("conflict", "the job is ending"))
+                self._to_start.pop().outcome.put(_too_late())
 
     def warn_terminals(self, number: int) -> None:
         """Gives the job's warning where one to the steps' own process groups would not reach."""
@@ -165,11 +181,19 @@ class Steps:
         ):
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
 
+    def _hear(self, teller: str, body: Json) -> Json:
+        is_bad = self.news.hear(str(teller)[:MOST_NAME_LETTERS], body, self._is_closed)
+        if is_bad and self.news.holds_back:
+            raise Refusal("retry_later", "the job has yet to be signalled")
+        if is_bad and body["what"] == "open":
+            raise _too_late()
+        return {}
+
     def _ask_to_start(self, name: str, body: Json, is_own: bool) -> Json:
         outcome: SimpleQueue[Exception | None] = SimpleQueue()
         with self.lock:
             if self._is_closed:
-                raise Refusal("conflict", "the job is ending")
+                raise _too_late()
             self._to_start.append(_Waiting(name, body, is_own, outcome))
         wake_main_thread()
         if error := outcome.get():
@@ -192,7 +216,7 @@ class Steps:
             raise ValueError("a step with a terminal has one process")
         self._check_room(len(processes), is_own)
         step = Step(self.lock, is_own, patience_s)
-        why = "the job is ending"
+        why = ENDING
         try:
             for variables in takewhile(lambda _: not must_end(), processes):
                 fork = partial(fork_step, self._orders, spec, variables)
@@ -236,6 +260,10 @@ class Steps:
         self._over[name] = why
         self._steps[name].hang_up()
         wake_main_thread()
+
+
+def _too_late() -> Refusal:
+    return Refusal("conflict", SHUT_DOWN if is_shutting_down() else ENDING)
 
 
 def _pass_to(step: Step, verb: str, body: Json) -> Json:

@@ -199,6 +199,7 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     end = chunk.offset + len(chunk.data)
     complete = gone and end >= chunk.size_bytes
     missing = chunk.missing and progress in ("running", "may have run")
+    missing |= complete and (attempt, node_rank) in job.short_logs
     return api.LogPage(attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing)
 
 
@@ -260,6 +261,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
         room=tuple(map(replica.state.server_name, job.room)),
         first_s=first_s and replica.state.ledger.date_of(first_s),
+        lost_output=job.lost_output,
         failed_rank=job.failed[0] if job.failed else None,
     )
 

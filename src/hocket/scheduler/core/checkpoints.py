@@ -34,6 +34,7 @@ from hocket.model.planning import StoppableChanged
 from hocket.scheduler.core import recipes
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
+from hocket.scheduler.core.verdicts import Verdict
 
 STOPS_KEPT = 10
 
@@ -43,6 +44,12 @@ _WITHOUT_EVIDENCE: list[tuple[Callable[[Job], bool], StopOutcome, str]] = [
     (lambda job: not job.spec.lasting_checkpoint, "unconfirmed", "it names no --checkpoint"),
     (lambda job: not job.checkpoint_changed, "failed", "its checkpoint path did not change"),
 ]
+_OF_VERDICTS: dict[Verdict, StopOutcome] = {
+    "finished": "finished",
+    "lost": "lost",
+    "unstarted": "unstarted",
+    "refused": "unstarted",
+}
 
 
 def begin(state: State, job: Job, reason: str) -> Job:
@@ -76,10 +83,12 @@ def may_still_save(job: Job) -> bool:
     return asked and not is_pointless
 
 
-def task_left(state: State, job: Job, number: int, end: Exit) -> Job:
+def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) -> Job:
     """Adds a task's exit to the stop's record, whose outcome is that of the first worst task."""
     job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
-    if _WORSE.index(outcome := _outcome(end)) <= _WORSE.index(job.stops[-1].outcome):
+    is_own_wish = verdict == "requeued" and not end.save
+    outcome = _OF_VERDICTS.get("finished" if is_own_wish else verdict) or _outcome(end)
+    if _WORSE.index(outcome) <= _WORSE.index(job.stops[-1].outcome):
         return job
     state.changes.servers.update(job.placement.servers if outcome == "unstarted" else ())
     fault = (end.fault if end.save else end.detail) if outcome in UNSAVED else ""
@@ -88,11 +97,10 @@ def task_left(state: State, job: Job, number: int, end: Exit) -> Job:
 
 
 def _outcome(end: Exit) -> StopOutcome:
-    if end.cause in ("lost", "unstarted"):
-        return end.cause
+    """Of a task whose verdict does not settle that."""
     if end.save:
         return _OUTCOMES[end.save]
-    return "finished" if end.is_success else "failed"
+    return "failed"
 
 
 def conclude(state: State, job: Job) -> Job:

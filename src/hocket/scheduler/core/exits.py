@@ -1,4 +1,4 @@
-"""What the exit of one task means for its job: whether the job stops, and for which cause."""
+"""What the verdict on one task means for its job: whether the job stops, and for which cause."""
 
 from msgspec.structs import replace
 
@@ -8,46 +8,90 @@ from hocket.scheduler.core import backoff, checkpoints
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import may_stop, stop, stop_to_save
+from hocket.scheduler.core.verdicts import Verdict
+
+SHORT_LOGS_KEPT = 64
+
+# After these a task's exit code is beside the point.
+_AGAINST_ITS_WILL: tuple[Verdict, ...] = ("lost", "refused", "stopped")
 
 
-def judge(state: State, job: Job, task: Task, end: Exit) -> Job:
+def judge(state: State, job: Job, task: Task, end: Exit, verdict: Verdict) -> Job:
     """Stops the job, or changes the cause of its stop, if this task's exit calls for that."""
-    number = job.placement.servers[task.node_rank]
-    if end.requeue and job.spec.batch and job.spec.batch.requeue and may_stop(job, "requeue"):
+    if verdict == "requeued" and may_stop(job, "requeue"):
         return stop(state, replace(job, suspect=None), "requeue", "it requeued itself")
-    if task.node_rank and job.state == "running" and command_has_ended(state, job):
-        return job  # it has succeeded, whatever became of a server that only waited for steps
+    if verdict == "finished" and job.command_finished and job.state != "starting":
+        return job
+    if verdict == "finished" and job.spec.runs_once and task.node_rank == 0:
+        job = replace(job, command_finished=True, left_steps=end.left_steps)
+    number = job.placement.servers[task.node_rank]
     failure = _failure(task, state.server_name(number), end)
-    job = replace(job, suspect=None) if end.cause == "lost" else job
+    if end.cut_short == "step_lost" and end.cause == "exited":
+        number = job.placement.servers[min(end.lost_peer, len(job.placement.servers) - 1)]
+        failure = f"its step on {state.server_name(number)} was lost"
+    if verdict in _AGAINST_ITS_WILL:
+        end = replace(end, code=None, rank=None)
+    job = replace(job, suspect=None) if verdict == "lost" else job
     if end.cause == "time_limit" and _ends_for_time_limit(job):
         return _stop_at_time_limit(state, replace(job, exit_code=end.code, failed=None), failure)
+    is_failing = job.stop_cause == "failure" or not (job.stop_cause or end.code == 0)
+    if end.out_of_memory_gib is not None and is_failing and verdict not in _AGAINST_ITS_WILL:
+        return _stop_for_memory(state, job, end, state.server_name(number))
     if job.stop_cause == "withdrawal" and end.cause != "unstarted":
         return stop(state, job, "failure", f"{job.reason}, and task {task.node_rank} may have run")
-    if end.cause == "lost" and _blames_a_healthy_peer(state, job, number):
-        job = backoff.avoiding(replace(job, avoid=job.avoid[:-1]), number)
-        job = replace(job, exit_code=None, failed=None)
-        return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
-    failed = None if end.rank is None else (end.rank, end.failed_s)
-    is_failing = job.stop_cause == "failure" or not (job.stop_cause or end.code == 0)
-    if end.out_of_memory_gib is not None and is_failing:
-        return _stop_for_memory(state, job, end, state.server_name(number))
-    if job.stop_cause == "failure" and failed and job.failed and end.failed_s < job.failed[1]:
-        # A task is reported once all its processes are gone, so its peers' crashes may come first.
-        return stop(state, replace(job, exit_code=end.code, failed=failed), "failure", failure)
-    if job.stop_cause or end.is_success:
+    if job.stop_cause == "failure":
+        return _blame_anew(state, job, number, end, verdict, failure)
+    if job.stop_cause or verdict == "finished":
         return job
-    if end.cause == "unstarted" and len(job.placement.servers) == 1:
+    return _stop_running(state, job, number, end, verdict, failure)
+
+
+def _stop_running(
+    state: State, job: Job, number: int, end: Exit, verdict: Verdict, failure: str
+) -> Job:
+    """For the first task that has not finished, of a job that was not being stopped."""
+    if verdict == "unstarted" and len(job.placement.servers) == 1:
         return stop(state, job, "withdrawal", failure)
-    if end.save:
+    if end.save and verdict != "lost":
         return stop_to_save(state, job, "it was told to save after the backup that was restored")
+    if verdict in _AGAINST_ITS_WILL:
+        job = backoff.avoiding(job, number) if verdict == "lost" else job
+        return stop(state, replace(job, exit_code=None, failed=None), "failure", failure)
     if end.cause == "exited" and (silent := _silent_peer(state, job)) is not None:
         reason = f"{state.server_name(silent)} went silent, and then {failure}"
         return stop(
             state, backoff.avoiding(replace(job, exit_code=end.code), silent), "failure", reason
         )
-    suspect = None if end.cause == "lost" else number
-    job = replace(job, exit_code=end.code, failed=failed, suspect=suspect)
+    job = replace(job, exit_code=end.code, failed=_failed(end), suspect=number)
     return stop(state, backoff.avoiding(job, number), "failure", failure)
+
+
+def _blame_anew(
+    state: State, job: Job, number: int, end: Exit, verdict: Verdict, failure: str
+) -> Job:
+    """For a job that is failing already, if this task's end is the better reason."""
+    if verdict == "lost" and _blames_a_healthy_peer(state, job, number):
+        job = backoff.avoiding(replace(job, avoid=job.avoid[:-1]), number)
+        job = replace(job, exit_code=None, failed=None)
+        return stop(state, job, "failure", f"{failure}, which may be why {job.reason}")
+    if (failed := _failed(end)) and job.failed and end.failed_s < job.failed[1]:
+        # A task is reported once all its processes are gone, so its peers' crashes may come first.
+        return stop(state, replace(job, exit_code=end.code, failed=failed), "failure", failure)
+    return job
+
+
+def _failed(end: Exit) -> tuple[int, float] | None:
+    return None if end.rank is None else (end.rank, end.failed_s)
+
+
+def note_lost_output(state: State, job: Job, task: Task, end: Exit) -> Job:
+    if end.short_log:
+        short_logs = (*job.short_logs, (task.attempt, task.node_rank))[-SHORT_LOGS_KEPT:]
+        job = replace(job, short_logs=short_logs)
+    if not end.lost_output:
+        return job
+    name = state.server_name(job.placement.servers[task.node_rank])
+    return replace(job, lost_output=f"in attempt {task.attempt} on {name}, {end.lost_output}")
 
 
 def command_has_ended(state: State, job: Job) -> bool:
@@ -94,6 +138,10 @@ def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
 
 
 def _failure(task: Task, server_name: str, end: Exit) -> str:
+    if end.cause == "exited" and end.cut_short == "step_refused":
+        return "it could not start a step, since it was ending on one of its servers"
+    if end.cause == "exited" and end.cut_short == "told" and not end.code:
+        return f"it was told to end on {server_name} before it had finished"
     if end.cause == "exited" and end.detail:
         return f"{end.detail} on {server_name}"
     if end.cause == "time_limit":

@@ -26,6 +26,7 @@ from hocket.scheduler.core.plans import put_plan
 from hocket.scheduler.core.records import Job, Server, Task
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import Event, ending, may_stop, move, stop, stop_to_save
+from hocket.scheduler.core.verdicts import verdict_on
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
@@ -77,9 +78,10 @@ def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.
     job = replace(job, gone_tasks=job.gone_tasks + 1, loss=loss or job.loss)
     if job.spec.runs_once and task.node_rank == 0:  # the others are told to end
         state.changes.servers.update(job.placement.servers)
-    job = exits.judge(state, job, task, end)
+    verdict = verdict_on(job, end)
+    job = exits.judge(state, exits.note_lost_output(state, job, task, end), task, end, verdict)
     if checkpoints.is_under_way(job):
-        job = checkpoints.task_left(state, job, number, end)
+        job = checkpoints.task_left(state, job, number, end, verdict)
     if job.gone_tasks < len(job.placement.servers):
         state.put_job(job)
     else:
@@ -190,6 +192,7 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
+    job = replace(job, command_finished=False, left_steps=False)
     if job.suspect is not None:  # only now is it known that no other server had died first
         bad_servers.blame(state, job, job.suspect)
         job = replace(job, suspect=None)

@@ -79,6 +79,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
     started_tasks: int = 0
     gone_tasks: int = 0  # proven to have no process left
+    command_finished: bool = False  # it runs once, and has ended well by its own will
+    left_steps: bool = False  # but had not seen all its steps end
     stalled_tasks: int = 0  # that have stopped looping
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     exit_code: int | None = None  # of the first task to fail, or 0 on success
@@ -89,6 +91,9 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     loss: float = 0.0  # the share of its time that it lost to the network
     partly_released: bool = False  # some tasks linger, and the servers of the rest are free again
     freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
+
+    lost_output: str = ""  # where and why some of what it printed was last lost
+    short_logs: tuple[tuple[int, int], ...] = ()  # the attempts and node ranks that lack their end
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
     checkpoint_changed: bool = False  # during its latest stop, as some task has seen

@@ -62,7 +62,7 @@ OF_AN_ARRAY: dict[Event, JobState] = {
 # For each cause, the earlier ones that it may replace while the job is stopping.
 OVERRIDES: dict[StopCause, set[StopCause]] = {
     "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint", "requeue"},
-    "requeue": {"time_limit", "failure"},  # its other tasks may be reported first
+    "requeue": {"time_limit", "failure", "checkpoint"},  # the script's own wish may be heard late
     "time_limit": {"checkpoint", "failure"},  # other tasks crash when the first reaches its limit
     "failure": {"withdrawal", "failure"},  # a task did start after all, or a better reason is known
     "hang": set(),
@@ -98,8 +98,17 @@ def _had_finished(state: State, job: Job) -> bool:
 
 
 def _saved_to_go_on(state: State, job: Job) -> bool:
-    """A job that failed to save is not renewed, or it would repeat the same work for ever."""
-    return job.spec.requeue_at_limit and job.stops[-1].outcome not in UNSAVED
+    """A job that failed to save is not renewed, or it would repeat the same work for ever.
+
+    Nor is one whose limit came before it had started its work, twice in a row.
+    """
+    never_starts = [stop.outcome for stop in job.stops[-2:]] == ["unstarted"] * 2
+    return job.spec.requeue_at_limit and job.stops[-1].outcome not in UNSAVED and not never_starts
+
+
+def _had_little_time(state: State, job: Job) -> bool:
+    """Earlier attempts had used most of its limit, so this one may have had no time to start."""
+    return job.spec.requeue_at_limit and job.limit_used_s > (job.time_left_s or 0.0)
 
 
 def _may_have_run_again(state: State, job: Job) -> bool:
@@ -122,7 +131,7 @@ _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
 ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     None: [(_always, "succeed")],
     "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
-    "time_limit": [(_saved_to_go_on, "renew"), (_always, "fail")],
+    "time_limit": [(_saved_to_go_on, "renew"), (_had_little_time, "renew"), (_always, "fail")],
     "failure": _AFTER_FAILURE,
     "hang": _AFTER_FAILURE,
     "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],

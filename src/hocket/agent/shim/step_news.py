@@ -1,0 +1,62 @@
+"""What the shim on a job's first server is told about the steps that the job starts, on any server.
+
+A script rarely checks `srun`'s exit code, so its own code says nothing of a step that was lost or
+refused. Each process that starts steps therefore tells this shim, as `client.step_news` describes.
+After bad news the process is kept waiting until the job has been signalled, so that its script
+cannot go on as if the step had run. Standard library only, for the shim.
+"""
+
+import threading
+
+from hocket.agent.shim.orders import Json
+from hocket.agent.shim.outcome import Circumstances
+from hocket.agent.shim.signals import wake_main_thread
+
+MOST_OPEN = 4096  # any more are not listed, and count as open for good
+_MOST_NODE_RANK = 1 << 20
+
+
+class StepNews:
+    def __init__(self) -> None:
+        self.holds_back = True  # until the job has been signalled
+        self._lock = threading.Lock()
+        self._open: set[str] = set()
+        self._has_overflowed = self._was_refused = False
+        self._lost_peer: int | None = None
+
+    @property
+    def has_lost_a_step(self) -> bool:
+        return self._lost_peer is not None
+
+    def hear(self, teller: str, body: Json, is_ending: bool) -> bool:
+        """Takes a `model.steps.News`. True if it is bad, as any start is in an ending job."""
+        what, node_rank = body["what"], int(body.get("node_rank", 0))
+        if not 0 <= node_rank < _MOST_NODE_RANK:
+            raise ValueError("the node rank is out of bounds")
+        with self._lock:
+            if what == "over":
+                self._open.discard(teller)
+                return False
+            if what == "open" and not is_ending:
+                if len(self._open) < MOST_OPEN:
+                    self._open.add(teller)
+                else:
+                    self._has_overflowed = True
+                return False
+            if what != "lost":
+                self._was_refused = True
+            elif self._lost_peer is None:
+                self._lost_peer = node_rank
+                wake_main_thread()
+            return True
+
+    def circumstances(self) -> Circumstances:
+        with self._lock:
+            found = Circumstances()
+            if self._open or self._has_overflowed:
+                found["left_steps"] = True
+            if self._lost_peer is not None:
+                found["cut_short"], found["lost_peer"] = "step_lost", self._lost_peer
+            elif self._was_refused:
+                found["cut_short"] = "step_refused"
+            return found

@@ -1,0 +1,126 @@
+"""Output that a job wrote is delivered, or its loss is reported."""
+
+import errno
+import fcntl
+import os
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.shim import logs
+from hocket.agent.shim.logs import Log, copy_to_logs
+from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
+from hocket.model.messages import Exit, Launch
+from tests.agent.launches import launch
+from tests.agent.rig import Scheduler
+from tests.waiting import eventually
+
+LINES = 5000
+PRINTED = "".join(f"{number + 1}\n" for number in range(LINES))
+
+
+@pytest.fixture
+def stalled(tmp_path: Path) -> Iterator[int]:
+    """A named pipe, which stands for a file on a disk that hangs until this is read."""
+    os.mkfifo(tmp_path / "out")
+    disk = os.open(tmp_path / "out", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.fcntl(disk, fcntl.F_SETPIPE_SZ, 4096)
+    yield disk
+    os.close(disk)
+
+
+def print_and_leave(scheduler: Scheduler, folder: Path) -> Launch:
+    """It leaves a process behind that disregards its warning, and has its output open."""
+    script = f"trap '' TERM; sleep 600 & seq {LINES}; touch printed"
+    scheduler.desire(one := launch("1", script, workdir=str(folder), output="out", grace_s=0.1))
+    eventually((folder / "printed").exists)
+    return one
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_finished_job_waits_for_the_disk_of_its_output(
+    scheduler: Scheduler, tmp_path: Path, stalled: int
+) -> None:
+    print_and_leave(scheduler, tmp_path)
+    time.sleep(OUTPUT_FLUSH_S + 3 * WATCHDOG_S)
+    written = bytearray()
+
+    def has_it_all() -> bool:
+        with suppress(BlockingIOError):
+            written.extend(os.read(stalled, 1 << 16))
+        return len(written) == len(PRINTED)
+
+    assert not ((task := scheduler.task("1")) and task.exit)
+    eventually(has_it_all)
+    assert scheduler.exit_of("1") == Exit("exited", 0)
+    assert written.decode() == scheduler.log("1") == PRINTED
+
+
+@pytest.mark.usefixtures("agent", "stalled")
+def test_a_stop_ends_that_wait_and_the_loss_is_reported(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    scheduler.desire(replace(print_and_leave(scheduler, tmp_path), stop=True))
+    end = scheduler.exit_of("1")
+    assert end.short_log and "had not been written" in end.lost_output
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_full_disk_costs_the_file_alone_and_that_is_reported(scheduler: Scheduler) -> None:
+    scheduler.desire(launch("1", "echo result", output="/dev/full"))
+    why = "its output file could not be written in full"
+    assert scheduler.exit_of("1") == Exit("exited", 0, lost_output=why)
+    assert "result" in scheduler.log("1")
+
+
+def printing(text: bytes) -> int:
+    source, sink = os.pipe()
+    os.write(sink, text)
+    os.close(sink)
+    return source
+
+
+def test_logs_are_on_the_disk_before_their_copying_ends(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino))
+    copy_to_logs({0: printing(b"a"), 1: printing(b"b")}, tmp_path / "log")
+    assert synced == {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))}
+
+
+def append_to_full_disk(log: Log, data: bytes) -> None:
+    def fill(path: Path, *_: object, **__: object) -> None:
+        path.touch()
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Path, "open", fill)
+        log.append(data)
+
+
+def test_what_a_full_disk_did_not_take_shows_as_a_gap_and_costs_nothing_earlier(
+    tmp_path: Path,
+) -> None:
+    log = Log(tmp_path)
+    log.append(b"before")
+    for _ in range(100):
+        append_to_full_disk(log, b"lost")
+    log.append(b"after")
+    assert log.read(0, 1000) == (0, b"before", 411)
+    assert log.read(6, 1000) == (406, b"after", 411)
+    assert log.sync() and log.fault == "No space left on device"
+    append_to_full_disk(log, b"the end")
+    assert not log.sync()
+
+
+def test_a_log_keeps_at_least_what_is_promised(tmp_path: Path) -> None:
+    log, piece = Log(tmp_path, rank=0), bytes(logs.PROCESS_SEGMENT_BYTES)
+    for data in [piece] * 6 + [b"!"]:
+        log.append(data)
+    start, _, end = log.read(0, 1)
+    assert end - start == (8 << 20) + 1

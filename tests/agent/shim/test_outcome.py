@@ -1,0 +1,106 @@
+"""What a shim records of its job's end, when that races with something else."""
+
+import signal
+import socket
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hocket.agent.shim import step_server
+from hocket.agent.shim.signals import SAVE
+from hocket.agent.timeouts import STEP_TEND_S
+from hocket.model.batch import Batch
+from hocket.model.messages import Exit
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler
+from tests.waiting import DEADLINE_S, eventually
+
+LEAVES_WELL = "trap 'exit 0' TERM; echo $PPID $$; while :; do sleep 0.01; done"
+
+
+def processes(scheduler: Scheduler) -> list[psutil.Process]:
+    return [psutil.Process(int(pid)) for pid in eventually(lambda: scheduler.log("1")).split()]
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize("woken_by", ["its own timer", "a stop"])
+def test_a_job_that_leaves_before_its_shim_has_taken_a_shutdown_s_signal_is_lost(
+    scheduler: Scheduler, woken_by: str
+) -> None:
+    scheduler.desire(launch("1", batch=Batch(LEAVES_WELL), process_per="job", stoppable=True))
+    shim, script = processes(scheduler)
+    shim.suspend()
+    eventually(lambda: shim.status() == psutil.STATUS_STOPPED)
+    shim.terminate()
+    script.terminate()
+    eventually(lambda: script.status() == psutil.STATUS_ZOMBIE)
+    if woken_by == "a stop":
+        shim.send_signal(SAVE)  # whose number is lower, so that it is taken first
+    else:
+        time.sleep(2 * STEP_TEND_S)
+    shim.resume()
+    assert scheduler.exit_of("1").cause == "lost"
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(("code", "cause"), [(0, "exited"), (3, "time_limit")])
+def test_a_job_that_finishes_unsignalled_after_its_limit_has_succeeded(
+    scheduler: Scheduler, code: int, cause: str
+) -> None:
+    one = launch("1", f"sleep 2; exit {code}", stoppable=True, time_limit_s=0.1)
+    scheduler.desire(one)
+    end = scheduler.exit_of("1")
+    assert (end.cause, end.is_success, end.cut_short) == (cause, not code, None)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGTERM])
+def test_a_job_that_has_ended_well_has_succeeded_whatever_befalls_its_shim_then(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path, fault: int
+) -> None:
+    """What it left behind keeps the shim busy, and says when the shim has begun to end it."""
+    left = "trap 'touch warned' TERM; touch ready; until [ -e go ]; do sleep 0.01; done"
+    script = f"({left}) 2>&- & until [ -e ready ]; do sleep 0.01; done; echo $PPID"
+    scheduler.desire(launch("1", script, workdir=str(tmp_path), grace_s=600))
+    [shim] = processes(scheduler)
+    eventually((tmp_path / "warned").exists)
+    shim.send_signal(fault)
+    (tmp_path / "go").touch()
+    end = scheduler.exit_of("1")
+    assert replace(end, lost_output="", short_log=False) == Exit("exited", 0)
+    assert end.short_log == (fault == signal.SIGKILL)
+
+
+def test_a_server_of_steps_can_be_closed_just_as_it_accepts_a_request(tmp_path: Path) -> None:
+    """The accepting thread gets a request, and looks at its flag, just before the shutdown."""
+    calls, has_looked = [], threading.Event()
+
+    class Listener(socket.socket):
+        def accept(self) -> Any:
+            calls.append("accept")
+            if len(calls) > 1:
+                has_looked.set()
+            return super().accept()
+
+        def close(self) -> None:
+            super().close()
+            has_looked.set()
+
+        def shutdown(self, how: int) -> None:
+            with socket.socket(socket.AF_UNIX) as caller:
+                caller.connect(address)
+                assert has_looked.wait(DEADLINE_S)
+            super().shutdown(how)
+
+    with Listener(socket.AF_UNIX) as listener:
+        listener.bind("")
+        listener.listen()
+        address = listener.getsockname()
+        server = step_server._Server(listener, lambda request: {})
+        eventually(lambda: calls)
+        server.close()
+        eventually(lambda: listener.fileno() == -1)

@@ -1,0 +1,96 @@
+"""A script that takes no care of srun's exit code does not succeed for work that was not done."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from hocket.client import Client
+from tests.slurm.test_scripts import output, printed, submit
+from tests.waiting import DEADLINE_S, eventually
+
+# It leaves well once any task has had SIGTERM, as trainers that agree on a step do.
+TRAIN = """
+[ "$SLURM_RESTART_COUNT" ] && exec touch trained
+trap 'touch leave' TERM
+echo $HOCKET_SHIM_PID > draft$SLURM_PROCID; mv draft$SLURM_PROCID shim$SLURM_PROCID
+until [ -e leave ]; do sleep 0.05; done
+"""
+PUBLISH = "[ -e trained ] && echo whole >> published || echo half >> published"
+
+
+def second_shim() -> int:
+    eventually(lambda: Path("shim0").exists() and Path("shim1").exists())
+    return int(Path("shim1").read_text())
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGTERM])
+def test_a_script_that_loses_a_server_goes_no_further_and_runs_again(
+    client: Client, fault: int
+) -> None:
+    Path("train.sh").write_text(TRAIN)
+    job = submit(f"\n#SBATCH -N2 --requeue\nsrun sh train.sh\n{PUBLISH}", "--grace 1s job.sh")
+    os.kill(second_shim(), fault)
+    output(client, job)
+    assert Path("published").read_text() == "whole\n"
+    assert client.status(job).restarts_used == 1
+
+
+def test_a_step_that_the_script_never_saw_end_keeps_it_from_covering_a_lost_server(
+    client: Client,
+) -> None:
+    """The second server is heard of only once the script has ended with 0."""
+    Path("train.sh").write_text(TRAIN)
+    script = "\n#SBATCH -N2\nsrun sh train.sh &\nuntil [ -e go ]; do sleep 0.05; done; kill -9 $!"
+    job = submit(script, "--grace 1s job.sh")
+    os.kill(shim := second_shim(), signal.SIGSTOP)
+    agent = int(Path(f"/proc/{shim}/stat").read_text().rpartition(")")[2].split()[1])
+    os.kill(agent, signal.SIGSTOP)
+    try:
+        Path("go").touch()
+        eventually(lambda: client.status(job).tasks[0].state == "gone")
+        os.kill(shim, signal.SIGKILL)
+    finally:
+        os.kill(agent, signal.SIGCONT)
+    ended = client.wait(job, DEADLINE_S)
+    assert ended.state == "failed" and "was lost" in ended.reason
+
+
+def stop_while_it_stages(client: Client, rest: str) -> str:
+    """The script goes on once its second server has heard, and has left."""
+    staging = "touch staging; until [ -e staged ]; do sleep 0.05; done"
+    job = submit(f"\n#SBATCH -N2\n{staging}\n{rest}", "--stoppable --checkpoint run job.sh")
+    eventually(lambda: Path("staging").exists() and client.status(job).state == "running")
+    client.requeue(job)
+    eventually(lambda: client.status(job).tasks[1].state == "gone")
+    Path("staged").touch()
+    return job
+
+
+def test_a_script_that_is_stopped_before_its_srun_goes_no_further_and_runs_again(
+    client: Client,
+) -> None:
+    job = stop_while_it_stages(client, f"srun touch trained\n{PUBLISH}")
+    output(client, job)
+    assert Path("published").read_text() == "whole\n"
+    assert [stop.outcome for stop in client.status(job).stops] == ["unstarted"]
+
+
+def test_a_script_that_requeues_itself_during_a_stop_runs_again(client: Client) -> None:
+    rest = '[ "$SLURM_RESTART_COUNT" ] && echo again || scontrol requeue $SLURM_JOB_ID'
+    assert output(client, stop_while_it_stages(client, rest))[-1] == "again"
+
+
+def test_lost_output_is_shown_in_the_status_and_the_log(client: Client) -> None:
+    os.mkfifo("out")
+    with os.fdopen(os.open("out", os.O_RDWR), "wb", buffering=0) as stalled:
+        os.set_blocking(stalled.fileno(), False)
+        while stalled.write(bytes(4096)):
+            pass
+        job = printed("hocket submit --output out --time-limit 3s --workdir . -- seq 5000")
+        assert client.wait(job, DEADLINE_S).state == "succeeded"
+    assert "its last output had not been written" in " ".join(
+        printed(f"hocket status {job}").split()
+    )
+    assert "is missing" in printed(f"hocket logs {job} 2>&1")
