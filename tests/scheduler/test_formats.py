@@ -5,6 +5,7 @@ import lzma
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec import msgpack
@@ -95,7 +96,10 @@ def test_neither_a_log_nor_a_backup_of_another_format_is_used(
             assert await log.append((0, 0), 1, entry)
             with pytest.RaisesGroup(pytest.RaisesExc(FormatMismatch, match=f"log {words}")):
                 await follow(log)
-            await operator.back_up(tmp_path / "backup")
+            with pytest.raises(HocketError, match=f"no backup was saved.*log {words}"):
+                await operator.back_up(tmp_path / "backup")
+            with patch("hocket.store.operator.check_backup"):  # as the other release would
+                await operator.back_up(tmp_path / "backup")
             await members.write(1)
             with pytest.raises(FormatMismatch, match=f"nothing was done.*backup {words}"):
                 await operator.restore(tmp_path / "backup", frozenset())

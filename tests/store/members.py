@@ -7,6 +7,7 @@ import shutil
 import signal
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
+from typing import Any
 
 from hocket.model.cluster import Cluster
 from hocket.site.create import create_site, local_replicas
@@ -77,6 +78,22 @@ class Members:
         shutil.rmtree(self.disk(member))
         if copy:
             copy.rename(self.disk(member))
+
+    async def make_leader(self, member: int) -> None:
+        async with asyncio.timeout(DEADLINE_S):
+            while True:
+                with contextlib.suppress(OutcomeUnknown):
+                    status = await self._ask(member, "maintenance/status", {})
+                    if status["leader"] == (target := status["header"]["member_id"]):
+                        return
+                    for other in set(self.all) - {member}:
+                        with contextlib.suppress(OutcomeUnknown):  # only the leader can
+                            path = "maintenance/transfer-leadership"
+                            await self._ask(other, path, {"targetID": target})
+                await asyncio.sleep(0.05)
+
+    async def _ask(self, member: int, path: str, request: object) -> Any:
+        return await self.gateway.call(self.site.store_urls[member], path, request, dict, 3.0)
 
     async def until(self, holds: Callable[[View], object]) -> None:
         async with asyncio.timeout(DEADLINE_S):

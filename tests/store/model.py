@@ -217,7 +217,7 @@ class World:
         while True:
             self._take_stock(me)
             view = yield from self._look(me)
-            if rules.leading(view) or rules.missing(view, trust_disks):
+            if not rules.is_leaderless(me, view, trust_disks, member.news.relayed):
                 led_at = self._now
             hasty = not self.calm and self.random.random() < hastiness
             leaderless_s = math.inf if hasty else (self._now - led_at) / STEPS_A_SECOND

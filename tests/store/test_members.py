@@ -12,10 +12,15 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.errors import HocketError
-from hocket.store.client import Range, StoreReplaced
+from hocket.site.authority import issued_ms
+from hocket.site.identity import Identity
+from hocket.store.client import Put, Range, Store, StoreReplaced
 from hocket.store.gateway import OutcomeUnknown
+from hocket.store.layout import Holder, claim_key, seal_claim
 from hocket.store.managed.membership import Membership, new_peer_url
+from hocket.store.managed.peers import Supervisors
 from hocket.store.managed.process import Etcd
+from hocket.store.managed.rules import View, leading
 from hocket.store.operator import operate
 from tests.store.members import Members, running_members
 
@@ -93,6 +98,48 @@ def test_a_machine_that_its_replica_has_left_may_not_join(tmp_path: Path) -> Non
             membership = Membership(members.gateway, outdated, A)
             with pytest.raises(HocketError, match="does not list the store's member"):
                 await membership.replace(C, new_peer_url(left), lambda _: True)
+
+    asyncio.run(story())
+
+
+def test_a_replaced_machine_with_the_same_host_name_may_not_join(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members:
+            issued = issued_ms(members.site.credentials_file(Identity.replica(C)))
+            successor = Holder(0, issued + 1, members.site.replicas[C].host)
+            await members.insist(Put(claim_key(C), seal_claim(claim_key(C), successor)))
+            for url in members.site.store_urls:  # so that each has applied it
+                members.store = Store(members.gateway, [url])
+                await members.insist()
+            await members.kill(C)
+            with patch.object(Membership, "replace") as replacing:
+                await members.start(C)
+                await members.until_saying(C, "another machine has newer credentials")
+            replacing.assert_not_called()
+
+    asyncio.run(story())
+
+
+def test_a_recovery_just_after_two_deaths_is_not_refused(
+    tmp_path: Path,
+) -> None:
+    """The survivor tells of its leader until it has noticed. Here that takes a few looks."""
+
+    async def story() -> None:
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await members.write(1)
+            await members.until(leading)
+            stale, view = [await members.peers.view()] * 2, Supervisors.view
+            await members.kill(B, C)
+            await members.start(B)
+
+            async def lagging(peers: Supervisors) -> View:
+                return stale.pop() if stale else await view(peers)
+
+            with patch.object(Supervisors, "view", lagging):
+                await operator.recover(frozenset({C}))
+            members.store = members.new_client()
+            assert await members.written() == [1]
 
     asyncio.run(story())
 

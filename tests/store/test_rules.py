@@ -116,3 +116,24 @@ def test_a_site_that_trusts_its_disks_still_gives_the_last_replica_a_moment() ->
     view = [stopped(5), stopped(9), None]
     assert isinstance(decide(1, view, 1, trust_disks=True), Wait)
     assert isinstance(decide(1, view, 2 * LEADERLESS_S, trust_disks=True), Promise)
+
+
+def test_a_member_that_comes_late_spoils_no_seed() -> None:
+    view: rules.View = [*promised([stopped(5, Order("vouch")), stopped(9), None])[:2], stopped(7)]
+    assert decide(1, view, 0) == Seed("disk", may_have_lost=False)
+    assert all(isinstance(decide(me, view, 0), Wait) for me in (0, 2))
+
+
+def test_a_seeder_waits_for_those_that_fetch_its_seed_but_not_for_those_that_cannot() -> None:
+    fetching = Stopped(stopped(5).stop, "agreed")
+    for third in None, stopped(4):
+        view: rules.View = [Running(2, "agreed"), fetching, third]
+        assert isinstance(decide(0, view, 999, trust_disks=True), Wait)
+        assert not rules.is_leaderless(0, view, True, ())
+        assert isinstance(decide(0, view, 999, trust_disks=True, relayed={1}), Halt)
+
+
+def test_no_order_to_create_wipes_a_damaged_disk() -> None:
+    damaged = Stopped(Stop("damaged", 0, None, damage="its log is missing"))
+    view = promised([stopped(None, Order("create")), stopped(None), damaged])
+    assert "on replica 2, its log is missing" in why(decide(0, view, 0))

@@ -35,7 +35,8 @@ def peer_context(site: Site, replica: int) -> ssl.SSLContext:
 
 def store_context(site: Site, replica: int) -> ssl.SSLContext:
     credentials = site.store_credentials_file(replica)
-    return _context(ssl.PROTOCOL_TLS_CLIENT, site.store_ca_file, credentials)
+    # In TLS 1.2, which is all that some etcds have, the certificate's curve must be offered too.
+    return _context(ssl.PROTOCOL_TLS_CLIENT, site.store_ca_file, credentials, any_curve=True)
 
 
 def supervisor_context(site: Site, replica: int) -> ssl.SSLContext:
@@ -54,11 +55,14 @@ def _replica_context(site: Site, replica: int, authority: Path) -> ssl.SSLContex
     return context
 
 
-def _context(protocol: int, authority: Path, credentials: Path) -> ssl.SSLContext:
+def _context(
+    protocol: int, authority: Path, credentials: Path, *, any_curve: bool = False
+) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     with suppress(ssl.SSLError):  # Debian 12's Python cannot name it, but prefers it anyway
-        context.set_ecdh_curve("X25519")
+        if not any_curve:
+            context.set_ecdh_curve("X25519")
     try:
         context.load_verify_locations(authority)
     except OSError as error:

@@ -83,6 +83,9 @@ class Store:
         """What one member has, at one revision. It may be out of date."""
         return await self._run([], ranges, ordered=False)
 
+    def turn_to_another_member(self) -> None:
+        self._endpoints.append(self._endpoints.pop(0))
+
     async def _run(
         self, guards: Sequence[Guard], operations: Sequence[Operation], *, ordered: bool
     ) -> TxnResult:
@@ -134,7 +137,7 @@ class Store:
     def _leave(self, endpoint: str, error: OutcomeUnknown) -> None:
         if endpoint == self._endpoints[0]:
             log.debug("Turning to another store member, because %s", error)
-            self._endpoints.append(self._endpoints.pop(0))
+            self.turn_to_another_member()
             if isinstance(error, NoAnswer):
                 self._set_deadline(1.25 * self._deadline_s)
 

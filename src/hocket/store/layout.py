@@ -24,6 +24,7 @@ CLAIM_PREFIX = b"hocket/replicas/"
 
 _CHECKSUM_BYTES = 4
 _UNSEALED_ENTRY = b"\x01"  # how they begin in format 1, which had no checksums
+_UNSEALED_CLAIM = b"\x83"
 
 
 class Damaged(HocketError):
@@ -36,6 +37,18 @@ class Manifest(Struct, frozen=True):
     position: int = 0
     chunks: int = 0
     size_bytes: int = 0  # before compression, which leaves about a seventh
+
+
+class Holder(Struct, frozen=True, order=True):
+    """Of a claim: the machine that runs a replica. The greater of two wins."""
+
+    restored_s: int
+    issued_ms: int
+    host: str
+
+
+def claim_key(replica: int) -> bytes:
+    return CLAIM_PREFIX + b"%d" % replica
 
 
 def entry_key(position: int) -> bytes:
@@ -79,6 +92,21 @@ def open_manifest(value: bytes) -> Manifest:
     except ValueError:
         pass
     raise Damaged("the manifest of the store's snapshot cannot be read")
+
+
+def open_claim(key: bytes, value: bytes) -> Holder:
+    try:
+        if value.startswith(_UNSEALED_CLAIM):
+            return msgpack.decode(value, type=Holder)
+        if seal(key, claim := value[:-_CHECKSUM_BYTES]) == value:
+            return msgpack.decode(claim[1:], type=Holder)
+    except ValueError:
+        pass
+    raise Damaged(f"the store has a wrong checksum at {_name(key)}")
+
+
+def seal_claim(key: bytes, holder: Holder) -> bytes:
+    return seal(key, STATE.encode(holder))
 
 
 def _name(key: bytes) -> str:

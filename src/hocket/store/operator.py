@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import tempfile
 import time
 from collections.abc import AsyncIterator
@@ -11,12 +12,11 @@ from typing import Literal
 from msgspec import Struct
 
 from hocket.model.errors import HocketError
-from hocket.model.formats import STATE
+from hocket.model.formats import FormatMismatch
 from hocket.site.config import Site
 from hocket.site.tls import store_context
 from hocket.store.client import Store, StoreReplaced
 from hocket.store.gateway import Gateway, OutcomeUnknown
-from hocket.store.layout import LOG_PREFIX
 from hocket.store.managed import maintenance
 from hocket.store.managed.disk import sync
 from hocket.store.managed.peers import Supervisors
@@ -32,14 +32,21 @@ from hocket.store.managed.rules import (
     majority,
     most_have_data,
 )
-from hocket.store.managed.seed import read_first
+from hocket.store.managed.seed import check_backup
 from hocket.store.programs import find_programs
-from hocket.store.timeouts import BOOTSTRAPPING_S, MOST_CLOCK_ERROR_S
+from hocket.store.timeouts import BOOTSTRAPPING_S, HUNG_S, MOST_CLOCK_ERROR_S
+
+log = logging.getLogger(__name__)
+
+_STALLED = "its etcd applies no changes, as when a disk has hung"
+_TRIES = 3
 
 
 class MemberView(Struct):
     replica: int
-    state: Literal["voter", "leaderless", "joining", "stopped", "empty", "silent"]
+    state: Literal[
+        "voter", "leaderless", "joining", "stopped", "empty", "damaged", "failed", "silent"
+    ]
     note: str
     index: int | None = None
     size_bytes: int | None = None
@@ -76,6 +83,7 @@ class Operator:
         """The replicas that do not answer, which must be few enough to go on without."""
         view = await self._settled_view()
         absent = frozenset(member for member, status in enumerate(view) if status is None)
+        await self._check_fit()
         if self._me in absent or len(absent) >= majority(len(view)):
             raise HocketError(
                 f"replica {' and '.join(map(str, sorted(absent)))} does not answer; first start "
@@ -86,16 +94,16 @@ class Operator:
     async def create(self) -> None:
         for member, status in enumerate(await self._view()):
             if status is None:
+                await self._check_fit(member)
                 raise HocketError(f"replica {member} does not answer; start every replica first")
-            if not isinstance(status, Stopped) or status.stop.disk:
+            if not isinstance(status, Stopped) or status.stop.disk or status.stop.damage:
                 raise HocketError(f"replica {member} has a store already, so nothing was done")
-        await self._carry_out(Order("create"))
+        slowest_ms = min(member.clock_error_ms for member in await self.members())
+        await self._carry_out(Order("create", at_ms=_now_ms() + int(min(slowest_ms, 0))))
 
     async def check_vouching(self) -> None:
         """Raises unless `hocket store vouch` is all that the store is waiting for."""
-        view = await self._settled_view()
-        if leading(view):
-            raise HocketError("the store has a leader, so there is nothing to vouch for")
+        view = await self._leaderless_view("vouch for")
         if not most_have_data(view):
             raise HocketError(
                 "vouching needs most replicas running with their disks, so nothing was done; "
@@ -112,36 +120,47 @@ class Operator:
         await self._carry_out(Order("vouch"))
 
     async def recover(self, without: frozenset[int]) -> None:
-        view = await self._view()
-        if leading(view):
-            raise HocketError("the store has a leader, so there is nothing to recover from")
+        view = await self._leaderless_view("recover from")
         if all(s is None or (isinstance(s, Stopped) and not s.stop.disk) for s in view):
-            raise HocketError("no member that answers has any data; restore a backup instead")
+            raise HocketError("no member that answers has any sound data; restore a backup instead")
         await self._check_clocks()
-        await self._carry_out(Order("recover", without))
+        await self._carry_out(Order("recover", without, at_ms=_now_ms()))
 
     async def restore(self, backup: Path, without: frozenset[int]) -> None:
         backup = await asyncio.to_thread(backup.resolve, strict=True)
-        if entry := await _read_backup(backup):
-            STATE.check_stored(f"nothing was done, because {backup}", entry)
-        await self._check_clocks()
-        await self._carry_out(Order("restore", without, str(backup)), int(time.time()))
+        with backup.open("rb") as file:
+            await _check_backup(backup, f"nothing was done, because {backup}")
+            await self._check_clocks()
+            order = Order("restore", without, at_ms=_now_ms())
+            await self._peers.give_backup(self._me, order, file)
+        await self._await_store(order.at_ms // 1000)
 
     async def back_up(self, target: Path) -> None:
         """Writes a backup, which holds all that was acknowledged before this call."""
         target = await asyncio.to_thread(target.resolve)
+        failures = []
+        async for endpoint in self._current_endpoints():
+            try:
+                return await self._back_up_from(endpoint, target)
+            except HocketError as error:
+                failures.append(f"from {endpoint}, {error}")
+                log.warning("No backup could be taken %s", failures[-1])
+        if failures:
+            raise HocketError(f"no backup was saved: {failures[0]}")
+        raise HocketError("the store has no leader; `hocket store status` says what to do")
+
+    async def _back_up_from(self, endpoint: str, target: Path) -> None:
         credentials = self._site.store_credentials_file(self._me)
         tls = (
             f"--cacert={self._site.store_ca_file}",
             f"--cert={credentials}",
             f"--key={credentials}",
         )
-        endpoint = await self._current_endpoint()
         with tempfile.TemporaryDirectory(dir=target.parent) as private:
             draft = Path(private) / "backup"
             save = "snapshot", "save", draft, f"--endpoints={endpoint}", "--command-timeout=600s"
             await run_tool(find_programs().etcdctl, *save, *tls, cwd=draft.parent)
-            await _read_backup(draft)
+            await _check_backup(draft, "its log")
             draft.chmod(0o600)
             sync(draft)
             draft.rename(target)
@@ -157,6 +176,27 @@ class Operator:
             await self._peers.let_hearsay_settle()
         return await self._view()
 
+    async def _leaderless_view(self, nothing_to: str) -> View:
+        """Members go on telling of a leader for a moment after it has gone, so it is tried."""
+        deadline_s = time.monotonic() + 2 * HUNG_S
+        while leading(view := await self._settled_view()):
+            answers = await asyncio.gather(
+                *(self._applies(url, 1) for url in self._site.store_urls)
+            )
+            if any(answers) or time.monotonic() > deadline_s:
+                raise HocketError(f"the store has a leader, so there is nothing to {nothing_to}")
+            await asyncio.sleep(0.1)
+        await self._check_fit()
+        return view
+
+    async def _check_fit(self, member: int | None = None) -> None:
+        member = self._me if member is None else member
+        if (report := await self._peers.report(member)) and report.fault:
+            raise HocketError(
+                f"nothing was done, because replica {member} counts as missing: {report.fault}; "
+                "mend that, or run this on another replica's machine"
+            )
+
     async def _is_connected_to_most(self) -> bool:
         heard = (await self._peers.gossip(self._me)).heard
         return 1 + len(heard) >= majority(len(self._site.replicas))
@@ -168,6 +208,8 @@ class Operator:
             note = "; ".join(health.errors)
             member = MemberView(number, "voter", note, health.raft_index, health.db_size)
         if self._site.store_endpoints:
+            if member.state == "voter" and not await self._applies(self._site.store_urls[number]):
+                member.state, member.note = "failed", _STALLED
             return member
         await self._peers.report(number)  # so that the handshake is not in the timed trip
         asked_s, report, answered_s = time.time(), await self._peers.report(number), time.time()
@@ -181,12 +223,20 @@ class Operator:
             case Running(generation, standing="voter"):
                 member.generation = generation
                 member.state = "voter" if member.state == "voter" else "leaderless"
+            case Stopped(Stop(disk=None, damage=damage)) if damage:
+                member.state = "damaged"
+                if damage not in member.note:
+                    member.note = f"its data counts as lost, because {damage}; {member.note}"
             case Stopped(Stop(disk=None)):
                 member.state = "empty"
             case Stopped(Stop(disk=Position(generation, _, index))):
                 member.state, member.generation, member.index = "stopped", generation, index
             case _:
                 member.state = "joining"
+        if report.fault:
+            member.state, member.note = "failed", f"it counts as missing, because {report.fault}"
+        elif report.stalled:
+            member.state, member.note = "failed", _STALLED
         return member
 
     async def _check_clocks(self) -> None:
@@ -198,17 +248,28 @@ class Operator:
                     "machine's, so nothing was done; correct the clocks first"
                 )
 
-    async def _current_endpoint(self) -> str:
-        """A member that has just applied a transaction of ours, and so all before it."""
-        for endpoint in self._site.store_urls * 3:
-            with contextlib.suppress(OutcomeUnknown):
-                await Store(self._gateway, [endpoint]).transact([], [])
-                return endpoint
-        raise HocketError("the store has no leader; `hocket store status` says what to do")
+    async def _current_endpoints(self) -> AsyncIterator[str]:
+        """The members that have just applied a transaction of ours, and so all before it."""
+        untried = list(self._site.store_urls)
+        for endpoint in self._site.store_urls * _TRIES:
+            if endpoint in untried and await self._applies(endpoint, tries=1):
+                untried.remove(endpoint)
+                yield endpoint
 
-    async def _carry_out(self, order: Order, restored_since_s: int = 0) -> None:
+    async def _applies(self, endpoint: str, tries: int = _TRIES) -> bool:
+        store = Store(self._gateway, [endpoint])
+        for _ in range(tries):
+            with contextlib.suppress(OutcomeUnknown, StoreReplaced):
+                await store.transact([], [])
+                return True
+        return False
+
+    async def _carry_out(self, order: Order) -> None:
         await self._peers.give(self._me, order)
-        deadline_s = time.monotonic() + BOOTSTRAPPING_S
+        await self._await_store()
+
+    async def _await_store(self, restored_since_s: int = 0) -> None:
+        deadline_s, note = time.monotonic() + BOOTSTRAPPING_S, ""
         while time.monotonic() < deadline_s:
             for endpoint in self._site.store_urls:
                 with contextlib.suppress(OutcomeUnknown, StoreReplaced):
@@ -216,14 +277,24 @@ class Operator:
                     await store.transact([], [])
                     if (store.restored_s or 0) >= restored_since_s:
                         return
+            if report := await self._peers.report(self._me):
+                note = report.fault or report.note or note
             await asyncio.sleep(0.1)
-        raise HocketError("it has not been done; see `hocket store status` and the replicas' logs")
+        raise HocketError(
+            f"it has not been done yet, and replica {self._me} last said: {note or 'nothing'}. "
+            "See `hocket store status` and the replicas' logs"
+        )
 
 
-async def _read_backup(backup: Path) -> bytes:
-    """Checks that it is whole, and returns the first entry of its log, if it has one."""
+def _now_ms() -> int:
+    return int(1000 * time.time())
+
+
+async def _check_backup(backup: Path, what: str) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         try:
-            return await read_first(Path(scratch), backup, LOG_PREFIX)
+            await check_backup(Path(scratch), backup, what)
+        except FormatMismatch:
+            raise
         except HocketError as error:
             raise HocketError(f"{backup} is not a whole backup ({error})") from None

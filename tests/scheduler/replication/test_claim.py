@@ -83,7 +83,8 @@ def test_newer_credentials_take_a_number_from_a_machine_that_still_runs() -> Non
     async def story() -> None:
         store = MemoryStore()
         running = asyncio.create_task(Claim(store, 2, "old", 100).keep())
-        assert await is_granted(store, "old", 50), "one host is no twin of itself"
+        assert await is_granted(store, "old", 100), "one machine is no twin of itself"
+        assert not await is_granted(store, "old", 50), "its forerunner had the same host name"
         assert await is_granted(store, "new", 200)
         with pytest.raises(ReplicaMoved, match="replica 2 has moved to new"):
             await running

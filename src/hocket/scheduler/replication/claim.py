@@ -2,31 +2,24 @@
 
 Two machines that both ran replica 2 would depose each other without end, and take each other's
 connections. So the store has a *claim* for each number, and a replica takes no part until it has
-checked its own. Of two hosts, the one whose credentials were issued later wins: moving a replica
-takes new credentials, since they name the host, and all are dated by the same clock. A restore
+checked its own. Of two machines, the one whose credentials were issued later wins, even under
+one host name: a new machine gets new credentials, and all are dated by the same clock. A restore
 voids every claim, because the backup may come from other machines.
 """
 
 import asyncio
 from contextlib import suppress
 
-from msgspec import Struct, msgpack
-
 from hocket.model.errors import HocketError
 from hocket.scheduler.replication.log import Keys
 from hocket.scheduler.timeouts import CLAIM_S, RETRY_S
 from hocket.store.client import Absent, Equals, Put, Range
 from hocket.store.gateway import OutcomeUnknown
+from hocket.store.layout import Holder, claim_key, open_claim, seal_claim
 
 
 class ReplicaMoved(HocketError):
     """Another machine has taken over this replica's number."""
-
-
-class _Holder(Struct, frozen=True, order=True):
-    restored_s: int
-    issued_ms: int
-    host: str
 
 
 class Claim:
@@ -34,7 +27,7 @@ class Claim:
         self.granted = asyncio.Event()
         self._store = store
         self._replica, self._host, self._issued_ms = replica, host, issued_ms
-        self._key = b"hocket/replicas/%d" % replica
+        self._key = claim_key(replica)
 
     async def keep(self) -> None:
         """Takes the claim and keeps checking it. Runs until it raises `ReplicaMoved`."""
@@ -45,15 +38,15 @@ class Claim:
 
     async def _check(self) -> None:
         (found,) = (await self._store.transact([], [Range(self._key)])).ranges
-        holder = msgpack.decode(found[0].value, type=_Holder) if found else None
-        mine = _Holder(self._store.restored_s or 0, self._issued_ms, self._host)
-        if holder and holder > mine and holder.host != self._host:
+        holder = open_claim(self._key, found[0].value) if found else None
+        mine = Holder(self._store.restored_s or 0, self._issued_ms, self._host)
+        if holder and holder > mine:
             raise ReplicaMoved(
-                f"replica {self._replica} has moved to {holder.host}, so it must not run on "
-                f"{self._host}; stop it here for good. To move it back, run "
+                f"replica {self._replica} has moved to {holder.host}, with newer credentials than "
+                f"this machine's; stop it here for good. To move it back, run "
                 f"`hocket issue replica {self._replica}` and copy the new folder here"
             )
         self.granted.set()  # before the write, since a full store must still be read
         if holder is None or holder < mine:
             guard = Equals(self._key, found[0].value) if found else Absent(self._key)
-            await self._store.transact([guard], [Put(self._key, msgpack.encode(mine))])
+            await self._store.transact([guard], [Put(self._key, seal_claim(self._key, mine))])

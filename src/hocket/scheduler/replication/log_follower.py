@@ -12,9 +12,10 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
+from hocket.model.errors import HocketError
 from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import Changes, State
@@ -37,6 +38,20 @@ BYTES_A_TURN = 500_000  # of the event loop; with less, a storm of callers keeps
 
 class _Halted(Exception):
     pass
+
+
+class Unreadable(HocketError):
+    """This replica cannot decode what is in the store."""
+
+
+@contextmanager
+def _reading(position: int) -> Iterator[None]:
+    try:
+        yield
+    except HocketError:
+        raise
+    except Exception as error:
+        raise Unreadable(f"what follows position {position} cannot be read: {error!r}") from error
 
 
 class LogFollower:
@@ -131,7 +146,7 @@ class LogFollower:
         self.halted.set()
 
     async def _catch_up(self) -> bool:
-        with suppress(OutcomeUnknown, _Halted):
+        with _reading(self.position), suppress(OutcomeUnknown, _Halted):
             position = self.position
             head = await self._log.head()
             if head < position:

@@ -3,8 +3,9 @@
 Each life has its own folder, which appears whole or not at all.
 
     member-000007/   the present life: life.json, etcd's data, etcd.log, and any seed
-    member-000006/   the life before, kept only for an operator to look at
+    member-000006/   the last life before it that had all the data, kept only for an operator
     promised-N       the highest generation that it has promised to bootstrap
+    restoring-X/     a backup that it has been told to restore
     scratch/         unfinished work
 """
 
@@ -12,12 +13,13 @@ import contextlib
 import os
 import shutil
 import tempfile
-import time
+import zlib
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from hocket.store.layout import Damaged
 from hocket.store.managed import wal
 from hocket.store.managed.maintenance import QUOTA_BYTES
 from hocket.store.managed.rules import Position
@@ -27,14 +29,22 @@ SEED = "seed.db"
 LOG = "etcd.log"
 MOST_LOG_BYTES = 2**24
 _LIFE = "life.json"
+_WAL = f"{DATA}/member/wal"
 
 
-class Life(Struct, frozen=True):
+class Life(Struct, frozen=True, forbid_unknown_fields=True):
     generation: int
     peer_url: str
     proposal: str | None = None  # the one that it was bootstrapped from
     joined_at: int = 0  # or else the index that it must reach before it votes
     quota_bytes: int = QUOTA_BYTES  # its etcd's, whatever the replica that adopts it was told
+    marked: bool = False  # its generation began with a mark, as all do from format 2 on
+    caught_up: bool = True  # false until a learner may ask to vote
+    checksum: int | None = None  # none in format 1
+
+    def sealed(self) -> "Life":
+        checksum = zlib.crc32(msgspec.json.encode(structs.replace(self, checksum=None)))
+        return structs.replace(self, checksum=checksum)
 
 
 class MemberDisk:
@@ -45,23 +55,36 @@ class MemberDisk:
         return max(self.folder.glob("member-*"), default=None)
 
     def life(self) -> Life | None:
-        if current := self.current():
-            try:
-                return msgspec.json.decode((current / _LIFE).read_bytes(), type=Life)
-            except (FileNotFoundError, msgspec.DecodeError):
-                pass
-        return None
+        current = self.current()
+        return _life_in(current) if current else None
 
     def position(self) -> Position | None:
+        """How far a stopped member's log goes; none if the disk is empty. Raises `Damaged`."""
         current, life = self.current(), self.life()
-        if current is None or life is None:
+        if current is None:
             return None
-        return Position(life.generation, *wal.last_entry(current / DATA / "member" / "wal"))
+        if life is None:
+            raise Damaged(f"{current / _LIFE} cannot be read")
+        try:
+            return Position(life.generation, *wal.verified_end(current / _WAL))
+        except Damaged:
+            if life.caught_up:
+                raise
+            return Position(life.generation, 0, 0)  # it never voted, so nothing rests on its log
+
+    def index_so_far(self) -> int:
+        """Of a member that is running."""
+        current = self.current()
+        return wal.last_entry(current / _WAL)[1] if current else 0
 
     def stamp(self) -> object:
-        """A value that changes if the disk is mounted, swapped or wiped."""
-        files = sorted(self.folder.glob(f"member-*/{DATA}/member/wal/*.wal"))
-        return [(file, (facts := file.stat()).st_ino, facts.st_ctime_ns) for file in files]
+        """A value that changes if the disk is mounted, swapped, wiped or mended."""
+        stamps = []
+        for pattern in _LIFE, f"{_WAL}/*.wal", f"{DATA}/member/snap/*":
+            for file in sorted(self.folder.glob(f"member-*/{pattern}")):
+                with contextlib.suppress(OSError):
+                    stamps.append((file, (facts := file.stat()).st_ino, facts.st_ctime_ns))
+        return stamps
 
     def trim_log(self) -> None:
         with contextlib.suppress(OSError):
@@ -69,16 +92,10 @@ class MemberDisk:
                 os.truncate(current / LOG, 0)
 
     def next_generation(self) -> int:
-        """A number above every generation that this disk knows of.
-
-        It is also no less than the time, which puts it above those of any disks that an operator's
-        order has left out.
-        """
+        """A number above every generation that this disk knows of. No clock has a part in it."""
         life = self.life()
-        promised = (
-            int(file.name.removeprefix("promised-")) for file in self.folder.glob("promised-*")
-        )
-        return max(int(time.time()), *promised, life.generation if life else 0) + 1
+        names = (file.name.removeprefix("promised-") for file in self.folder.glob("promised-*"))
+        return max([life.generation if life else 0, *map(int, filter(str.isdecimal, names))]) + 1
 
     def promise(self, generation: int) -> None:
         self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -91,32 +108,56 @@ class MemberDisk:
 
     def new_scratch(self) -> Path:
         """An empty folder that only we can enter. The one before it is deleted."""
+        self.clear_scratch()
         scratch = self.folder / "scratch"
-        shutil.rmtree(scratch, ignore_errors=True)
         scratch.mkdir(mode=0o700, parents=True, exist_ok=True)
         return Path(tempfile.mkdtemp(dir=scratch))
 
     def begin(self, life: Life, scratch: Path) -> Path:
         """Make a scratch folder the member's present one, durably."""
-        (scratch / _LIFE).write_bytes(msgspec.json.encode(life))
+        (scratch / _LIFE).write_bytes(msgspec.json.encode(life.sealed()))
         for path in (*scratch.rglob("*"), scratch):
             sync(path)
         earlier = sorted(self.folder.glob("member-*"))
         number = int(earlier[-1].name.removeprefix("member-")) + 1 if earlier else 1
         current = scratch.rename(self.folder / f"member-{number:09}")
         self._sync_folder(current)
-        for folder in earlier[:-1]:
+        whole = [one for one in earlier if (was := _life_in(one)) is None or was.caught_up]
+        for folder in set(earlier) - set(whole[-1:]):
             shutil.rmtree(folder, ignore_errors=True)
         return current
+
+    def amend(self, life: Life) -> None:
+        """Replace the present life's record, durably."""
+        current = self.current()
+        assert current
+        draft = current / f"{_LIFE}.new"
+        draft.write_bytes(msgspec.json.encode(life.sealed()))
+        sync(draft)
+        draft.rename(current / _LIFE)
+        sync(current)
+
+    def clear_scratch(self) -> None:
+        shutil.rmtree(self.folder / "scratch", ignore_errors=True)
 
     def _sync_folder(self, entry: Path) -> None:
         for path in (entry, self.folder, self.folder.parent):
             sync(path)
 
 
-def last_words(folder: Path) -> str:
+def _life_in(folder: Path) -> Life | None:
     try:
-        return (folder / LOG).read_text(errors="replace").splitlines()[-1][:600]
+        life = msgspec.json.decode((folder / _LIFE).read_bytes(), type=Life)
+    except (OSError, ValueError):
+        return None
+    return life if life.checksum is None or life == life.sealed() else None
+
+
+def last_words(folder: Path) -> str:
+    """What etcd said last, but for the trace that follows a panic."""
+    try:
+        lines = (folder / LOG).read_text(errors="replace").splitlines()
+        return next((line for line in lines if line.startswith("panic: ")), lines[-1])[:600]
     except (OSError, IndexError):
         return "nothing"
 

@@ -8,8 +8,12 @@ from collections.abc import Callable
 from msgspec import Struct, field
 
 from hocket.model.errors import HocketError
+from hocket.site.authority import issued_ms
 from hocket.site.config import ReplicaAddress, Site
+from hocket.site.identity import Identity
+from hocket.store.client import Range, Store
 from hocket.store.gateway import Gateway, Nothing
+from hocket.store.layout import MARK_KEY, Holder, claim_key, open_claim
 from hocket.store.managed import joining
 from hocket.store.timeouts import MEMBERSHIP_S
 
@@ -47,7 +51,7 @@ def new_peer_url(replica: ReplicaAddress) -> str:
 class Membership:
     def __init__(self, gateway: Gateway, site: Site, through: int) -> None:
         self._gateway = gateway
-        self._replicas = site.replicas
+        self._site, self._replicas = site, site.replicas
         self._endpoint = site.replicas[through].store_url
 
     async def replace(self, me: int, peer_url: str, has_had_its_turn: Callable[[int], bool]) -> str:
@@ -73,6 +77,18 @@ class Membership:
                 case joining.Ready():
                     return ",".join(f"{self._name(one)}={one.peer_urls[0]}" for one in listed)
         raise HocketError("the store's list of members keeps changing")
+
+    async def check_entry(self, me: int, generation: int) -> bool:
+        """Raises if another machine runs this replica. Says whether the generation is marked."""
+        store, key = Store(self._gateway, [self._endpoint]), claim_key(me)
+        claims, marks = (await store.peek(Range(key), Range(MARK_KEY))).ranges
+        issued = issued_ms(self._site.credentials_file(Identity.replica(me)))
+        mine = Holder(store.restored_s or 0, issued, self._replicas[me].host)
+        if claims and open_claim(key, claims[0].value) > mine:
+            raise HocketError(f"another machine has newer credentials for replica {me}")
+        if marks and not marks[0].value.startswith(b"%d " % generation):
+            raise HocketError("the member that it would join through is of another generation")
+        return bool(marks)
 
     async def promote(self, peer_url: str) -> None:
         for member in await self._call("list", {}):

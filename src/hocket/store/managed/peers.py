@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from pathlib import Path
+from typing import BinaryIO
 
 import aiohttp
 import msgspec
@@ -13,7 +14,13 @@ from hocket.model.formats import SUPERVISORS, Decoder, FormatMismatch
 from hocket.site.config import Site
 from hocket.store.managed.gossip import Gossip, merge
 from hocket.store.managed.rules import Order, Status
-from hocket.store.timeouts import FASTEST_POLL_S, SEED_QUIET_S, SLOWEST_POLL_S, SUPERVISOR_S
+from hocket.store.timeouts import (
+    BACKUP_QUIET_S,
+    FASTEST_POLL_S,
+    SEED_QUIET_S,
+    SLOWEST_POLL_S,
+    SUPERVISOR_S,
+)
 
 log = logging.getLogger(__name__)
 
@@ -23,8 +30,11 @@ class SupervisorReport(Struct, frozen=True):
     note: str  # what it is doing or waiting for; empty when all is well
     clock_s: float
     gossip: Gossip
+    fault: str = ""  # why it counts as missing, although it answers
+    stalled: bool = False  # its etcd answers, but applies nothing
 
 
+ORDER_HEADER = "Hocket-Order"  # in hexadecimal, when the body is a backup
 REPORT = Decoder[SupervisorReport](SUPERVISORS, "its report", SupervisorReport)
 ORDER = Decoder[Order](SUPERVISORS, "the order", Order)
 
@@ -58,7 +68,7 @@ class Supervisors:
         """
         asking = self._asking
         for member in set(range(len(self._urls))) - {me} - asking.keys():
-            asking[member] = asyncio.create_task(self.report(member))
+            asking[member] = asyncio.create_task(self._heed(member))
         await asyncio.gather(*(task for n, task in asking.items() if n not in self._unreachable))
         if asking:
             await asyncio.wait(asking.values(), timeout=FASTEST_POLL_S)
@@ -72,7 +82,16 @@ class Supervisors:
             self._asking.popitem()[1].cancel()
 
     async def _reports(self) -> list[SupervisorReport | None]:
-        return await asyncio.gather(*map(self.report, range(len(self._urls))))
+        return await asyncio.gather(*map(self._heed, range(len(self._urls))))
+
+    async def _heed(self, member: int) -> SupervisorReport | None:
+        """The member's report, unless it counts as missing."""
+        try:
+            report = await self.report(member)
+        except Exception:
+            log.exception("Replica %d counts as missing, because asking it failed", member)
+            return None
+        return None if report is None or report.fault else report
 
     async def report(self, member: int) -> SupervisorReport | None:
         url = f"{self._urls[member]}/report"
@@ -105,5 +124,23 @@ class Supervisors:
         try:
             async with self._session.post(url, data=body, timeout=timeout, raise_for_status=True):
                 pass
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise HocketError(f"replica {member} may not have taken the order: {error}") from None
+
+    async def give_backup(self, member: int, order: Order, backup: BinaryIO) -> None:
+        url, headers = (
+            f"{self._urls[member]}/restore",
+            {ORDER_HEADER: SUPERVISORS.encode(order).hex()},
+        )
+        timeout = aiohttp.ClientTimeout(connect=SEED_QUIET_S, total=BACKUP_QUIET_S)
+        try:
+            async with self._session.post(
+                url, data=backup, headers=headers, timeout=timeout
+            ) as answer:
+                if not answer.ok:
+                    why = await answer.text()
+                    raise HocketError(
+                        f"nothing was done: replica {member} cannot take the backup: {why}"
+                    )
         except (aiohttp.ClientError, TimeoutError) as error:
             raise HocketError(f"replica {member} may not have taken the order: {error}") from None

@@ -51,6 +51,10 @@ class Etcd:
             return self._child.poll() is None
         return self._birth is not None and _birth(self.pid) == self._birth
 
+    def has_failed(self) -> bool:
+        """Whether it gave up by itself, and was not ended by a signal."""
+        return bool(self._child and (self._child.poll() or 0) > 0)
+
     def lives_in(self, folder: Path | None) -> bool:
         """Whether it still runs in this folder, and that has not been deleted or swapped."""
         cwd = f"/proc/{self.pid}/cwd"
@@ -78,7 +82,7 @@ async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:
     """Run etcdctl or etcdutl to its end, and return what it printed."""
     tool = await asyncio.create_subprocess_exec(
         program,
-        *map(str, arguments),
+        *(word if isinstance(word, bytes) else str(word) for word in arguments),
         cwd=cwd,
         env=ENVIRONMENT,
         stdout=subprocess.PIPE,

@@ -25,6 +25,13 @@ with just these disks. A promise is also saved, so that the next generation's nu
 if the only member that bootstrapped this one is missing, or has been rolled back and may yet be
 rolled forward.
 
+*Bad disks.* A disk that is found damaged counts as empty, and the one that is furthest on is
+checked in full before it replaces the others. A member whose disk is full, read-only or hung says
+so in place of its status (see `disk_watch`), so to these rules it is missing.
+
+*Orders.* A restore or a recovery may leave out every disk that knows the latest generation. So its
+own generation is at least the time of the order, whose clock was checked. No other clock counts.
+
 Links may be broken too. A member's view then has statuses that others *relayed* (see `gossip`).
 They count like any other, but it can join, or fetch a seed, only through a member that it reaches.
 """
@@ -54,14 +61,16 @@ class Order(Struct, frozen=True):
 
     kind: Literal["create", "vouch", "recover", "restore"]
     without: frozenset[int] = frozenset()  # members that are off, and are not to be waited for
-    backup: str = ""  # a file on the machine that was given the order
+    backup: str = ""  # the copy that was taken by the supervisor that was given the order
+    at_ms: int = 0  # the least number for its generation
 
 
 class Stop(Struct, frozen=True):
     name: str
-    next_generation: int  # above all that this disk has promised, and no less than the time
-    disk: Position | None  # none: it is empty
+    next_generation: int  # above all that this disk has promised
+    disk: Position | None  # none: it is empty, or damaged
     order: Order | None = None
+    damage: str = ""
 
 
 class BootstrapProposal(Struct, frozen=True):
@@ -81,7 +90,12 @@ class BootstrapProposal(Struct, frozen=True):
 
     @property
     def generation(self) -> int:
-        return max(stop.next_generation for stop in self.present.values())
+        stops = self.present.values()
+        return max(max(s.next_generation, s.order.at_ms if s.order else 0) for s in stops)
+
+    @property
+    def damaged(self) -> dict[int, str]:
+        return {member: stop.damage for member, stop in self.present.items() if stop.damage}
 
     @property
     def furthest(self) -> int | None:
@@ -193,6 +207,27 @@ def most_have_data(view: View) -> bool:
     return sum(status is not None for status in view) - empty >= majority(len(view))
 
 
+def is_under_way(proposal: BootstrapProposal, view: View) -> bool:
+    """Whether all its members have promised it, so that a seed is being made or passed on."""
+    return all(_pledge(view[member]) == proposal.name for member in proposal.present)
+
+
+def awaits_followers(mine: Status | None, view: View, relayed: Collection[int]) -> bool:
+    """Whether others are still fetching this member's seed, which may take any time."""
+    return isinstance(mine, Running) and any(
+        isinstance(status, Stopped) and status.promise and status.promise == mine.proposal
+        for member, status in enumerate(view)
+        if member not in relayed
+    )
+
+
+def is_leaderless(me: int, view: View, trust_disks: bool, relayed: Collection[int]) -> bool:
+    """Whether there is no leader, and no member to wait for."""
+    return not (
+        leading(view) or missing(view, trust_disks) or awaits_followers(view[me], view, relayed)
+    )
+
+
 def decide(
     me: int,
     view: View,
@@ -200,7 +235,7 @@ def decide(
     trust_disks: bool = False,
     relayed: Collection[int] = (),
 ) -> Instruction:
-    """`leaderless_s` is how long there has been no leader, and no missing member to wait for."""
+    """`leaderless_s` is how long `is_leaderless` has held."""
     mine = view[me]
     if isinstance(mine, Running):
         return _while_running(mine, view, leaderless_s, trust_disks, relayed)
@@ -218,6 +253,8 @@ def _while_running(
         return _while_some_have_a_leader(mine, led, relayed)
     if absent := missing(view, trust_disks):
         return Wait(_waiting_for(absent, view))
+    if len(stopped) < majority(len(view)) and awaits_followers(mine, view, relayed):
+        return Wait("the others are fetching its seed")
     if len(stopped) >= majority(len(view)) or (stopped and leaderless_s > LEADERLESS_S):
         return Halt("too few members are running to elect a leader")
     if (None in view or mine.standing != "voter") and leaderless_s > STUCK_S:
@@ -269,9 +306,10 @@ def _while_stopped(
 
 
 def _while_all_are_stopped(me: int, mine: Stopped, view: View, trust_disks: bool) -> Instruction:
-    proposal = BootstrapProposal(
-        tuple(status.stop if isinstance(status, Stopped) else None for status in view)
-    )
+    agreed = [status if _pledge(status) == mine.promise else None for status in view]
+    if _propose(agreed).name == mine.promise:  # so a member that comes late spoils no seed
+        view = agreed
+    proposal = _propose(view)
     promises = {status.promise for status in view if isinstance(status, Stopped)}
     if mine.promise not in (None, proposal.name):
         return Retract()
@@ -284,6 +322,10 @@ def _while_all_are_stopped(me: int, mine: Stopped, view: View, trust_disks: bool
     if mine.promise is None and promises <= {None, proposal.name}:
         return Promise(proposal)
     return Wait("the members are agreeing on the store's next generation")
+
+
+def _propose(view: View) -> BootstrapProposal:
+    return BootstrapProposal(tuple(s.stop if isinstance(s, Stopped) else None for s in view))
 
 
 def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed] | Wait:
@@ -299,6 +341,8 @@ def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed]
         and (trust_disks or "vouch" in orders)
     ):
         return proposal.furthest, Seed("disk", may_have_lost=False)
+    if proposal.damaged:
+        return Wait(_too_much_damage(proposal))
     if proposal.furthest is not None:
         return Wait(
             "most members' disks are empty, so acknowledged jobs may be lost; put the disks back, "
@@ -310,6 +354,21 @@ def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed]
         "no member has any data; run `hocket store create` if this is a new site, "
         "and otherwise put the disks back or run `hocket store restore BACKUP`"
     )
+
+
+def _too_much_damage(proposal: BootstrapProposal) -> str:
+    disks = "; ".join(f"on replica {member}, {why}" for member, why in proposal.damaged.items())
+    way_on = "restore BACKUP`" if proposal.furthest is None else "recover` to go on with the rest"
+    return (
+        f"too few members' disks are sound, so nothing is started or overwritten ({disks}); "
+        f"put the right disks back, or run `hocket store {way_on}"
+    )
+
+
+def _pledge(status: Status | None) -> str | None:
+    if isinstance(status, Running):
+        return status.proposal
+    return status.promise if isinstance(status, Stopped) else None
 
 
 def _stops(view: View) -> list[Stop]:
@@ -336,7 +395,7 @@ def _waiting_for(absent: list[int], view: View) -> str:
             "put back from a copy, run `hocket store recover` instead"
         )
     elif len(absent) < majority(len(view)):
-        way_on = "if it is gone for good run `hocket store recover`, as another's disk is empty"
+        way_on = "if it is gone for good run `hocket store recover`, as another's disk is not sound"
     else:
         way_on = "if most machines are gone for good, replace them and run `hocket store recover`"
     return (

@@ -1,24 +1,29 @@
 """A seed is an etcd snapshot that every member of a new generation starts from.
 
 It is taken from a lone etcd that runs for a moment on a copy of the data, and listens only on a
-socket in a private folder, so that no client can see it or write to it.
+socket in a private folder, so that no client can see it or write to it. Since it replaces every
+disk, it is then read back by another, as a member would read it, and all of it is checked.
 """
 
 import asyncio
 import shutil
 import time
 from collections.abc import Callable, Coroutine, Mapping
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from hocket.model.errors import HocketError
-from hocket.store.layout import RESTORED_KEY
-from hocket.store.managed import wal
-from hocket.store.managed.disk import DATA, SEED, last_words
+from hocket.model.formats import FormatMismatch
+from hocket.store.layout import MARK_KEY, RESTORED_KEY, Damaged
+from hocket.store.managed import contents, protobuf, wal
+from hocket.store.managed.disk import DATA, SEED, Life, last_words
+from hocket.store.managed.disk_watch import LEAST_ROOM_BYTES, lacks_room
 from hocket.store.managed.process import Etcd, run_tool
 from hocket.store.programs import find_programs
 
 T = TypeVar("T")
+Values = dict[bytes, bytes]
 
 _SOCKET = "client:0"
 _LONE = {
@@ -30,35 +35,73 @@ _LONE = {
     "quota-backend-bytes": 2**33,
 }
 _DEADLINE = "300s"
+_KEYS_A_READ = 512
+_NO_FAULT_OF_THE_DATA = "read-only file", "by a signal"
 
 
-async def make_seed(scratch: Path, source: Path | None, is_restore: bool) -> None:
-    """From a member's folder, a backup file or nothing."""
-    await _with_lone_etcd(scratch, source, lambda folder: _save(folder, scratch / SEED, is_restore))
+async def seed_from_nothing(scratch: Path, generation: int) -> None:
+    await _with_lone_etcd(scratch, None, partial(_save, generation, None, False))
 
 
-async def read_first(scratch: Path, backup: Path, prefix: bytes) -> bytes:
-    """The value of a backup's first key with this prefix; empty if it has none."""
-    get = "get", prefix.decode(), "--prefix", "--limit=1", "--print-value-only"
-    return await _with_lone_etcd(scratch, backup, lambda folder: _etcdctl(folder, *get))
+async def seed_from_backup(scratch: Path, backup: Path, generation: int) -> None:
+    await _with_lone_etcd(scratch, backup, partial(_save, generation, None, True))
+    await _check_seed(scratch, generation)
+
+
+async def seed_from_member(
+    scratch: Path, member: Path, life: Life, generation: int, is_restore: bool
+) -> None:
+    """Raises `Damaged` if the member's data is to blame for a failure."""
+    logged = await asyncio.to_thread(_copy_member, member, scratch / "lone")
+    save = partial(_save, generation, life.generation if life.marked else None, is_restore)
+    try:
+        before, was_full = await _with_lone_etcd(scratch, member, save)
+        values = await _check_seed(scratch, generation)
+    except HocketError as error:
+        is_full = lacks_room(str(error)) or shutil.disk_usage(scratch).free < LEAST_ROOM_BYTES
+        is_plain = isinstance(error, Damaged | FormatMismatch)
+        if not is_plain and (is_full or any(w in str(error) for w in _NO_FAULT_OF_THE_DATA)):
+            raise
+        raise Damaged(str(error)) from None
+    values.pop(RESTORED_KEY, None)
+    contents.check_applied(values | before, [] if was_full else logged)
+
+
+async def check_backup(scratch: Path, backup: Path, what: str) -> Values:
+    """Reads all of a backup or a seed, and returns its small values. `what` names it."""
+    values = await _with_lone_etcd(scratch, backup, partial(_inspect, what))
+    contents.check_mark(values, None)
+    return values
+
+
+async def unpack(snapshot: Path, folder: Path, membership: Mapping[str, object]) -> None:
+    """Turn a seed or a backup into a member's data. Its checksum is verified on the way."""
+    settings = (f"--{name}={value}" for name, value in {"data-dir": DATA, **membership}.items())
+    await run_tool(find_programs().restorer, "snapshot", "restore", snapshot, *settings, cwd=folder)
+
+
+async def _check_seed(scratch: Path, generation: int) -> Values:
+    values = await check_backup(scratch, scratch / SEED, "the store's log")
+    contents.check_mark(values, generation)
+    return values
 
 
 async def _with_lone_etcd(
     scratch: Path, source: Path | None, work: Callable[[Path], Coroutine[None, None, T]]
 ) -> T:
+    """The source is a snapshot, nothing, or a member whose data has been copied already."""
     folder = scratch / "lone"
-    folder.mkdir()
-    from_member = source is not None and await asyncio.to_thread(source.is_dir)
-    if source and from_member:
-        await asyncio.to_thread(_copy_member, source / DATA / "member", folder / DATA / "member")
-    elif source:
+    from_member = folder.exists()
+    folder.mkdir(exist_ok=True)
+    if source and not from_member:
         await unpack(source, folder, {})
     lone = Etcd.start(folder, _LONE | {"force-new-cluster": from_member})
     working = asyncio.create_task(work(folder))
     try:
         while not working.done():
             if not lone.is_alive():
-                raise HocketError(f"etcd could not read {source}: {last_words(folder)}")
+                words = last_words(folder) if lone.has_failed() else "it was ended by a signal"
+                raise HocketError(f"etcd could not read {source}: {words}")
             await asyncio.wait([working], timeout=0.1)
         result = working.result()
     finally:
@@ -68,27 +111,58 @@ async def _with_lone_etcd(
     return result
 
 
-async def unpack(snapshot: Path, folder: Path, membership: Mapping[str, object]) -> None:
-    """Turn a seed or a backup into a member's data. Its checksum is verified on the way."""
-    settings = (f"--{name}={value}" for name, value in {"data-dir": DATA, **membership}.items())
-    await run_tool(find_programs().restorer, "snapshot", "restore", snapshot, *settings, cwd=folder)
+def _copy_member(member: Path, target: Path) -> list[wal.Guards]:
+    source, target = member / DATA / "member", target / DATA / "member"
+    (target / "snap").mkdir(parents=True)
+    for file in (source / "snap").glob("*"):
+        with wal.reading(), file.open("rb") as original:
+            while original.read(2**20):  # so that a bad sector is not taken for a full disk
+                pass
+        shutil.copyfile(file, target / "snap" / file.name)
+    return wal.copy_committed(source / "wal", target / "wal")
 
 
-def _copy_member(source: Path, target: Path) -> None:
-    shutil.copytree(source / "snap", target / "snap")
-    wal.copy_committed(source / "wal", target / "wal")
-
-
-async def _save(folder: Path, seed: Path, is_restore: bool) -> None:
-    if is_restore:
-        await _etcdctl(folder, "alarm", "disarm")
-        await _etcdctl(folder, "put", RESTORED_KEY.decode(), int(time.time()))
+async def _save(
+    generation: int, former_generation: int | None, is_restore: bool, folder: Path
+) -> tuple[Values, bool]:
+    """Returns the mark and the restore's time as they were, and whether the store was full."""
+    before = dict(await _read(folder, contents.PREFIX + b"-", "--prefix"))
+    contents.check_mark(before, former_generation)
+    was_full = bool((await _etcdctl(folder, "alarm", "disarm")).strip())
+    await _etcdctl(folder, "defrag")  # which builds the database's tree anew, from its keys alone
+    restored = b"%d" % time.time() if is_restore else before.get(RESTORED_KEY)
+    if restored and is_restore:
+        await _etcdctl(folder, "put", RESTORED_KEY, restored)
         await asyncio.sleep(1)  # so that the stamp is earlier than all that follows
-    await _etcdctl(folder, "snapshot", "save", seed)
+    await _etcdctl(folder, "put", MARK_KEY, contents.mark(generation, restored))
+    await _etcdctl(folder, "snapshot", "save", folder.parent / SEED)
+    return before, was_full
 
 
-async def _etcdctl(folder: Path, *arguments: object) -> bytes:
+async def _inspect(what: str, folder: Path) -> Values:
+    inspection, last, end = contents.Inspection(what), contents.PREFIX, contents.PREFIX + b"~"
+    while True:
+        items = await _read(folder, last, end, f"--limit={_KEYS_A_READ}")
+        for key, value in items:
+            if key != last:
+                inspection.feed(key, value)
+                await asyncio.sleep(0)
+        if len(items) < _KEYS_A_READ:
+            inspection.finish()
+            return inspection.values
+        last = items[-1][0]
+
+
+async def _read(folder: Path, *keys: bytes | str) -> list[tuple[bytes, bytes]]:
+    answer = await _etcdctl(folder, "get", *keys, "--write-out=protobuf")
+    items = (protobuf.decode(item) for item in protobuf.repeated(answer, 2))
+    return [(protobuf.text(item, 1), protobuf.text(item, 5)) for item in items]
+
+
+async def _etcdctl(folder: Path, *arguments: str | bytes | Path) -> bytes:
     """Runs etcdctl against the lone etcd, which answers only once it has applied its whole log."""
+    if any(isinstance(word, bytes) and b"\0" in word for word in arguments):
+        raise Damaged("one of its keys cannot be read")
     while not (folder / _SOCKET).exists():  # noqa: ASYNC110 (nothing else tells us)
         await asyncio.sleep(0.01)
     patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"

@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import NamedTuple
 
 from aiohttp import web
 from msgspec import structs
@@ -17,18 +18,33 @@ from hocket.site.config import Site
 from hocket.site.tls import supervisor_context
 from hocket.store import metrics
 from hocket.store.gateway import Gateway, OutcomeUnknown
-from hocket.store.managed import maintenance, rules
+from hocket.store.layout import Damaged
+from hocket.store.managed import maintenance, rules, seed
+from hocket.store.managed.backups import Backups
 from hocket.store.managed.disk import SEED, Life, MemberDisk, last_words
+from hocket.store.managed.disk_watch import DiskWatch
 from hocket.store.managed.gossip import Gossip
 from hocket.store.managed.joining import Patience
 from hocket.store.managed.membership import Membership, new_peer_url
-from hocket.store.managed.peers import ORDER, SupervisorReport, Supervisors
+from hocket.store.managed.peers import ORDER, ORDER_HEADER, SupervisorReport, Supervisors
 from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import BootstrapProposal, Busy, Order, Running, Stop, Stopped, View
-from hocket.store.managed.seed import make_seed, unpack
-from hocket.store.timeouts import FASTEST_POLL_S, LONGEST_POLL_GAP_S, ORDER_LIFE_S, SLOWEST_POLL_S
+from hocket.store.timeouts import (
+    FASTEST_POLL_S,
+    LONGEST_POLL_GAP_S,
+    ORDER_LIFE_S,
+    SLOWEST_POLL_S,
+    VERDICT_S,
+)
 
 log = logging.getLogger(__name__)
+
+
+class _Verdict(NamedTuple):
+    """Damage that was found in making a seed. It holds while the disk has this stamp."""
+
+    stamp: object
+    damage: Damaged
 
 
 class Supervisor:
@@ -43,13 +59,18 @@ class Supervisor:
         self._peers = Supervisors(gateway.session, site)
         self._gossip = Gossip()
         self._janitor = maintenance.Janitor(gateway, self._replica.store_url)
+        self._pulse = maintenance.Pulse(gateway, self._replica.store_url)
+        self._watch = DiskWatch(self._disk.folder)
+        self._backups = Backups(self._disk.folder)
         self._patience = Patience()
         self._etcd: Etcd | None = None
         self._life: Life | None = None
         self._promised: BootstrapProposal | None = None
         self._order: Order | None = None  # given, and not yet taken up
         self._stamp: object = None  # of the disk, when its position was read
-        self._changed_s = self._looked_s = time.monotonic()
+        self._verdict: _Verdict | None = None
+        self._stalled = self._is_newly_seeded = False
+        self._changed_s = self._looked_s = self._under_way_s = time.monotonic()
         self._leaderless_s = 0.0
 
     @contextlib.asynccontextmanager
@@ -62,6 +83,7 @@ class Supervisor:
         app.router.add_get("/report", self._serve_report)
         app.router.add_get("/seeds/{proposal}", self._serve_seed)
         app.router.add_post("/order", self._serve_order)
+        app.router.add_post("/restore", self._serve_restore)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         try:
@@ -78,15 +100,30 @@ class Supervisor:
         while True:
             try:
                 await self._take_stock()
-                await self._step(await self._look())
-            except (HocketError, OSError) as error:
+                view = await self._look()
+                if fault := self._fault():
+                    self._say(f"it counts as missing, because {fault}")
+                else:
+                    await self._step(view)
+            except HocketError as error:
                 self._say(f"it will try again: {error}")
                 await asyncio.sleep(SLOWEST_POLL_S)
-            except Exception:
-                log.exception("The store's supervisor had an unexpected error, and will try again")
+            except Exception as error:
+                if not isinstance(error, OSError):
+                    log.exception("The store's supervisor had an unexpected error")
+                await self._stay_away(str(error))
                 await asyncio.sleep(SLOWEST_POLL_S)
             calm_s = time.monotonic() - self._changed_s
             await asyncio.sleep(min(max(calm_s / 20, FASTEST_POLL_S), SLOWEST_POLL_S))
+
+    def _fault(self) -> str:
+        if isinstance(self.status, Running) and self.status.led:
+            return ""
+        return self._watch.fault(needs_room=self._etcd is None)
+
+    async def _stay_away(self, failure: str) -> None:
+        self._watch.note_failure(failure)
+        await asyncio.to_thread(self._disk.clear_scratch)
 
     async def _adopt(self) -> None:
         life = self._disk.life()
@@ -96,39 +133,59 @@ class Supervisor:
                 self._enter(etcd, life, "voter")
             else:
                 log.info("Ending store process %d, because its folder is not in use", etcd.pid)
-                await etcd.stop()
+                with self._watch.ending_etcd():
+                    await etcd.stop()
 
     async def _take_stock(self) -> None:
         """Bring our own status up to date."""
         current = self._disk.current()
         if self._etcd and not self._etcd.lives_in(current):
             words = last_words(current) if current else "nothing"
+            if self._is_newly_seeded and self._etcd.has_failed():
+                await self._stay_away(f"its etcd could not start, and said {words}")
             await self._halt(f"it ended or lost its folder; it last said {words}")
         if self._order:
             await self._halt("an operator gave an order")
         if self._etcd:
             await self._check_health()
         elif self._stop_is_out_of_date():
-            first_start = Order("create") if self._site.new_store_file.exists() else None
-            order, self._order = self._order or first_start, None
-            self._become(Busy())
-            self._stamp = self._disk.stamp()
-            self._stop_anew(await asyncio.to_thread(self._disk.position), order)
+            await self._read_disk()
+        orders = self._order, self.status.stop.order if isinstance(self.status, Stopped) else None
+        await self._backups.discard_all_but([order.backup for order in orders if order])
 
     def _stop_is_out_of_date(self) -> bool:
         if not isinstance(self.status, Stopped) or self._order or self._stamp != self._disk.stamp():
             return True
-        return bool(self.status.stop.order) and time.monotonic() - self._changed_s > ORDER_LIFE_S
+        idle_s = time.monotonic() - max(self._changed_s, self._under_way_s)
+        if self._verdict and idle_s > VERDICT_S:
+            self._verdict = None
+            return True
+        return bool(self.status.stop.order) and idle_s > ORDER_LIFE_S
 
-    def _stop_anew(self, position: rules.Position | None, order: Order | None) -> None:
-        stop = Stop(secrets.token_hex(8), self._disk.next_generation(), position, order)
-        self._become(Stopped(stop))
+    async def _read_disk(self) -> None:
+        first_start = Order("create") if self._site.new_store_file.exists() else None
+        order, self._order = self._order or first_start, None
+        self._become(Busy())
+        self._stamp = self._disk.stamp()
+        try:
+            if self._verdict and self._verdict.stamp == self._stamp:
+                raise self._verdict.damage
+            self._verdict = None
+            self._stop_anew(Stop("", 0, await asyncio.to_thread(self._disk.position), order))
+        except Damaged as damage:
+            log.error("The data in %s counts as lost, because %s", self._disk.current(), damage)
+            self._stop_anew(Stop("", 0, None, order, str(damage)))
+
+    def _stop_anew(self, stop: Stop) -> None:
+        name, generation = secrets.token_hex(8), self._disk.next_generation()
+        self._become(Stopped(structs.replace(stop, name=name, next_generation=generation)))
 
     async def _check_health(self) -> None:
         assert isinstance(self.status, Running) and self._life
         if self.status.standing == "behind":
-            position = await asyncio.to_thread(self._disk.position)
-            if position and position.index >= self._life.joined_at:
+            if await asyncio.to_thread(self._disk.index_so_far) >= self._life.joined_at:
+                self._life = structs.replace(self._life, caught_up=True)
+                await asyncio.to_thread(self._disk.amend, self._life)
                 self._become(structs.replace(self.status, standing="caught up"))
         elif self.status.standing == "voter":
             await self._check_voter(self.status, self._life.quota_bytes)
@@ -143,8 +200,12 @@ class Supervisor:
         if health.is_learner:  # it was adopted halfway through joining
             self._become(structs.replace(status, standing="behind"))
             return
-        self._become(structs.replace(status, led=True))
-        self._patience = Patience()
+        self._stalled = not await self._pulse.beats(health)
+        self._become(structs.replace(status, led=not self._stalled))
+        if self._stalled:
+            return
+        self._patience, self._is_newly_seeded = Patience(), False
+        self._watch.note_success()
         metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / quota_bytes)
         with contextlib.suppress(OutcomeUnknown):
             await self._janitor.tidy(health, quota_bytes)
@@ -154,8 +215,10 @@ class Supervisor:
         view = self._gossip.view(self._me, self.status, len(self._site.replicas))
         before_s, self._looked_s = self._looked_s, time.monotonic()
         self._leaderless_s += min(self._looked_s - before_s, LONGEST_POLL_GAP_S)
-        if rules.leading(view) or rules.missing(view, self._site.trust_disks):
+        if not rules.is_leaderless(self._me, view, self._site.trust_disks, self._gossip.relayed):
             self._leaderless_s = 0.0
+        if self._promised and rules.is_under_way(self._promised, view):
+            self._under_way_s = self._looked_s
         return view
 
     async def _step(self, view: View) -> None:
@@ -176,28 +239,34 @@ class Supervisor:
                 self._become(Stopped(self.status.stop, proposal.name))
             case rules.Retract():
                 assert isinstance(self.status, Stopped)
-                self._stop_anew(self.status.stop.disk, self.status.stop.order)
+                self._stop_anew(self.status.stop)
             case rules.Seed() | rules.Follow() as how:
                 await self._bootstrap(how)
 
     async def _halt(self, why: str) -> None:
         if self._etcd:
             log.warning("Stopping the store member, because %s", why)
-            await self._etcd.stop()
+            self._become(Busy())
+            with self._watch.ending_etcd():
+                await self._etcd.stop()
             self._etcd = None
 
     async def _join(self, through: int, generation: int, view: View) -> None:
         def has_had_its_turn(other: int) -> bool:
             return self._patience.has_run_out(time.monotonic(), view[other] is not None)
 
+        membership = Membership(self._gateway, self._site, through)
+        marked = await membership.check_entry(self._me, generation)
         self._say("it is joining as a new learner, because its disk may be out of date")
         self._become(Busy())
         peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
-        membership = Membership(self._gateway, self._site, through)
         members = await membership.replace(self._me, peer_url, has_had_its_turn)
         health = await maintenance.ask_health(self._gateway, self._site.replicas[through].store_url)
-        await self._begin(Life(generation, peer_url, joined_at=health.raft_index), scratch, members)
+        life = Life(
+            generation, peer_url, joined_at=health.raft_index, marked=marked, caught_up=False
+        )
+        await self._begin(life, scratch, members)
 
     async def _promote(self, through: int) -> None:
         assert isinstance(self.status, Running) and self._life
@@ -208,32 +277,52 @@ class Supervisor:
     async def _bootstrap(self, how: rules.Seed | rules.Follow) -> None:
         proposal = self._promised
         assert proposal
-        scratch = await asyncio.to_thread(self._disk.new_scratch)
         try:
+            scratch = await asyncio.to_thread(self._disk.new_scratch)
             if isinstance(how, rules.Follow):
                 self._say(f"it is bootstrapping a generation on the seed of replica {how.seeder}")
                 await self._peers.fetch_seed(how.seeder, proposal.name, scratch / SEED)
-            else:
-                self._say(
-                    f"it is bootstrapping a generation on its own seed, made from {how.source}"
-                )
-                order = proposal.present[self._me].order
-                backup = Path(order.backup) if order else None
-                source = {"disk": self._disk.current(), "backup": backup}.get(how.source)
-                await make_seed(scratch, source, how.may_have_lost)
-                if self._stamp != self._disk.stamp():
-                    raise HocketError("its disk changed after the members had compared theirs")
             replicas = enumerate(self._site.replicas)
             members = ",".join(f"replica-{n}={replica.store_peer_url}" for n, replica in replicas)
-            life = Life(proposal.generation, self._replica.store_peer_url, proposal.name)
-            bootstrapping = self._membership(life, members) | {
-                "initial-cluster-token": proposal.name
-            }
-            await unpack(scratch / SEED, scratch, bootstrapping)
+            life = Life(
+                proposal.generation, self._replica.store_peer_url, proposal.name, marked=True
+            )
+            token = {"initial-cluster-token": proposal.name}
+            try:
+                if isinstance(how, rules.Seed) and not await self._seed(how, proposal, scratch):
+                    return
+                await seed.unpack(scratch / SEED, scratch, self._membership(life, members) | token)
+            except HocketError as error:
+                await self._stay_away(str(error))
+                raise
             await self._begin(life, scratch, members)
-        except (HocketError, OSError):
-            self._become(Busy())  # a promise is good for one try
-            raise
+        finally:
+            if not self._etcd:  # a promise is good for one try, but an order may serve another disk
+                order = proposal.present[self._me].order
+                if order and order.kind != "restore":
+                    self._order = self._order or order
+                self._become(Busy())
+
+    async def _seed(self, how: rules.Seed, proposal: BootstrapProposal, scratch: Path) -> bool:
+        """False if the disk turns out to be other than the members thought."""
+        self._say(f"it is bootstrapping a generation on its own seed, made from {how.source}")
+        order, generation = proposal.present[self._me].order, proposal.generation
+        current, life = self._disk.current(), self._disk.life()
+        if how.source == "nothing":
+            await seed.seed_from_nothing(scratch, generation)
+        elif how.source == "backup":
+            assert order
+            await seed.seed_from_backup(scratch, Path(order.backup), generation)
+        elif current and life:
+            try:
+                await seed.seed_from_member(scratch, current, life, generation, how.may_have_lost)
+            except Damaged as damage:
+                self._verdict = _Verdict(self._stamp, damage)
+                await asyncio.to_thread(self._disk.clear_scratch)
+                return False
+        else:
+            return False
+        return self._stamp == self._disk.stamp()
 
     async def _begin(self, life: Life, scratch: Path, members: str) -> None:
         life = structs.replace(life, quota_bytes=self._quota_bytes)
@@ -245,6 +334,7 @@ class Supervisor:
         if self._site.new_store_file.exists():  # otherwise the folder may be read-only
             self._site.new_store_file.unlink(missing_ok=True)
         self._enter(Etcd.start(folder, settings), life, "voter" if life.proposal else "behind")
+        self._is_newly_seeded = life.proposal is not None
 
     def _membership(self, life: Life, members: str) -> dict[str, object]:
         return {
@@ -255,6 +345,10 @@ class Supervisor:
 
     def _enter(self, etcd: Etcd, life: Life, standing: rules.Standing) -> None:
         self._etcd, self._life, self._leaderless_s = etcd, life, 0.0
+        self._pulse, self._stalled = (
+            maintenance.Pulse(self._gateway, self._replica.store_url),
+            False,
+        )
         self._become(Running(life.generation, life.proposal, standing))
 
     def _become(self, status: rules.Status) -> None:
@@ -268,7 +362,10 @@ class Supervisor:
             log.info("Store member %d: %s", self._me, note or "it is running")
 
     async def _serve_report(self, _: web.Request) -> web.Response:
-        report = SupervisorReport(self.status, self.note, time.time(), self._gossip)
+        stalled = self._stalled and isinstance(self.status, Running)
+        report = SupervisorReport(
+            self.status, self.note, time.time(), self._gossip, self._fault(), stalled
+        )
         return web.Response(body=SUPERVISORS.encode(report))
 
     async def _serve_seed(self, request: web.Request) -> web.StreamResponse:
@@ -283,5 +380,15 @@ class Supervisor:
             self._order = ORDER.decode(await request.read())
         except FormatMismatch as mismatch:
             raise web.HTTPBadRequest(reason=str(mismatch)) from None
+        log.warning("An operator gave the store an order: %s", self._order)
+        return web.Response()
+
+    async def _serve_restore(self, request: web.Request) -> web.Response:
+        try:
+            order = ORDER.decode(bytes.fromhex(request.headers[ORDER_HEADER]))
+            async with self._backups.receive(request.content.iter_any()) as copy:
+                self._order = structs.replace(order, backup=str(copy))
+        except (HocketError, OSError) as error:
+            return web.Response(status=400, text=str(error))
         log.warning("An operator gave the store an order: %s", self._order)
         return web.Response()

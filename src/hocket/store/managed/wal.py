@@ -2,17 +2,35 @@
 
 The log is a row of files, each a row of frames: a length, then a protocol buffer that holds a
 record's kind, its data, and a checksum of all the data so far. The format is the same from etcd
-3.4 on. A frame that does not check out is where a crash cut the log short.
+3.4 on. Each file is made at its full size, of zeros.
+
+A crash may tear the last write, which was never acknowledged. Some of its sectors are then still
+zeros, and no later write follows it. Any other frame that does not check out is damage.
 """
 
+import contextlib
 import enum
+import itertools
+import re
 import secrets
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import google_crc32c
 
-Fields = dict[int, int | bytes]
+from hocket.store.layout import Damaged
+from hocket.store.managed import protobuf
+
+Guards = dict[bytes, bytes | None]  # of a transaction: each key's value, or that it is absent
+
+FILE_BYTES = 64_000_000
+_SECTOR_BYTES = 512
+_ENTRIES_KEPT = 20_000  # several times as many as etcd applies between its snapshots
+_GUARD_BYTES = 300  # a request begins with its guards
+_FRAME_START = re.compile(rb"\0\0\0[\0\x81-\x87]\x08([\x02\x03])\x10")
+_TWO_WRITES = re.compile(rb"\x02\x03+\x02")  # a write is some entries and then a state
 
 
 class _Kind(enum.IntEnum):
@@ -23,12 +41,27 @@ class _Kind(enum.IntEnum):
     SNAPSHOT = 5  # fields: index, term
 
 
+class _Record(NamedTuple):
+    kind: int
+    data: bytes
+    checksum: int
+    end: int  # of its frame, in the file
+
+
+@contextlib.contextmanager
+def reading() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise Damaged(f"it cannot be read: {error}") from None
+
+
 def last_entry(folder: Path) -> tuple[int, int]:
-    """The term and index at the end of the log, whether or not it is known to be committed."""
+    """The term and index at the end of a log that may still be growing. Nothing is verified."""
     snapshot = (0, 0)
     for file in sorted(folder.glob("*.wal"), reverse=True):
         entry = None
-        for kind, data in _records(file):
+        for kind, data, _, _ in _records(file):
             if kind == _Kind.ENTRY:
                 entry = data
             elif kind == _Kind.SNAPSHOT:
@@ -38,41 +71,142 @@ def last_entry(folder: Path) -> tuple[int, int]:
     return snapshot
 
 
-def copy_committed(source: Path, target: Path) -> None:
+def verified_end(folder: Path) -> tuple[int, int]:
+    """The term and index at the end of the log, whether or not it is known to be committed."""
+    snapshot = entry = (0, 0)
+    for kind, data in _verified(folder):
+        if kind == _Kind.ENTRY:
+            entry = _numbers(data, 2, 3)
+        elif kind == _Kind.SNAPSHOT:
+            snapshot = max(snapshot, _numbers(data, 2, 1))
+    return max(snapshot, entry)
+
+
+def copy_committed(source: Path, target: Path) -> list[Guards]:
     """Copy a log for `etcd --force-new-cluster`, with every entry marked as committed.
 
     etcd would drop what lies past the commit index, which is saved lazily and so may be short of
     acknowledged writes. The copy also gets a new member's identity, because the old member may
     have been a learner, or removed, and could then not lead the new cluster.
+
+    Returns the guards of the latest transactions, back to when the store was last full.
     """
-    term, index = last_entry(source)
+    requests: deque[tuple[int, bytes]] = deque(maxlen=_ENTRIES_KEPT)  # with their indexes
 
     def records() -> Iterator[tuple[int, bytes]]:
         yield _Kind.CHECKSUM, b""
-        yield _Kind.METADATA, _encode({1: secrets.randbits(63), 2: secrets.randbits(63)})
-        for file in sorted(source.glob("*.wal")):
-            for kind, data in _records(file):
-                if kind in (_Kind.ENTRY, _Kind.SNAPSHOT):
-                    yield kind, data
-        yield _Kind.STATE, _encode({1: term, 2: 0, 3: index})
+        yield _Kind.METADATA, protobuf.encode({1: secrets.randbits(63), 2: secrets.randbits(63)})
+        snapshot = last = (0, 0)
+        for kind, data in _verified(source):
+            if kind == _Kind.SNAPSHOT:
+                snapshot = max(snapshot, _numbers(data, 2, 1))
+                yield kind, data
+            elif kind == _Kind.ENTRY:
+                entry, last = protobuf.decode(data), _numbers(data, 2, 3)
+                while requests and requests[-1][0] >= last[1]:  # a later leader wrote over it
+                    requests.pop()
+                requests.append((last[1], protobuf.text(entry, 4)[:_GUARD_BYTES]))
+                yield kind, data
+        term, index = max(snapshot, last)
+        yield _Kind.STATE, protobuf.encode({1: term, 2: 0, 3: index})
 
     target.mkdir()
     with (target / f"{0:016x}-{0:016x}.wal").open("wb") as file:
         checksum = 0
         for kind, data in records():
             checksum = google_crc32c.extend(checksum, data)
-            record = _encode({1: kind, 2: checksum, 3: data})
+            record = protobuf.encode({1: kind, 2: checksum, 3: data})
             padding = -len(record) % 8
             length = len(record) | ((0x80 | padding) << 56 if padding else 0)
             file.write(length.to_bytes(8, "little") + record + bytes(padding))
+    return _guards([request for _, request in requests])
 
 
-def _records(path: Path) -> Iterator[tuple[int, bytes]]:
-    checksum, size = 0, path.stat().st_size
+def _guards(requests: list[bytes]) -> list[Guards]:
+    transaction, alarm = b"\x32", b"\x52"  # how each begins
+    found: list[Guards] = []
+    for request in requests:
+        if request.startswith(alarm):
+            found.clear()
+        elif request.startswith(transaction):
+            found.append(guards := {})
+            with contextlib.suppress(IndexError):
+                for one in protobuf.repeated(next(protobuf.repeated(request, 6)), 1):
+                    guard = protobuf.decode(one)
+                    guards[protobuf.text(guard, 3)] = protobuf.text(guard, 7) or None
+    return found
+
+
+def _verified(folder: Path) -> Iterator[tuple[int, bytes]]:
+    """Every record of the log. Raises `Damaged`, at the latest after the last."""
+    with reading():
+        files = sorted(folder.glob("*.wal"))
+        if not files:
+            raise Damaged("its log is missing")
+        last: _Record | None = None
+        for file in files:
+            carried, count = last.checksum if last else None, 0
+            for count, last in enumerate(_records(file), 1):
+                follows = count > 1 or carried in (None, last.checksum)
+                if not (follows and _is_in_place(last, count)):
+                    raise Damaged(f"its log is damaged in or just before {file.name}")
+                yield last.kind, last.data
+            if count < 2:
+                raise Damaged(f"its log is damaged at the start of {file.name}")
+        assert last
+        _check_tail(files[-1], last)
+
+
+def _is_in_place(record: _Record, count: int) -> bool:
+    """The checksum does not cover a record's kind, so its place and its shape must fit that."""
+    if count <= 2:
+        return record.kind == (_Kind.CHECKSUM if count == 1 else _Kind.METADATA)
+    try:
+        shape = protobuf.decode(record.data)
+    except IndexError:
+        return False
+    first, second = (protobuf.whole_number(shape, number) for number in (1, 2))
+    if record.kind == _Kind.ENTRY:
+        return first <= 2 and 0 < second < 2**32
+    if record.kind == _Kind.STATE:
+        return first > 0 and 4 not in shape
+    return record.kind == _Kind.SNAPSHOT
+
+
+def _check_tail(path: Path, last: _Record) -> None:
+    size = path.stat().st_size
+    if size < FILE_BYTES or size == last.end:  # a full file is followed by another at once
+        raise Damaged(f"its log is cut short, at the end of {path.name}")
+    with path.open("rb") as file:
+        file.seek(last.end)
+        tail = file.read()
+    if tail == bytes(len(tail)):
+        return
+    later = b"".join(found[1] for found in _FRAME_START.finditer(tail))
+    if _TWO_WRITES.search(later) or not _is_torn(tail, last):
+        raise Damaged(f"its log is damaged at byte {last.end} of {path.name}")
+
+
+def _is_torn(tail: bytes, last: _Record) -> bool:
+    """Whether the frame that `tail` begins with has a sector that was never written."""
+    length = min(int.from_bytes(tail[:7], "little"), len(tail))
+    with contextlib.suppress(IndexError):
+        record = dict(itertools.islice(protobuf.fields(tail[8:]), 3))
+        data = protobuf.text(record, 3)
+        if data and google_crc32c.extend(last.checksum, data) == record.get(2):
+            return False  # only its length or its kind is wrong
+    first = _SECTOR_BYTES - last.end % _SECTOR_BYTES
+    starts = [0, *range(first, 8 + length, _SECTOR_BYTES)]
+    return any(not any(tail[at : at + _SECTOR_BYTES if at else first]) for at in starts)
+
+
+def _records(path: Path) -> Iterator[_Record]:
+    """Those of one file, up to the first frame that does not check out."""
+    checksum, end, size = 0, 0, path.stat().st_size
     with path.open("rb") as file:
         while 0 < (length := int.from_bytes(file.read(8), "little") % 2**56) <= size:
             try:
-                fields = _decode(file.read(length + -length % 8)[:length])
+                fields = protobuf.decode(file.read(length + -length % 8)[:length])
             except IndexError:
                 return
             kind, expected, data = fields.get(1), fields.get(2), fields.get(3, b"")
@@ -83,49 +217,10 @@ def _records(path: Path) -> Iterator[tuple[int, bytes]]:
             checksum = expected if kind == _Kind.CHECKSUM else google_crc32c.extend(checksum, data)
             if checksum != expected:
                 return
-            yield kind, data
+            end += 8 + length + -length % 8
+            yield _Record(kind, data, checksum, end)
 
 
 def _numbers(message: bytes, first: int, second: int) -> tuple[int, int]:
-    fields = _decode(message)
-    return int(fields.get(first, 0)), int(fields.get(second, 0))
-
-
-def _decode(message: bytes) -> Fields:
-    fields: Fields = {}
-    at = 0
-    while at < len(message):
-        tag, at = _read_varint(message, at)
-        value, at = _read_varint(message, at)
-        if tag % 8 == 0:
-            fields[tag // 8] = value
-        else:
-            fields[tag // 8] = message[at : at + value]
-            at += value
-    return fields
-
-
-def _encode(fields: Fields) -> bytes:
-    return b"".join(
-        _varint(number * 8) + _varint(value)
-        if isinstance(value, int)
-        else _varint(number * 8 + 2) + _varint(len(value)) + value
-        for number, value in fields.items()
-    )
-
-
-def _read_varint(message: bytes, at: int) -> tuple[int, int]:
-    value = 0
-    for place in range(10):
-        value |= (message[at + place] & 0x7F) << (7 * place)
-        if message[at + place] < 0x80:
-            return value, at + place + 1
-    raise IndexError("a number is longer than 64 bits")
-
-
-def _varint(value: int) -> bytes:
-    digits = bytearray()
-    while value >= 0x80:
-        digits.append(value & 0x7F | 0x80)
-        value >>= 7
-    return bytes([*digits, value])
+    fields = protobuf.decode(message)
+    return protobuf.whole_number(fields, first), protobuf.whole_number(fields, second)

@@ -1,0 +1,142 @@
+"""A restore works when it is needed, and one that fails or is killed spoils nothing."""
+
+import asyncio
+import time
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+
+from hocket.model.errors import HocketError
+from hocket.store.managed import backups, disk, seed, supervisor
+from hocket.store.managed.peers import Supervisors
+from hocket.store.operator import operate
+from tests.store.members import DEADLINE_S, running_members
+from tests.store.wreck import AHEAD, STALE, contents, wrecked
+
+A, B, C = range(3)
+
+
+def test_a_clock_that_was_once_ahead_lets_no_old_disk_undo_a_restore(tmp_path: Path) -> None:
+    a_day_ahead = SimpleNamespace(time=lambda: time.time() + 86_400, monotonic=time.monotonic)
+
+    async def story() -> None:
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await members.kill(A, B, C)
+            with (
+                patch.object(disk, "time", a_day_ahead, create=True),
+                patch.object(supervisor, "time", a_day_ahead),
+            ):
+                await members.start(A, B, C)
+                await members.until_voting(A, B, C)
+            await members.write(1)
+            await operator.back_up(tmp_path / "backup")
+            await members.kill(A, B, C)
+            for member in A, B:
+                members.swap_disk(member, None)
+            await members.start(A, B)
+            await operator.restore(tmp_path / "backup", frozenset({C}))
+            members.store = members.new_client()
+            await members.write(2)
+            await members.kill(A, B)
+            await members.start(A, B, C)
+            members.store = members.new_client()
+            assert await members.written() == [1, 2]
+
+    asyncio.run(story())
+
+
+def test_the_replica_need_not_see_the_backup_and_stops_nothing_if_it_cannot_take_it(
+    tmp_path: Path,
+) -> None:
+    backup, check_clocks = tmp_path / "backup", "hocket.store.operator.Operator._check_clocks"
+
+    async def story() -> None:
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await members.write(1)
+            await operator.back_up(backup)
+            await members.write(2)
+            await members.kill(C)
+            pids = members.pid(A), members.pid(B)
+            with (
+                patch.object(backups, "unpack", side_effect=HocketError("no space left")),
+                pytest.raises(HocketError, match=r"nothing was done.*no space left"),
+            ):
+                await operator.restore(backup, frozenset({C}))
+            assert await members.written() == [1, 2]
+            assert (members.pid(A), members.pid(B)) == pids
+
+            with patch(check_clocks, side_effect=backup.unlink):  # once the command has read it
+                await operator.restore(backup, frozenset({C}))
+            members.store = members.new_client()
+            assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize(
+    ("owner", "step"),
+    [(seed, "seed_from_backup"), (Supervisors, "fetch_seed")],
+    ids=["before the seed is made", "before it is passed on"],
+)
+def test_a_restore_that_is_killed_is_all_or_nothing_and_can_be_run_again(
+    tmp_path: Path, owner: object, step: str
+) -> None:
+    backup = tmp_path / "backup"
+
+    async def story() -> None:
+        reached = asyncio.Event()
+
+        async def hang(*_: Any) -> None:
+            reached.set()
+            await asyncio.Event().wait()
+
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await members.write(1)
+            await operator.back_up(backup)
+            await members.write(2)
+            with patch.object(owner, step, hang):
+                restoring = asyncio.create_task(operator.restore(backup, frozenset()))
+                async with asyncio.timeout(DEADLINE_S):
+                    await reached.wait()
+                restoring.cancel()
+                await members.kill(A, B, C)
+            await members.start(A, B, C)
+            members.store = members.new_client()
+            assert await members.written() in ([1], [1, 2])
+            await members.write(3)
+            await operator.restore(backup, frozenset())
+            members.store = members.new_client()
+            assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
+@patch("hocket.store.managed.rules.STUCK_S", 3.0)
+@patch("hocket.store.managed.supervisor.ORDER_LIFE_S", 5.0)
+def test_a_seed_may_take_longer_than_any_limit_to_make_and_to_pass_on(tmp_path: Path) -> None:
+    make, fetch = seed.seed_from_member, Supervisors.fetch_seed
+
+    async def make_slowly(*arguments: Any) -> None:
+        await asyncio.sleep(6)
+        await make(*arguments)
+
+    async def fetch_slowly(*arguments: Any) -> None:
+        await fetch(*arguments)
+        await asyncio.sleep(5)
+
+    async def story() -> None:
+        async with wrecked(tmp_path) as wreck, operate(wreck.members.site, STALE) as operator:
+            members = wreck.members
+            await members.start(AHEAD, STALE)
+            await members.until_saying(STALE, "hocket store vouch")
+            with (
+                patch.object(seed, "seed_from_member", make_slowly),
+                patch.object(Supervisors, "fetch_seed", fetch_slowly),
+            ):
+                await operator.vouch()
+            assert await contents(members) == wreck.acknowledged
+
+    asyncio.run(story())
