@@ -1,0 +1,15 @@
+# One wrong bit was copied to every replica
+
+One wrong bit in one member's database gave a job another command on all three replicas after a cold start, or made
+every replica exit. A backup of that store was called checked.
+
+etcd's database has no checksums, Hocket's entries had none, and nothing read a seed or a backup before it was used.
+
+Entries and claims end in a checksum of their key and value. A seed or a backup is unpacked and read back in full:
+each checksum, that the log has no gap and ends at its head, and that the snapshot is complete. A disk that fails
+counts as empty, a backup is taken from another member, and a replica that reads a wrong checksum turns to another
+member. This is state format 2, and format 1 is still read. An entry is 4 bytes longer, and a cold start unpacks and
+reads the store once more.
+
+`tests/store/test_damage.py`: `test_a_wrong_bit_is_not_copied_to_the_others` and
+`test_a_backup_is_taken_from_a_sound_member_or_not_at_all`.
