@@ -20,6 +20,7 @@ import atexit
 import os
 import signal
 import sys
+import threading
 import time
 from collections.abc import Callable
 
@@ -39,7 +40,7 @@ class SaveSignal:
         self._any_of = any_of or bool
         self._caught = self._has_agreed = False
         self._signal = signal.Signals[os.environ.get(SIGNAL_VARIABLE, "SIGTERM")]
-        signal.signal(self._signal, self._catch)
+        self._earlier_handler = signal.signal(self._signal, self._catch)
         if SIGNAL_VARIABLE in os.environ and os.environ.get("LOCAL_RANK", "0") == "0":
             atexit.register(self._await_own_signal)
 
@@ -62,3 +63,25 @@ class SaveSignal:
 
     def _catch(self, *_: object) -> None:
         self._caught = True
+
+
+# multiprocessing ends its workers with SIGTERM, so a fork must not inherit the handler for that.
+# The signal is blocked until the child has got rid of it, or one that came early would be lost.
+_forking = threading.local()
+
+
+def _before_fork() -> None:
+    _forking.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+
+def _after_fork() -> None:
+    signal.pthread_sigmask(signal.SIG_SETMASK, _forking.mask)
+
+
+def _in_child() -> None:
+    while isinstance(owner := getattr(signal.getsignal(signal.SIGTERM), "__self__", 0), SaveSignal):
+        signal.signal(signal.SIGTERM, owner._earlier_handler or signal.SIG_DFL)
+    _after_fork()
+
+
+os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_in_child)

@@ -1,0 +1,194 @@
+"""What one process of a Lightning run has done in its epoch, which Lightning's checkpoint lacks.
+
+That is its place in the data, the random generators, and the metrics that schedulers and early
+stopping watch. The place is found again by iterating the loader with the generators as they were at
+the epoch's start, and dropping the batches that were done. A loader with a state finds its own.
+
+A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
+"""
+
+import random
+import sys
+from copy import deepcopy
+from itertools import islice
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_map_only
+
+_BATCHES_COMPARED = 100
+
+
+class Progress:
+    def __init__(self, trainer: Any, saved: Any, is_after_stop: bool) -> None:
+        """`saved` is this process's `state`, if it has one."""
+        self._trainer, self._fit_loop, self._saved = trainer, trainer.fit_loop, saved
+        loop = self._fit_loop.epoch_loop
+        is_mid_epoch = loop.restarted_on_train_batch_end and not loop.batch_progress.is_last_batch
+        self._done = loop.batch_progress.current.processed if is_after_stop or is_mid_epoch else 0
+        self._is_first_epoch = True
+        self._draws_at_start: Any = saved and saved["draws_at_start"]
+        self._earlier_loaders: list[Any] = []
+        self._unmerged: dict[str, Any] = dict(saved["logged"]) if saved else {}
+
+    def begin_epoch(self, usual: Any, fetcher: Any) -> None:
+        """Stands in for the epoch loop's `on_run_start`, which is `usual`."""
+        is_first, self._is_first_epoch = self._is_first_epoch, False
+        saved = self._saved if is_first else None
+        if is_first:
+            self._prepare()
+        if saved:
+            _set_draws(self._generators(), self._draws_at_start)
+        else:
+            self._draws_at_start = _get_draws(self._generators())
+        if is_first and not self._has_state():
+            iter(fetcher)  # anew, since Lightning's iterator was made before the epoch was set
+            for _ in range(self._done):
+                next(fetcher)
+            fetcher.fetched -= self._done  # which Lightning is about to add
+        usual(self._fit_loop.epoch_loop, fetcher)
+        if saved:
+            self._restore(saved)
+
+    def can_be_saved(self) -> bool:
+        """Before an epoch's first batch, a loader's state may still be that of the last epoch."""
+        trainer, done = self._trainer, self._fit_loop.epoch_loop.batch_progress.current.ready
+        has_one_step = trainer.num_training_batches <= trainer.accumulate_grad_batches
+        return bool(done or has_one_step or not self._has_state())
+
+    def before_batch(self) -> None:
+        if self._is_read_ahead():
+            self._earlier_loaders = deepcopy(self._fit_loop._combined_loader._state_dicts())
+
+    def after_batch(self) -> None:
+        """Adds what was logged before the stop to the epoch's metrics, as each of them appears."""
+        results = self._fit_loop.epoch_loop._results
+        for key in self._unmerged.keys() & results.keys():
+            metric, (value, count) = results[key], self._unmerged.pop(key)
+            meta, value = metric.meta, value.to(metric.value.device)
+            is_extreme = meta.is_max_reduction or meta.is_min_reduction
+            metric.value = (
+                meta.reduce_fx(metric.value, value) if is_extreme else metric.value + value
+            )
+            if meta.is_mean_reduction:
+                metric.cumulated_batch_size = metric.cumulated_batch_size + count
+        if self._fit_loop.epoch_loop.batch_progress.is_last_batch:
+            self._unmerged.clear()
+
+    def state(self) -> Any:
+        loaders = self._fit_loop._combined_loader._state_dicts()
+        state = {
+            "draws_at_start": self._draws_at_start,
+            "draws": _get_draws(self._generators()),
+            "accumulation": self._trainer.accumulate_grad_batches,  # set as an epoch starts
+            "watched": dict(self._trainer.callback_metrics),
+            "metrics": {name: each.metric_state for name, each in self._metrics().items()},
+            "logged": self._unmerged | self._logged(),
+        }
+        state = tree_map_only(torch.Tensor, lambda tensor: tensor.detach().cpu(), state)
+        return state | {"loaders": self._earlier_loaders if self._is_read_ahead() else loaders}
+
+    def _restore(self, saved: Any) -> None:
+        trainer, device = self._trainer, self._trainer.strategy.root_device
+        _set_draws(self._generators(), saved["draws"])
+        trainer.accumulate_grad_batches = saved["accumulation"]
+        watched, metrics = tree_map_only(
+            torch.Tensor, lambda tensor: tensor.to(device), (saved["watched"], saved["metrics"])
+        )
+        trainer.callback_metrics.update(watched)
+        for name, metric in self._metrics().items():
+            for part, value in metrics.get(name, {}).items():
+                setattr(metric, part, value)
+
+    def _prepare(self) -> None:
+        """Refuses a sampler whose order cannot be made again."""
+        validation = self._fit_loop.epoch_loop.val_loop._combined_loader
+        for loader in () if validation is None else validation.flattened:
+            if getattr(loader, "persistent_workers", False):
+                iter(loader)  # or it would draw their seed in the midst of each attempt
+        for loader in () if self._has_state() else self._loaders():
+            if self._first_batches(loader, False) != self._first_batches(loader, True):
+                name = type(_samplers(loader)[-1]).__name__
+                raise ValueError(
+                    f"SaveOnSignal cannot repeat the order of the sampler {name} after a stop; "
+                    "have it draw its whole order at once, from `set_epoch` or a global generator"
+                )
+
+    def _first_batches(self, loader: Any, is_disturbed: bool) -> str:
+        """It may be disturbed by other draws, such as a model's."""
+        before, first = _get_draws(self._generators()), []
+        for sampler in _samplers(loader)[:1]:
+            for batch in islice(sampler, _BATCHES_COMPARED):
+                first.append(repr(batch))
+                if is_disturbed:
+                    _draw_from_each_global_generator()
+        _set_draws(self._generators(), before)
+        for sampler in _samplers(loader):
+            if hasattr(sampler, "set_epoch"):
+                sampler.set_epoch(self._fit_loop.epoch_progress.current.processed)
+        return "".join(first)
+
+    def _loaders(self) -> list[Any]:
+        return list(self._fit_loop._combined_loader.flattened)
+
+    def _has_state(self) -> bool:
+        return any(hasattr(loader, "load_state_dict") for loader in self._loaders())
+
+    def _is_read_ahead(self) -> bool:
+        """Lightning reads one batch ahead in a loader that has no length."""
+        return bool(getattr(self._fit_loop._data_fetcher, "batches", None))
+
+    def _generators(self) -> list[Any]:
+        holders = [each for loader in self._loaders() for each in (loader, *_samplers(loader))]
+        own = [getattr(holder, "generator", None) for holder in holders]
+        found = [torch.default_generator, *(g for g in own if isinstance(g, torch.Generator))]
+        if (device := self._trainer.strategy.root_device).type == "cuda":
+            found.append(torch.cuda.default_generators[device.index])
+        return found
+
+    def _metrics(self) -> dict[str, Any]:
+        """Those of torchmetrics."""
+        modules = self._trainer.lightning_module.named_modules()
+        return {name: module for name, module in modules if hasattr(module, "metric_state")}
+
+    def _logged(self) -> dict[str, Any]:
+        return {
+            key: (metric.value, int(getattr(metric, "cumulated_batch_size", 0)))
+            for key, metric in self._fit_loop.epoch_loop._results.items()
+            if metric.is_tensor and metric.meta.on_epoch and not metric.has_reset
+        }
+
+
+def _samplers(loader: Any) -> list[Any]:
+    """From the one that the loader iterates, down to the one that the user gave."""
+    found: list[Any] = []
+    sampler = getattr(loader, "batch_sampler", None)
+    sampler = getattr(loader, "sampler", None) if sampler is None else sampler
+    while sampler is not None and all(sampler is not each for each in found):
+        found.append(sampler)
+        wrapped = getattr(getattr(sampler, "dataset", None), "_sampler", None)  # by Lightning
+        sampler = getattr(sampler, "sampler", wrapped)
+    return found
+
+
+def _get_draws(generators: list[Any]) -> dict[str, Any]:
+    draws = {"python": random.getstate(), "torch": [each.get_state() for each in generators]}
+    if numpy := sys.modules.get("numpy"):
+        kind, keys, *rest = numpy.random.get_state()
+        draws["numpy"] = (kind, keys.tolist(), *rest)
+    return draws
+
+
+def _set_draws(generators: list[Any], draws: dict[str, Any]) -> None:
+    random.setstate(draws["python"])
+    for generator, state in zip(generators, draws["torch"], strict=False):
+        generator.set_state(state.cpu())
+    if "numpy" in draws:
+        sys.modules["numpy"].random.set_state(draws["numpy"])
+
+
+def _draw_from_each_global_generator() -> None:
+    torch.rand(1, device="cpu")
+    random.random()
+    if numpy := sys.modules.get("numpy"):
+        numpy.random.random()
