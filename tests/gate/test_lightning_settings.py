@@ -4,7 +4,6 @@ import random
 import signal
 import threading
 from collections.abc import Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -127,9 +126,13 @@ def train(
         workers = order == "shuffled"
         validation = DataLoader([0], num_workers=int(workers), persistent_workers=workers)
         model, checkpoint = Model(), path if path.exists() else None
-        with suppress(SystemExit):
+        try:
             trainer.fit(model, loader_of(order), validation, ckpt_path=checkpoint)
             return [*events, model.weight.item()]
+        except SystemExit:
+            continue
+        finally:
+            validation._iterator = None  # or its workers would wait for the garbage collector
 
 
 @pytest.fixture(autouse=True)
