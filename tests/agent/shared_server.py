@@ -58,9 +58,9 @@ def devices_option(agent: AgentProcess) -> str:
     return f"--devices={agent.data.with_name('dev')}/gpu[0-7]"
 
 
-def use_podman(site: Site) -> None:
+def use_podman(site: Site, options: str = "") -> None:
     """With runc, since crun refuses a machine that mounts both versions of cgroups."""
-    setting = 'container_runtime = "podman --runtime=runc"\n'
+    setting = f'container_runtime = "podman --runtime=runc {options}"\n'
     site.site_file.write_text(setting + site.site_file.read_text())
 
 

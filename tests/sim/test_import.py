@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from hocket.cli.main import run
 from hocket.model.cluster import Cluster
 from hocket.sim.importing.assumptions import Assumptions
-from hocket.sim.importing.formats import LoggedJob, read_log
+from hocket.sim.importing.formats import SACCT_COMMAND, LoggedJob, read_log
 from hocket.sim.importing.importer import import_log
 from hocket.sim.score import Wait
 from hocket.sim.workload import load_workload
@@ -189,3 +189,9 @@ def test_a_bad_log_gets_one_line(
     assert run(["import", str(written(tmp_path / "log", text)), "--out", str(tmp_path)]) == 1
     [line] = capsys.readouterr().err.splitlines()
     assert told in line
+
+
+def test_the_sacct_command_asks_for_every_run_of_a_requeued_job() -> None:
+    page = (Path(__file__).parents[2] / "docs/importing.md").read_text()
+    assert "--duplicates" in SACCT_COMMAND
+    assert SACCT_COMMAND in " ".join(page.replace("\\\n", "").split())

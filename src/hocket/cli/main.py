@@ -80,6 +80,26 @@ class _PlainFlags:
 class _Command(_PlainFlags, TyperCommand): ...
 
 
+class _Exec(_Command):
+    """Its options may follow the job, but none may be taken from the job's command."""
+
+    def parse_args(self, context: Any, args: list[str]) -> list[str]:
+        options = (each for each in self.params if not getattr(each, "is_flag", False))
+        with_value = {name for each in options for name in each.opts if name.startswith("-")}
+        words, plain = iter(args), 0
+        for word in words:
+            if word == "-" or not word.startswith("-"):
+                plain += 1
+            elif plain > 1:
+                example = "`hocket exec 12 -- ls -l`"
+                raise HocketError(f"for {word}, put -- before the command, as in {example}")
+            elif word == "--":
+                break
+            elif word in with_value:
+                next(words, None)
+        return super().parse_args(context, args)
+
+
 class _Group(_PlainFlags, TyperGroup): ...
 
 
@@ -127,7 +147,8 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
             )
         else:
             settings = {"allow_interspersed_args": name not in ENDS_WITH_A_COMMAND}
-            add = app.command(name, cls=_Command, rich_help_panel=panel, context_settings=settings)
+            kind = _Exec if name == "exec" else _Command
+            add = app.command(name, cls=kind, rich_help_panel=panel, context_settings=settings)
             add(command)
     return app
 

@@ -191,3 +191,23 @@ def test_a_step_enters_its_job_s_container_and_limits(server: Server, scheduler:
     output, code = step.rest()
     assert output.decode().split()[:8] == f"/in-the-image {ALICE} 1 two words m 31 97".split()
     assert code == 137, "it was not killed for its memory"
+
+
+def test_a_working_folder_may_go_up(server: Server, scheduler: Scheduler) -> None:
+    (server.home / "project").mkdir(0o755)
+    scheduler.desire(server.job("1", "pwd", workdir=f"{server.home}/project/.."))
+    assert scheduler.exit_of("1").is_success, scheduler.log("1")
+    assert scheduler.log("1") == f"{server.home}\n"
+
+
+def test_a_working_folder_may_be_a_volume_of_the_site(site: Site, scheduler: Scheduler) -> None:
+    if not (has_cgroups() and HAS_PODMAN):
+        pytest.skip("this needs root, and what `make podman` installs")
+    with shared_server(site) as agent:
+        (data := agent.data.with_name("datasets")).mkdir()
+        data.chmod(0o777)
+        use_podman(site, f"--volume={data}:{data}:ro")
+        agent.start(scheduler, devices_option(agent), single_user=False)
+        scheduler.desire(Server(agent).job("1", "pwd; ! touch new 2>&-", workdir=str(data)))
+        assert scheduler.exit_of("1").is_success, scheduler.log("1")
+        assert scheduler.log("1") == f"{data}\n"

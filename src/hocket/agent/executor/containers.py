@@ -27,8 +27,10 @@ _PREPARE = f"""
 program=$1 folder=$2 workdir=$3 image=$4 shared=$2/shared pause={shlex.quote(_PAUSE)}
 shift 4 && mkdir "$shared" || exit
 export XDG_RUNTIME_DIR="$folder" TMPDIR="$folder"
+options=" $* "
 mounts() {{
     printf '%s\\n' /dev "$shared" "$HOME" "$workdir" | sort -u | while IFS= read -r path; do
+        case $options in *[\\ =,]"$path:$path"[\\ :,]*) continue; esac  # the site mounts it
         [ "$path" = / ] || [ ! -d "$path" ] || printf -- "$1\\n" "$path" "$path"
     done
 }}

@@ -19,7 +19,7 @@ from hocket.sim.importing import LogFormat
 from hocket.site.files import BadFile
 
 SACCT_COMMAND = (
-    "sacct --allusers --allocations --parsable2 --starttime now-4weeks"
+    "sacct --allusers --allocations --duplicates --parsable2 --starttime now-4weeks"
     " --format JobID,User,Account,Submit,Start,Elapsed,Timelimit,AllocTRES,JobName"
 )
 CSV_COLUMNS = {
