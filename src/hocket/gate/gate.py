@@ -99,7 +99,7 @@ class Gate:
         took_turn, ended_s = pacing.last_turn != NO_TURN, sent_s
         wait_ms = pause_ms(pacing, sent_ms, took_ms) if took_turn else 0.0
         if self._loops:  # the first includes the job's start-up
-            count_loop(pacing, sent_ms + wait_ms, took_ms + wait_ms, compute_ms)
+            count_loop(pacing, sent_ms + wait_ms, took_ms + wait_ms, compute_ms, burst_ms)
         if wait_ms:
             self._sleep_until(sent_s + wait_ms / 1000)
             ended_s = self._clock.monotonic()

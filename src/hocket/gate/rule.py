@@ -12,7 +12,12 @@ unhindered one, or than the job's loops took when it last ran free. A plan that 
 followed, and one that overdraws the budget is set aside for a *free spell*, which also measures
 what running free costs now.
 
-Both are judged when a burst ends. That is one moment for all of a job's hosts, so they agree.
+What the plan says of the job's loop counts only as far as the gate has seen it: in free loops, or
+in timed ones less their holds. The latter is too short on a host that would else wait for a slower
+one, so such a host runs free to find out. That tells the truth only if no other host is being held,
+so all hosts forget what they found at the same moments of the clock.
+
+Plans are judged when a burst ends. That is one moment for all of a job's hosts, so they agree.
 The functions use plain numbers only, so that the simulator can compile this very code.
 """
 
@@ -32,6 +37,8 @@ SHORTEST_SPELL_TURNS, LONGEST_SPELL_TURNS, SPELL_GROWTH = 16, 1024, 8
 FREE_LOOPS_REMEMBERED = 48
 STALL = 2.0  # a loop that is this many times as long as those around it
 FORGET_EVERY_TURNS = 2048  # what running free cost; the neighbours may have gone quiet since
+MUCH_HELD, MUCH_HELD_FORGETS_EVERY_TURNS = 1 / 8, 128  # the first is a share of the period
+OWN_LOOPS_REMEMBERED = 16
 
 
 @dataclass(slots=True)
@@ -41,7 +48,7 @@ class Pacing:
     period_ms: float = 0.0  # 0 runs free
     shift_ms: float = 0.0
     slip_ms: float = 0.0
-    loop_ms: float = 0.0  # the job's own, unhindered; with 0, `next_turn` is the whole rule
+    loop_ms: float = 0.0  # the job's own, as the plan has it; with 0, `next_turn` is the whole rule
     burst_ms: float = 0.0
     last_turn: int = NO_TURN  # that the latest burst took; none if it went free
     given_up: int = 0  # turns after that one
@@ -52,6 +59,10 @@ class Pacing:
     credit_periods: float = 0.0
     spell_turns: int = 0  # the length of the latest free spell; 0 once timing has paid again
     free_until_ms: float = 0.0
+    timed_loops: int = 0  # since it last ran free for want of a plan that it would follow
+    own_ms: float = 0.0  # the mean of the latest timed loops, less their holds
+    least_own_ms: float = 0.0  # of the first few of `timed_loops`
+    usual_own_ms: float = 0.0  # what `own_ms` has been since, against which a fall shows
 
 
 def next_turn(
@@ -62,12 +73,16 @@ def next_turn(
     return turn, max(now_ms, shift_ms + turn * period_ms)
 
 
+def follows_plan(job: Pacing) -> bool:
+    if job.period_ms == 0 or job.free_until_ms > 0:
+        return False
+    return job.loop_ms == 0 or job.period_ms <= allowed_loop_ms(job)
+
+
 def release_ms(job: Pacing, now_ms: float, own_loop_ms: float) -> float:
     """When a burst that is ready now may begin. `own_loop_ms` is the latest loop less its hold."""
     used, job.last_turn = job.last_turn + job.given_up, NO_TURN
-    if job.period_ms == 0 or job.free_until_ms > 0:
-        return now_ms
-    if job.loop_ms > 0 and job.period_ms > allowed_loop_ms(job):
+    if not follows_plan(job):
         return now_ms
     slip_ms = LATEST * job.period_ms if job.loop_ms > 0 else job.slip_ms
     turn, go_ms = next_turn(now_ms, used, job.period_ms, job.shift_ms, slip_ms)
@@ -94,14 +109,18 @@ def pause_ms(job: Pacing, ended_ms: float, took_ms: float) -> float:
     return max(0.0, min((wait_ms + job.loop_ms - took_ms) / 2, wait_ms, took_ms))
 
 
-def count_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) -> None:
+def count_loop(
+    job: Pacing, ended_ms: float, took_ms: float, compute_ms: float, burst_ms: float
+) -> None:
     """Charge a whole loop to the budget, or learn from it what running free costs."""
     if job.last_turn == NO_TURN:
         count_free_loop(job, ended_ms, took_ms, compute_ms)
         return
     if job.loop_ms == 0:
         return
-    era_ms = FORGET_EVERY_TURNS * job.period_ms
+    learn_own_loop(job, min(compute_ms + burst_ms, job.period_ms))
+    is_much_held = job.own_ms < (1 - MUCH_HELD) * job.period_ms
+    era_ms = (MUCH_HELD_FORGETS_EVERY_TURNS if is_much_held else FORGET_EVERY_TURNS) * job.period_ms
     if ended_ms // era_ms != (ended_ms - took_ms) // era_ms:
         job.free_loops = 0
     if job.free_loops >= SHORTEST_SPELL_TURNS:
@@ -112,6 +131,18 @@ def count_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) 
         job.spell_turns = 0
     elif job.credit_periods < -OVERDRAFT_PERIODS:
         begin_free_spell(job, ended_ms)
+
+
+def learn_own_loop(job: Pacing, own_ms: float) -> None:
+    """Collisions lengthen some timed loops, which must not make the others seem to be a fall."""
+    if job.timed_loops == 0:
+        job.least_own_ms, job.usual_own_ms = own_ms, 0.0
+    job.timed_loops = min(job.timed_loops + 1, OWN_LOOPS_REMEMBERED)
+    job.own_ms += (own_ms - job.own_ms) / job.timed_loops
+    if job.timed_loops < OWN_LOOPS_REMEMBERED:
+        job.least_own_ms = min(job.least_own_ms, own_ms)
+    most_ms = max(job.loop_ms, job.least_own_ms if job.timed_loops >= 3 else 0.0)
+    job.usual_own_ms = max(job.usual_own_ms, min(job.own_ms, most_ms))
 
 
 def learn_free_loop(job: Pacing, took_ms: float, compute_ms: float) -> None:
@@ -131,6 +162,8 @@ def learn_free_loop(job: Pacing, took_ms: float, compute_ms: float) -> None:
 
 
 def count_free_loop(job: Pacing, ended_ms: float, took_ms: float, compute_ms: float) -> None:
+    if job.timed_loops > 0 and not follows_plan(job):
+        job.timed_loops = job.free_loops = 0
     learn_free_loop(job, took_ms, compute_ms)
     if not 0 < job.free_until_ms - ended_ms < 2 * LONGEST_SPELL_TURNS * job.period_ms:
         job.free_until_ms = 0.0
@@ -147,8 +180,13 @@ def begin_free_spell(job: Pacing, now_ms: float) -> None:
 
 def allowed_loop_ms(job: Pacing) -> float:
     """The longest mean loop that the job may be given."""
-    free_ms = job.free_ms if job.free_loops >= SHORTEST_SPELL_TURNS else 0.0
-    return max(trusted_loop_ms(job.loop_ms), free_ms / (1 - MOST_COST_OVER_FREE))
+    free_ms, seen_ms = 0.0, job.own_ms or job.loop_ms  # the first turn is taken on trial
+    if job.free_loops >= SHORTEST_SPELL_TURNS:
+        free_ms = seen_ms = job.free_ms
+        if job.timed_loops > 0:
+            free_ms -= max(0.0, job.usual_own_ms - job.own_ms)
+            seen_ms = max(job.own_ms, free_ms)
+    return max(trusted_loop_ms(min(job.loop_ms, seen_ms)), free_ms / (1 - MOST_COST_OVER_FREE))
 
 
 def trusted_loop_ms(unhindered_ms: float) -> float:

@@ -170,7 +170,8 @@ def _account_loop(state: State, job: int, now_ms: float, pause_ms: float) -> Non
     else:
         turn_ms = pacing.shift_ms + pacing.last_turn * pacing.period_ms
         tally.drift_ms += loop.burst_began_ms - turn_ms
-    _count_loop(pacing, now_ms + pause_ms, now_ms + pause_ms - loop.began_ms, compute_ms)
+    ended_ms = now_ms + pause_ms
+    _count_loop(pacing, ended_ms, ended_ms - loop.began_ms, compute_ms, burst_ms)
 
 
 @inlined

@@ -1,0 +1,97 @@
+"""The gate bounds a plan's cost from the job's own loops, whatever the plan says of them."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from hocket.gate import Timing
+from hocket.gate.channel import pack_timing
+from tests.gate.test_gate import Host, channel, publish
+
+__all__ = ["channel"]
+
+
+class Job:
+    """Hosts that wait for each other in every burst, and meet nobody else."""
+
+    def __init__(self, hosts: int, jitter: float = 0.0) -> None:
+        self._hosts, self._jitter, self._random = [Host() for _ in range(hosts)], jitter, Random(0)
+        self.turns_taken = 0
+
+    def lost_ms(self, loops: int, computes_ms: Sequence[float], burst_ms: float) -> float:
+        """Beyond what these loops would take running free."""
+        hosts, began_ms, free_ms = self._hosts, self._hosts[0].now_ms, 0.0
+        for _ in range(loops):
+            own_ms = [each * self._random.gauss(1, self._jitter) for each in computes_ms]
+            free_ms += max(own_ms) + burst_ms
+            for host, compute_ms in zip(hosts, own_ms, strict=True):
+                host.now_ms += compute_ms
+                host.gate.begin_burst()
+            ended_ms = max(host.now_ms for host in hosts) + burst_ms
+            for host in hosts:
+                host.now_ms = ended_ms
+                host.gate.end_burst()
+            self.turns_taken += any(h.gate.last_loop and h.gate.last_loop.took_turn for h in hosts)
+        return max(host.now_ms for host in hosts) - began_ms - free_ms
+
+    def is_within_budget(self, loops: int, computes_ms: Sequence[float], burst_ms: float) -> bool:
+        """5% of its time, give or take ten loops."""
+        loop_ms = max(computes_ms) + burst_ms
+        lost_ms = self.lost_ms(loops, computes_ms, burst_ms)
+        return lost_ms - 10 * loop_ms < 0.05 * (loops * loop_ms + lost_ms)
+
+
+@pytest.mark.parametrize("period_ms", [215, 240, 280, 500])
+@pytest.mark.parametrize("computes_ms", [[130], [130, 130, 130], [130, 60]])
+@pytest.mark.parametrize("free_loops", [0, 100])
+@pytest.mark.parametrize("jitter", [0.0, 0.02])
+def test_a_plan_that_overrates_the_loop_is_set_aside(
+    channel: Path, period_ms: float, computes_ms: list[float], free_loops: int, jitter: float
+) -> None:
+    publish(channel, pack_timing(Timing(2)))
+    job = Job(len(computes_ms), jitter)
+    job.lost_ms(free_loops, computes_ms, 70)
+    publish(channel, pack_timing(Timing(3, period_ms, 20, 15, period_ms - 2, period_ms - 132)))
+    assert job.is_within_budget(1000, computes_ms, 70)
+
+
+@pytest.mark.parametrize(("compute_ms", "burst_ms"), [(20, 80), (250, 10), (215, 80), (250, 45)])
+@pytest.mark.parametrize("hosts", [1, 3])
+@pytest.mark.parametrize("loops_before", [3, 300])
+@pytest.mark.parametrize("planned_ms", [330, 100])
+def test_a_plan_is_set_aside_once_the_loop_gets_shorter(
+    channel: Path,
+    compute_ms: float,
+    burst_ms: float,
+    hosts: int,
+    loops_before: int,
+    planned_ms: float,
+) -> None:
+    publish(channel, pack_timing(Timing(2)))
+    job = Job(hosts, jitter=0.005)
+    job.lost_ms(100, [250] * hosts, 80)
+    publish(channel, pack_timing(Timing(3, 335, 20, 15, planned_ms, 80)))
+    job.lost_ms(loops_before, [250] * hosts, 80)
+    assert job.turns_taken
+    assert job.is_within_budget(500, [compute_ms] * hosts, burst_ms)
+
+
+@pytest.mark.parametrize("compute_ms", [60, 200])
+def test_so_is_one_that_was_made_for_a_slow_host_that_has_recovered(
+    channel: Path, compute_ms: float
+) -> None:
+    """The other host's loops do not change, and it must still let go."""
+    publish(channel, pack_timing(Timing(2, 335, 20, 15, 330, 80)))
+    job = Job(2, jitter=0.005)
+    job.lost_ms(300, [250, compute_ms], 80)
+    assert job.is_within_budget(1000, [compute_ms] * 2, 80)
+
+
+@pytest.mark.parametrize("computes_ms", [[250], [250] * 4, [250, 100]])
+def test_a_sound_plan_is_followed(channel: Path, computes_ms: list[float]) -> None:
+    publish(channel, pack_timing(Timing(2, 343, 20, 15, 335, 80)))
+    job = Job(len(computes_ms), jitter=0.015)
+    job.lost_ms(3000, computes_ms, 80)
+    assert job.turns_taken > 2900
