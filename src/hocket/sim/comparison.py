@@ -57,6 +57,7 @@ class Comparison(Struct, frozen=True):
     standings: dict[SimulatedPolicy, Standing]
     slurm: SimulatedPolicy  # its best setting here
     curves: dict[SimulatedPolicy, Curves]  # of the first seed
+    slurm_without_stops: tuple[SimulatedPolicy, Summary]  # the best of those, with its median
     logged_wait: Wait | None = None  # in the log that the workload was imported from
 
 
@@ -88,6 +89,7 @@ def compare(
     scores = {policy: median_of(summaries[policy]) for policy in runs}
     merit = attrgetter("goodput" if limit >= BUSY else "efficiency")
     slurm = tuned_slurm(scores, workload.has_stops, merit)
+    without_stops = tuned_slurm(scores, False, merit)
     shown = dict.fromkeys([*policies, slurm, "best-fit"])
     return Comparison(
         workload,
@@ -95,6 +97,7 @@ def compare(
         {policy: Standing.of(summaries[policy], summaries["best-fit"], limit) for policy in shown},
         slurm,
         {policy: runs[policy][0].result()[1] for policy in shown},
+        (without_stops, scores[without_stops]),
         logged_wait,
     )
 

@@ -91,8 +91,7 @@ def _sentences(comparison: Comparison) -> Iterator[str]:
     yield f"Jobs wait {_time(ours_s)} on average, against {_time(rival_s)}."
     if logged := comparison.logged_wait:
         yield f"In your log they waited {_time(logged.mean_s)}."
-    if ours.guard_breaches:
-        yield f"It breaks the wait guard, so no gain should be counted ({ours.guard_breaches[0]})."
+    yield from _guard("It", ours)
 
 
 def _work_done(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
@@ -105,8 +104,10 @@ def _work_done(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
         f" {abs(gained) * hours:,.0f} accelerator-hours in the {hours:,.4g} hours measured."
     )
     if unstopped := standings.get("hocket-no-stops"):
+        name, rival = comparison.slurm_without_stops
         gained = (unstopped.median.goodput - rival.goodput) * accelerators
-        yield f"If no job may be stopped, it {_verb(gained)} {abs(gained):,.0f}."
+        yield f"If no job may be stopped, it {_verb(gained)} {abs(gained):,.0f} against {name}."
+        yield from _guard("Then it", unstopped)
 
 
 def _time_held(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
@@ -115,8 +116,8 @@ def _time_held(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
     ours, rival = standings["hocket"].median, standings[name].median
     capacity_h = comparison.workload.cluster.accelerators * hours
 
-    def held_h(score: Score) -> float:
-        return capacity_h * rival.goodput / score.efficiency if score.efficiency else 0.0
+    def held_h(score: Score, work_of: Score = rival) -> float:
+        return capacity_h * work_of.goodput / score.efficiency if score.efficiency else 0.0
 
     yield f"The cluster is not full: there is work for {comparison.limit:.0%} of it."
     more_h = held_h(ours) - held_h(rival)
@@ -125,12 +126,19 @@ def _time_held(comparison: Comparison, name: SimulatedPolicy) -> Iterator[str]:
         f" tuned Slurm ({name}): {held_h(ours):,.0f} against {held_h(rival):,.0f} in the"
         f" {hours:,.4g} hours measured."
     )
-    if unstopped := standings.get("hocket-no-stops"):
-        more_h = held_h(unstopped.median) - held_h(rival)
-        yield f"If no job may be stopped, it uses {abs(more_h):,.0f} {_more(more_h)}."
     if abs(gained := ours.goodput - rival.goodput) >= SAME_WORK:
         gained_h = abs(gained) * capacity_h
         yield f"It also gets {gained_h:,.0f} accelerator-hours {_more(gained)} work done in time."
+    if unstopped := standings.get("hocket-no-stops"):
+        name, other = comparison.slurm_without_stops
+        more_h = held_h(unstopped.median, other) - held_h(other, other)
+        yield f"If no job may be stopped, it uses {abs(more_h):,.0f} {_more(more_h)} than {name}."
+        yield from _guard("Then it", unstopped)
+
+
+def _guard(subject: str, standing: Standing) -> Iterator[str]:
+    for breach in standing.guard_breaches[:1]:
+        yield f"{subject} breaks the wait guard, so no gain should be counted ({breach})."
 
 
 def _hours(comparison: Comparison) -> float:
