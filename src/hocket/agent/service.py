@@ -9,7 +9,8 @@ import signal
 import ssl
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import get_args
 
@@ -20,6 +21,7 @@ from hocket.agent.executor.accounts import Accounts
 from hocket.agent.executor.containers import ContainerRuntime
 from hocket.agent.executor.devices import Devices
 from hocket.agent.executor.disk import AgentDisk, AuditFile, check_format, mark_format
+from hocket.agent.executor.disk_calls import DiskCalls
 from hocket.agent.executor.launcher import find_launcher
 from hocket.agent.executor.limits import Limits, find_limits, vacate
 from hocket.agent.executor.orders import Host, agent_tags
@@ -68,10 +70,11 @@ class AgentSettings:
 async def serve(settings: AgentSettings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
     tls = client_context(site, identity)
-    check_format(settings.data_folder)
     check_format(settings.runtime_folder)
-    host = _host(settings, tls)
-    host.disk.create()
+    disk_calls = DiskCalls()
+    if await disk_calls.answers(opened := disk_calls.quick(AgentDisk(settings.data_folder).open)):
+        opened.result()
+    host = replace(_host(settings, tls), disk_calls=disk_calls)
     audit = AuditFile(settings.audit_file, settings.server)
     audit.handler = audit_lines = BackgroundHandler([audit.handler])
     async with asyncio.TaskGroup() as group:
@@ -96,8 +99,14 @@ async def serve(settings: AgentSettings) -> None:
             steps=processes,
             machine=_machine(host),
         )
-        agent.state.note_begun(await asyncio.to_thread(host.disk.logged_tasks))
+        noting = group.create_task(_note_begun(host, agent))
+        await (host.disk_calls.answers(noting) if host.table.is_complete else noting)
         await agent.run()
+
+
+async def _note_begun(host: Host, agent: Agent) -> None:
+    with suppress(OSError):
+        agent.state.note_begun(await host.disk_calls.quick(host.disk.logged_tasks))
 
 
 async def serve_until_signalled(settings: AgentSettings) -> None:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hocket.agent.core.events import (
     ApplyPlan,
     Audit,
+    CallOffStart,
     Disconnected,
     Event,
     ForgetTask,
@@ -101,7 +102,7 @@ def test_a_stop_that_comes_before_the_start_is_reported_as_unstarted(state: Agen
 
 def test_orders_that_come_while_a_task_starts_follow_its_start(state: AgentState) -> None:
     later = launch(stop=True, version=2)
-    assert feed(state, desired(1, launch()), desired(2, later)) == []
+    assert feed(state, desired(1, launch()), desired(2, later)) == [CallOffStart(ONE)]
     assert feed(state, TaskStarted(ONE))[:2] == [
         ApplyPlan(later),
         StopTask(ONE, "the scheduler says so"),

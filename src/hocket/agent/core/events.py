@@ -89,6 +89,12 @@ class StartTask(Struct, frozen=True):
     launch: Launch
 
 
+class CallOffStart(Struct, frozen=True):
+    """The task is no longer wanted. If it is too late for that, it starts and is then stopped."""
+
+    task: TaskId
+
+
 class ApplyPlan(Struct, frozen=True):
     launch: Launch
 
@@ -136,5 +142,5 @@ class Audit(Struct, frozen=True):
     why: str = ""
 
 
-TaskInstruction = StartTask | ApplyPlan | StopTask | ForgetTask
+TaskInstruction = StartTask | CallOffStart | ApplyPlan | StopTask | ForgetTask
 Instruction = TaskInstruction | CheckHealth | Status | Leave | Audit  # a status is to be sent

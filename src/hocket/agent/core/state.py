@@ -22,6 +22,7 @@ from hocket.agent.core.events import (
     ApplyPlan,
     Audit,
     AuditedLaunch,
+    CallOffStart,
     CheckHealth,
     Disconnected,
     Event,
@@ -66,6 +67,7 @@ class _Task:
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
+    called_off: bool = False
     stopping: bool = False
     stalled_s: float = 0.0
     saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
@@ -216,10 +218,13 @@ class AgentState:
         for name, task in list(self._tasks.items()):
             if task.exit and name not in launches:
                 del self._tasks[name]
-                self._ramp_up.forget(name, task.stopping)
+                self._ramp_up.forget(name, task.stopping or task.called_off)
                 yield ForgetTask(name)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
+            elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
+                task.called_off = True
+                yield CallOffStart(name)
         for name, launch in launches.items():
             if name in self._tasks:
                 continue

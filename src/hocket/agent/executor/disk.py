@@ -49,6 +49,12 @@ class AgentDisk:
     def container_folder(self, task: TaskId) -> Path:
         return self.folder / "containers" / _name(task)
 
+    def open(self) -> None:
+        """Refuses a folder of another format, but not one that cannot be written just now."""
+        with suppress(OSError):
+            check_format(self.folder)
+            self.create()
+
     def create(self) -> None:
         self.folder.mkdir(0o700, parents=True, exist_ok=True)
         mark_format(self.folder)
@@ -77,6 +83,7 @@ class AgentDisk:
             file.write(b"test")
 
     def records(self) -> Iterator[tuple[int, Orders, Exit | None]]:
+        check_format(self.folder)
         for path in (self.folder / "held").glob("[0-9]*"):
             try:
                 yield int(path.name), *parse_record(path.read_bytes())
@@ -116,7 +123,7 @@ class AuditFile:
     def __init__(self, path: Path, server: int) -> None:
         self._server = server
         self.handler: logging.Handler = RotatingFileHandler(
-            path, maxBytes=AUDIT_BYTES, backupCount=1
+            path, maxBytes=AUDIT_BYTES, backupCount=1, delay=True
         )
 
     def append(self, audit: Audit) -> None:

@@ -16,7 +16,7 @@ from hocket.agent.executor.orders import Host
 from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, write_entry
-from hocket.agent.shim.orders import entry_of
+from hocket.agent.shim.orders import Orders, entry_of
 from hocket.agent.shim.tags import kill_tagged, remains_of
 from hocket.agent.timeouts import INVENTORY_POLL_S, ORPHANS_WAIT_S
 from hocket.model.messages import Exit
@@ -37,7 +37,7 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
     while not host.table.is_settled():  # noqa: ASYNC110 (nothing announces it)
         await asyncio.sleep(INVENTORY_POLL_S)
     tasks: dict[TaskId, FoundTask] = {}
-    for found in await asyncio.to_thread(_sightings, host):
+    for found in await asyncio.to_thread(_sightings, host, await _records(host)):
         known = tasks.setdefault(TaskId(found.entry.job, found.entry.attempt), found)
         if known.entry.tag == found.entry.tag:
             known.exit = known.exit or found.exit
@@ -55,9 +55,25 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
     return tasks
 
 
-def _sightings(host: Host) -> list[FoundTask]:
+async def _records(host: Host) -> list[tuple[int, Orders, Exit | None]]:
+    """Those on the disk. One that hangs is not waited for if every task has a shim to ask."""
+    reading = host.disk_calls.quick(lambda: list(host.disk.records()))
+    if await host.disk_calls.answers(reading) or not await asyncio.to_thread(_shims_know_all, host):
+        with suppress(OSError):
+            return await reading
+    return []
+
+
+def _shims_know_all(host: Host) -> bool:
+    unseen = {entry.tag for entry in host.table.entries()}
+    for shim in find_shims(host.tags.__contains__):
+        with closing(shim):
+            unseen.discard(shim.tag)
+    return host.table.is_complete and not unseen
+
+
+def _sightings(host: Host, records: list[tuple[int, Orders, Exit | None]]) -> list[FoundTask]:
     """The tasks that each of the three sources knows, the most trusted source first."""
-    records = list(host.disk.records())
     recorded = {tag for tag, _, _ in records}
     found = []
     for shim in find_shims(lambda tag: tag in host.tags or tag in recorded):

@@ -41,6 +41,8 @@ class Readiness:
         if time.monotonic() - self._failed_s > FAILURE_COUNTS_S:
             self._failure = ""
         problem = self._shared_memory_problem() or self._disk_problem or self._failure
+        if self._host.disk_calls.is_hung:
+            problem = f"the disk of {self._host.disk.folder} does not answer"
         if self._doubts:
             task, pid = min(self._doubts.items())
             problem = f"process {pid} may be left of job {task.job}, whose shim died; end it"
@@ -50,16 +52,21 @@ class Readiness:
             self._tell(Unready(problem))
 
     async def run(self) -> NoReturn:
+        test = None
         while True:
-            try:
-                await asyncio.to_thread(self._host.disk.try_writing)
-                self._disk_problem = ""
-            except OSError as error:
-                self._disk_problem = (
-                    f"it cannot write to {self._host.disk.folder}: {error.strerror}"
-                )
+            test = test or self._host.disk_calls.quick(self._test_disk)
+            await asyncio.wait([test], timeout=READINESS_CHECK_S)
+            if test.done():
+                self._disk_problem, test = test.result(), None
             self.update()
             await asyncio.sleep(READINESS_CHECK_S)
+
+    def _test_disk(self) -> str:
+        try:
+            self._host.disk.try_writing()
+        except OSError as error:
+            return f"it cannot write to {self._host.disk.folder}: {error.strerror}"
+        return ""
 
     def _shared_memory_problem(self) -> str:
         if self._host.private_shm:

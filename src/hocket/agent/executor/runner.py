@@ -15,10 +15,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from hocket.agent.core.events import (
     ApplyPlan,
+    CallOffStart,
     Event,
     ForgetTask,
     StartTask,
@@ -32,6 +33,7 @@ from hocket.agent.core.events import (
     Unaccounted,
 )
 from hocket.agent.executor.channels import Channel
+from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.inventory import take_inventory, unaccounted_for
 from hocket.agent.executor.orders import Host
 from hocket.agent.executor.readiness import Readiness
@@ -41,6 +43,7 @@ from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import Log
+from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.signals import SAVE, STOP
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
@@ -93,6 +96,7 @@ class ProcessRunner:
         self._open_socket = open_socket
         self._unaccounted = ""
         self._tasks: dict[TaskId, _Task] = {}
+        self._call_offs: dict[TaskId, asyncio.Future[None]] = {}
 
     async def adopt(self, tell: Callable[[Event], None]) -> Sequence[Survivor]:
         self._tell = tell
@@ -123,6 +127,8 @@ class ProcessRunner:
         match instruction:
             case StartTask(launch):
                 self._group.create_task(self._start(self._task_of(launch), launch))
+            case CallOffStart(name):
+                self._call_off(name).set_result(None)
             case ApplyPlan(launch):
                 task = self._tasks[TaskId(launch.job, launch.attempt)]
                 if task.channel and not task.ended:
@@ -135,6 +141,7 @@ class ProcessRunner:
             case ForgetTask(name) if name in self._tasks:
                 self._host.table.forget(self._tasks[name].entry)
                 self._tasks.pop(name).forgotten.set()
+                self._call_offs.pop(name, None)
 
     async def make_cgroup(self, launch: Launch) -> Cgroup | None:
         """Makes the cgroup in which the task will run once it is started."""
@@ -215,6 +222,10 @@ class ProcessRunner:
             self._tasks[name] = _Task(name, entry)
         return self._tasks[name]
 
+    def _call_off(self, name: TaskId) -> asyncio.Future[None]:
+        """Done once the start is called off, which may be before its order has got here."""
+        return self._call_offs.setdefault(name, asyncio.Future())
+
     def _unused_tag(self) -> int:
         used = {task.entry.tag for task in self._tasks.values()}
         while (tag := secrets.choice(self._host.tags)) in used:
@@ -234,10 +245,17 @@ class ProcessRunner:
     async def _start(self, task: _Task, launch: Launch) -> None:
         log.info("Starting %s of user %s on slots %s.", task.name, launch.user, list(launch.slots))
         await self._audited()
+        prepared = self._host.disk_calls.quick(partial(self._prepare, task, launch))
+        called_off = self._call_off(task.name)
+        await _either(prepared, called_off)
+        if called_off.done():
+            await self._end_unstarted(task, prepared)
+            return
         try:
+            orders = prepared.result()
             listener = await listen_for_steps(launch, self._open_socket)
             with listener or nullcontext():
-                task.shim = await asyncio.to_thread(self._spawn, task, launch, listener)
+                task.shim = await asyncio.to_thread(self._spawn, task, launch, orders, listener)
         except OSError as error:
             await self._put_off(task, error)
             return
@@ -253,10 +271,26 @@ class ProcessRunner:
         self._tell(TaskStarted(task.name))
         await self._watch(task)
 
-    def _spawn(self, task: _Task, launch: Launch, listener: socket.socket | None) -> ShimHandle:
-        tag, table = task.entry.tag, self._host.table
-        orders = self._host.orders_for(launch, tag)
+    def _prepare(self, task: _Task, launch: Launch) -> Orders:
+        orders = self._host.orders_for(launch, task.entry.tag)
         self._host.disk.prepare(task.name, orders)
+        return orders
+
+    async def _end_unstarted(self, task: _Task, prepared: asyncio.Future[Orders]) -> None:
+        if task.entry.cgroup:
+            await asyncio.to_thread(Cgroup(task.entry.cgroup).remove)
+        await self._end(task, Exit("unstarted", detail="its start was called off"))
+        with suppress(Exception):
+            await prepared
+        await self._forget_on_disk(task)
+
+    def _forget_on_disk(self, task: _Task) -> asyncio.Future[None]:
+        return in_own_thread(partial(self._host.disk.forget, task.name, task.entry.tag))
+
+    def _spawn(
+        self, task: _Task, launch: Launch, orders: Orders, listener: socket.socket | None
+    ) -> ShimHandle:
+        tag, table = task.entry.tag, self._host.table
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
         return spawn_shim(tag, orders, timing_of(launch), errors_file, table.descriptor, listener)
@@ -270,9 +304,9 @@ class ProcessRunner:
         self._readiness.start_failed(error)
         if task.entry.cgroup:
             await asyncio.to_thread(Cgroup(task.entry.cgroup).remove)
-        await asyncio.to_thread(self._host.disk.forget, task.name, task.entry.tag)
+        await _either(self._forget_on_disk(task), self._call_off(task.name))
         await asyncio.sleep(PUT_OFF_S)
-        del self._tasks[task.name]
+        del self._tasks[task.name], self._call_offs[task.name]
         self._tell(TaskPutOff(task.name))
 
     async def _watch(self, task: _Task) -> None:
@@ -301,12 +335,12 @@ class ProcessRunner:
             await asyncio.to_thread(shim.close)
         if task.channel:
             task.channel.close()
-        await asyncio.to_thread(self._host.disk.forget, task.name, task.entry.tag)
+        await self._forget_on_disk(task)
 
     async def _prune_logs(self) -> NoReturn:
         while True:
             in_use = {self._host.disk.log_folder(name) for name in self._tasks}
-            await asyncio.to_thread(self._host.disk.prune_logs, in_use)
+            await in_own_thread(partial(self._host.disk.prune_logs, in_use))
             await asyncio.sleep(PRUNE_LOGS_EVERY_S)
 
 
@@ -318,6 +352,10 @@ async def _outcome_of(shim: ShimHandle) -> Exit | None:
         with suppress(BlockingIOError):
             alive = bool(os.read(shim.bell, 16))
     return exit
+
+
+async def _either(*futures: asyncio.Future[Any]) -> None:
+    await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
 
 
 async def _readable(descriptor: int) -> None:
