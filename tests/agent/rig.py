@@ -10,6 +10,7 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import psutil
 from msgspec.structs import replace
@@ -112,9 +113,9 @@ class Scheduler:
     def exit_of(self, job: str) -> Exit:
         return eventually(lambda: task.exit if (task := self.task(job)) else None)
 
-    def log(self, job: str) -> str:
+    def log(self, job: str, **whose: Any) -> str:
         request = next(self._requests)
-        self.send(ReadLog(request, job, 1, 0, MAX_LOG_CHUNK_BYTES))
+        self.send(ReadLog(request, job, 1, 0, MAX_LOG_CHUNK_BYTES, **whose))
         return eventually(lambda: self._chunks.get(request)).data.decode()
 
     def ask_step(self, ask: AskStep) -> bytes:

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -58,6 +59,47 @@ def test_a_job_that_locks_its_gate_file_delays_nobody_else(
     await_pings(scheduler)
     scheduler.desire(replace(hog, stop=True))
     assert scheduler.exit_of("1")
+
+
+def test_a_job_that_locks_its_gate_file_cannot_keep_the_agent_from_restarting(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """Once it lets go, it gets the plan that the next agent gave it."""
+    let_go = f"""
+while not os.path.exists({str(tmp_path / "go")!r}):
+    time.sleep(0.1)
+os.close(faults)
+while struct.unpack("q", os.pread(gate, 8, 0)) != (3,):
+    time.sleep(0.1)"""
+    program = LOCK_THE_GATE.replace("time.sleep(600)", let_go)
+    scheduler.desire(hog := launch("1", command=(sys.executable, "-c", program)))
+    if eventually(lambda: scheduler.log("1")) == "cannot\n":
+        pytest.skip("it needs the right to use userfaultfd")
+    old = agent.process
+    assert old
+    writers = [old.pid, *(shim.pid for shim in psutil.Process(old.pid).children())]
+    scheduler.desire(replace(hog, version=2))
+    try:
+        eventually(lambda: any(map(is_stuck_writing, writers)))
+        old.kill()
+        eventually(lambda: old.poll() is not None)
+        agent.start(scheduler)
+        scheduler.desire(replace(hog, version=3))
+        await_pings(scheduler)
+    finally:
+        (tmp_path / "go").touch()
+    assert scheduler.exit_of("1").code == 0
+
+
+def is_stuck_writing(pid: int) -> bool:
+    """Whether one of its threads waits, unkillably, in pwrite."""
+    pwrite = {"x86_64": "18", "aarch64": "68"}[os.uname().machine]
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            is_waiting = "State:\tD" in (thread / "status").read_text()
+            if is_waiting and (thread / "syscall").read_text().split()[0] == pwrite:
+                return True
+    return False
 
 
 @pytest.mark.parametrize("stuck", ["audit file", "log"])

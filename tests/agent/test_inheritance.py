@@ -1,17 +1,22 @@
 """A job inherits nothing from its agent, or from an earlier job."""
 
+import os
 import platform
+import shutil
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from hocket.agent.shim.workdir import make_work_folder
+from hocket.model.messages import Launch, Peer
 from hocket.site.config import Site
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
 from tests.agent.shared_server import shared_server
 from tests.agent.test_hostile_jobs import PYTHON, python
+from tests.waiting import eventually
 
 CALLS = {"x86_64": (248, 250), "aarch64": (217, 219)}.get(platform.machine())
 KEYS = f"""
@@ -95,3 +100,87 @@ def test_the_working_folder_is_entered_only_inside_the_launcher(
     scheduler.desire(launch("1", "pwd", workdir=f"{tmp_path}/inside"))
     assert scheduler.exit_of("1").code == 0
     assert scheduler.log("1") == f"{tmp_path}/inside\n"
+
+
+def test_an_earlier_site_s_working_folder_is_set_aside(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    (old := unstarted.data / "work/1.1").mkdir(parents=True)
+    (old / "results").write_text("of another's job")
+    unstarted.start(scheduler)
+    scheduler.desire(launch("1", "ls -A"))
+    assert scheduler.exit_of("1").code == 0
+    assert scheduler.log("1") == ""
+    assert [file.read_text() for file in old.parent.glob("*/results")] == ["of another's job"]
+
+
+def test_another_account_s_files_are_never_handed_over(tmp_path: Path) -> None:
+    """As when the disk is swapped for an old one between the agent's look and the job's start."""
+    (folder := tmp_path / "data/work/1.1").mkdir(parents=True)
+    (folder / "results").touch()
+    with pytest.raises(FileExistsError):
+        make_work_folder(folder, (os.getuid() + 1, os.getgid()))
+    assert folder.stat().st_uid == os.getuid()
+
+
+def test_a_log_is_shown_only_for_the_submission_that_wrote_it(
+    agent: AgentProcess, scheduler: Scheduler
+) -> None:
+    scheduler.desire(launch("1", "echo secret"))
+    scheduler.exit_of("1")
+    for _ in "while the agent holds the task", "and later":
+        assert scheduler.log("1", user="alice", key="key1") == "secret\n"
+        assert scheduler.log("1", user="alice", key="of another site") == ""
+        assert scheduler.log("1", user="bob", key="key1") == ""
+        scheduler.desire()
+        eventually(lambda: not any(agent.data.glob("held/*")))
+
+
+@pytest.mark.parametrize("is_read_meanwhile", [True, False])
+def test_a_log_that_goes_on_after_its_disk_was_emptied_is_still_its_owner_s(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path, is_read_meanwhile: bool
+) -> None:
+    script = f"echo old; until [ -e {tmp_path}/go ]; do sleep 0.1; done; echo new"
+    scheduler.desire(launch("1", script))
+    eventually(lambda: scheduler.log("1"))
+    shutil.rmtree(agent.data / "logs")
+    (tmp_path / "go").touch()
+    scheduler.exit_of("1")
+    if not is_read_meanwhile:
+        scheduler.desire()
+        eventually(lambda: not any(agent.data.glob("held/*")))
+    assert scheduler.log("1", user="bob", key="key1") == ""
+    assert scheduler.log("1", user="alice", key="key1") == "new\n"
+
+
+def test_no_neighbour_can_take_a_job_s_port(server: AgentProcess, scheduler: Scheduler) -> None:
+    """A port that a script names for itself, such as PyTorch's default, is still free."""
+    first = 61_000 + os.getpid() % 4000  # above those of other tests
+    take = f"""
+import contextlib, os, socket, time
+def take(family, port):
+    with contextlib.suppress(OSError):
+        listeners.append(socket.create_server(("", port), family=family))
+        return port
+listeners, own = [], int(os.environ["MASTER_PORT"])
+for family in socket.AF_INET, socket.AF_INET6:
+    for port in range(own - 3, own + 5):
+        take(family, port)
+print(take(socket.AF_INET, {first}) or own - 3 == {first}, flush=True)
+time.sleep(600)"""
+    meet = """
+import os, socket
+with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF_INET) as master:
+    master.bind(("", int(os.environ["MASTER_PORT"])))"""
+
+    def on(slot: int, program: str) -> Launch:
+        peers = (Peer(0, "127.0.0.1", first + slot),)
+        return launch(str(slot), command=python(program), slots=(slot,), peers=peers)
+
+    server.start(scheduler, single_user=False)
+    if "BPF" in scheduler.machine.unenforced.get("devices", ""):
+        pytest.skip("it needs BPF")
+    scheduler.desire(neighbour := on(3, take))
+    assert eventually(lambda: scheduler.log("3")) != "False\n"
+    scheduler.desire(neighbour, on(0, meet), on(7, meet))
+    assert scheduler.exit_of("0").code == scheduler.exit_of("7").code == 0

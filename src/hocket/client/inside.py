@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial
+from pathlib import Path
 from typing import Any, Literal, TypeVar, cast
 
 from msgspec import Raw, Struct, json
@@ -185,6 +186,7 @@ class _Shim:
         with suppress(IndexError):
             return self._idle.pop()
         host, tls = self._host, _tls(os.environ[steps.KEY_VARIABLE])
+        name = _server_name(os.environ[steps.KEY_VARIABLE])
         try:
             if self._port is None:
                 with socket.socket(socket.AF_UNIX) as plain:
@@ -193,14 +195,20 @@ class _Shim:
                     return tls.wrap_socket(plain)
             with socket.create_connection((host, self._port), within_s) as plain:
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                return tls.wrap_socket(plain)
+                return tls.wrap_socket(plain, server_hostname=name)
         except OSError as error:
             is_not_there = isinstance(
                 error, ConnectionRefusedError | FileNotFoundError | ssl.SSLCertVerificationError
             )
-            if is_not_there and self._has_answered:
+            is_of_another_job = "UNRECOGNIZED_NAME" in str(error)
+            if (is_not_there or is_of_another_job) and self._has_answered:
                 raise Refused("conflict", f"the job has ended on {host}") from None
             raise Unavailable("unavailable", f"{host} cannot be reached ({error})") from None
+
+
+@cache
+def _server_name(key_file: str) -> str:
+    return steps.server_name(Path(key_file).read_text())
 
 
 @cache

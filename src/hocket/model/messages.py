@@ -131,6 +131,8 @@ class ReadLog(Struct, frozen=True, tag=True):
     offset: int  # negative: that many bytes before the end
     limit_bytes: int
     rank: int | None = None  # of one of the task's several processes; none: all of them
+    user: str = ""  # with the key, whose log it must be, since another site used the same numbers
+    key: str = ""  # of the job's submission; empty only to see whether the agent answers
 
 
 class AskStep(Struct, frozen=True, tag=True):

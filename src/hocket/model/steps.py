@@ -5,6 +5,7 @@ a client may go on through another replica or a new agent. For that, every reque
 repeat: the client names the step, input has offsets, events are numbered and signals have keys.
 """
 
+import hashlib
 from typing import Annotated, Generic, Literal, TypeVar
 
 from msgspec import DecodeError, Meta, Raw, Struct, json
@@ -145,3 +146,8 @@ def decode_reply(line: bytes, gives: type[Answer]) -> Answer | Problem:
     except (DecodeError, UnicodeError, RecursionError):
         reply = _ShimReply()
     return reply.answer or reply.problem or Problem("unknown", "the shim's answer was cut short")
+
+
+def server_name(key: str) -> str:
+    """What a job's TLS greeting asks for at a shim's port, to show at once that it has the key."""
+    return hashlib.sha256(f"server name {key}".encode()).hexdigest()[:32]

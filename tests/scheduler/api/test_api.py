@@ -74,7 +74,9 @@ def test_a_job_is_seen_through_either_replica(served: Served) -> None:
 
     with ThreadPoolExecutor() as pool:
         page = pool.submit(clients[0].call, routes.LOG, api.LogQuery(node_rank=1), job=job)
-        agents[1].send(LogChunk(agents[1].expect(ReadLog).request, 0, b"hello", 5))
+        asked, status = agents[1].expect(ReadLog), clients[0].status(job)
+        assert (asked.user, asked.key) == (status.user, status.key)
+        agents[1].send(LogChunk(asked.request, 0, b"hello", 5))
         assert page.result() == api.LogPage(1, b"hello", 0, 5, 5, complete=False)
 
     agents[0].report(TaskStatus(job, 1, Exit("exited", 0)))

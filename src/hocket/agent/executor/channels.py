@@ -1,8 +1,9 @@
-"""A task's gate file, read and written by a thread of its own.
+"""A task's gate file, read by a thread of its own.
 
 The job owns that file. It can keep the kernel's lock on it for as long as it likes, or make it so
 large that closing it takes seconds. So the event loop never touches it: it leaves the plan here,
 and takes the latest copy of the contents. A job that blocks this thread delays only its own plans.
+The thread passes those to the shim, which does the writing: see `shim.plans`.
 """
 
 import asyncio
@@ -16,12 +17,13 @@ from hocket.gate.channel import CHANNEL_BYTES, TIMING_BYTES, Timing, pack_timing
 
 
 class Channel:
-    def __init__(self, descriptor: int) -> None:
-        """Starts the thread, which uses a duplicate of the descriptor."""
+    def __init__(self, descriptor: int, plans: int | None) -> None:
+        """Starts the thread, which uses duplicates of the descriptors."""
         self._wanted: Timing | None = None
         self._copy: tuple[bytes, float] | None = None  # with the time at which it was read
         self._closed = False
         self._wake = threading.Event()
+        self._plans = None if plans is None else os.dup(plans)
         threading.Thread(target=self._serve, args=[os.dup(descriptor)], daemon=True).start()
 
     def contents(self) -> bytes | None:
@@ -52,14 +54,22 @@ class Channel:
     def _serve(self, descriptor: int) -> None:
         written = None
         while not self._closed:
-            with suppress(OSError):  # only a job that has destroyed its file can cause one
+            with suppress(OSError):  # the shim has ended, or is stuck and its pipe is full
                 began_s = time.monotonic()
                 contents = os.pread(descriptor, CHANNEL_BYTES, 0)
                 self._copy = contents, began_s
                 if (wanted := self._wanted) and wanted != written:
-                    written = wanted
                     if not contents.startswith(record := pack_timing(wanted)):
-                        os.pwrite(descriptor, record, 0)
+                        self._write(descriptor, record)
+                    written = wanted
             self._wake.wait(GATE_READ_S)
             self._wake.clear()
         os.close(descriptor)
+        if self._plans is not None:
+            os.close(self._plans)
+
+    def _write(self, descriptor: int, record: bytes) -> None:
+        if self._plans is None:
+            os.pwrite(descriptor, record, 0)
+        else:
+            os.write(self._plans, record)

@@ -2,12 +2,13 @@
 
 format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
-logs/JOB.ATTEMPT/   its output, kept until newer logs push it out
+logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
 containers/JOB.ATTEMPT/  all that the container runtime keeps for it, until it is forgotten
 audit.jsonl         every order that was accepted or rejected
 """
 
+import hashlib
 import logging
 import os
 import shutil
@@ -22,7 +23,7 @@ from time import monotonic, time
 import msgspec
 
 from hocket.agent.core.events import Audit, TaskId
-from hocket.agent.executor.shims import format_record, parse_record
+from hocket.agent.executor.shims import Submission, format_record, parse_record
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.model.formats import AGENT_DISK
@@ -31,6 +32,8 @@ from hocket.model.messages import Exit
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
 AUDIT_BYTES = 64 << 20
+
+_MARK = "submission-"
 
 
 class AgentDisk:
@@ -66,7 +69,9 @@ class AgentDisk:
         self.create()
         shutil.rmtree(self.log_folder(task), ignore_errors=True)  # an earlier site's
         self.log_folder(task).mkdir(0o700)
+        (self.log_folder(task) / _mark_of(Submission.of(orders))).touch(0o600)
         if orders["makes_workdir"]:
+            _set_aside(Path(orders["workdir"]))
             make_work_folder(Path(orders["workdir"]), owner_of(orders))
         if orders["container"]:
             _remove_as_root(self.container_folder(task))
@@ -75,6 +80,15 @@ class AgentDisk:
         record_file.write_bytes(format_record(orders))
         _sync(record_file)
         _sync(record_file.parent)
+
+    def claim_log(self, task: TaskId, submission: Submission) -> None:
+        """Marks a log's folder that a shim has made again, after the disk was emptied."""
+        with suppress(OSError):
+            if not any(self.log_folder(task).glob(f"{_MARK}*")):
+                (self.log_folder(task) / _mark_of(submission)).touch(0o600)
+
+    def is_log_of(self, task: TaskId, submission: Submission) -> bool:
+        return (self.log_folder(task) / _mark_of(submission)).exists()
 
     def try_writing(self) -> None:
         """Tests the disk, and raises the OSError that a launch would meet."""
@@ -147,6 +161,18 @@ def check_format(folder: Path) -> None:
 
 def _name(task: TaskId) -> str:
     return f"{task.job.replace('/', '_')}.{task.attempt}"
+
+
+def _mark_of(submission: Submission) -> str:
+    """The name of an empty file, so that it cannot be half written."""
+    return _MARK + hashlib.sha256(msgspec.json.encode(submission)).hexdigest()[:32]
+
+
+def _set_aside(folder: Path) -> None:
+    """Moves the files of an earlier job of the same number. They stay their owner's."""
+    with suppress(FileNotFoundError):
+        if any(folder.iterdir()):
+            folder.rename(folder.with_name(f"{folder.name}-earlier-{os.urandom(4).hex()}"))
 
 
 def _remove_as_root(folder: Path) -> None:

@@ -5,6 +5,7 @@ know nothing of what an earlier one gave out.
 """
 
 import itertools
+import logging
 import math
 import os
 from collections.abc import Callable, Sequence
@@ -13,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from hocket.agent.executor.devices import Devices, deny
+from hocket.agent.executor.ports import deny_ports, ports_of_others
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import TaskLimits
 from hocket.model import words
@@ -24,6 +26,8 @@ from hocket.model.spec import as_line
 JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shims
 GIB = 1 << 30
 
+log = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class Limits:
@@ -33,6 +37,7 @@ class Limits:
     memory_gib: float
     devices: Devices
     unenforced: dict[Limit, str]  # with the reason
+    guards_ports: bool = False
 
     def of(self, launch: Launch) -> TaskLimits:
         spec, size = launch.spec, launch.size.capped(len(self.cores), self.memory_gib)
@@ -50,6 +55,8 @@ class Limits:
                 raise HocketError(f"the device file of slot {min(missing)} is missing")
             others = numbers.keys() - set(launch.accelerators)
             limits["hidden"] = sorted(number for slot in others for number in numbers[slot])
+        if self.guards_ports:
+            limits["closed_ports"] = ports_of_others(launch)
         return limits
 
     def gaps(self) -> dict[Limit, str]:
@@ -76,8 +83,9 @@ def find_limits(trial: Cgroup, devices: Devices) -> Limits:
             attempt()
         except OSError as error:
             unenforced[limit] = str(error)
+    guards_ports = _can_guard_ports(trial)
     trial.remove()
-    return Limits(cores, memory_gib, devices, unenforced)
+    return Limits(cores, memory_gib, devices, unenforced, guards_ports)
 
 
 def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
@@ -88,6 +96,8 @@ def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
         _limit_memory(cgroup, limits["memory_gib"])
     if "hidden" in limits:
         deny(cgroup.folder, limits["hidden"])
+    if limits.get("closed_ports"):
+        deny_ports(cgroup.folder, limits["closed_ports"])
 
 
 def vacate(parent: Cgroup) -> None:
@@ -98,6 +108,15 @@ def vacate(parent: Cgroup) -> None:
         for pid in parent.pids():
             with suppress(ProcessLookupError):
                 child.write("cgroup.procs", str(pid))
+
+
+def _can_guard_ports(trial: Cgroup) -> bool:
+    try:
+        deny_ports(trial.folder, ())
+    except OSError as error:
+        log.warning("Jobs are not kept from each other's ports: %s.", error)
+        return False
+    return True
 
 
 def _cores_of(cores: Sequence[int], slots: Sequence[int], all_slots: int) -> list[int]:

@@ -38,7 +38,7 @@ from hocket.agent.executor.inventory import take_inventory, unaccounted_for
 from hocket.agent.executor.orders import Host
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
-from hocket.agent.executor.shims import ShimHandle, end_processes, make_exit, spawn_shim
+from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
 from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
@@ -107,7 +107,7 @@ class ProcessRunner:
         if not await self._account(adopted):
             self._group.create_task(self._account_until_done(adopted))
         for name, found in inventory.items():
-            channel = Channel(found.shim.channel) if found.shim else None
+            channel = Channel(found.shim.channel, found.shim.plans) if found.shim else None
             self._tasks[name] = _Task(
                 name, found.entry, found.shim, channel, ended=bool(found.exit)
             )
@@ -175,10 +175,16 @@ class ProcessRunner:
         return summarise(name, loops) if loops else None
 
     async def read_log(self, request: ReadLog) -> LogChunk:
-        folder = self._host.disk.log_folder(TaskId(request.job, request.attempt))
+        name, disk = TaskId(request.job, request.attempt), self._host.disk
+        folder, task = disk.log_folder(name), self._tasks.get(name)
+        writer = task.shim.submission if task and task.shim else None
         limit_bytes = max(0, min(request.limit_bytes, MAX_LOG_CHUNK_BYTES))
 
         def read() -> LogChunk:
+            if writer:
+                disk.claim_log(name, writer)
+            if request.key and not disk.is_log_of(name, Submission(request.user, request.key)):
+                return LogChunk(request.request, max(0, request.offset), b"", 0, missing=True)
             chunk = Log(folder, request.rank).read(request.offset, limit_bytes)
             return LogChunk(request.request, *chunk, not folder.exists())
 
@@ -265,7 +271,7 @@ class ProcessRunner:
             await end_processes(task.entry)
             await self._end(task, make_exit("spawn_failed", str(error)))
             return
-        task.channel = Channel(task.shim.channel)
+        task.channel = Channel(task.shim.channel, task.shim.plans)
         self._routes.follow(launch)
         await _readable(task.shim.bell)
         self._tell(TaskStarted(task.name))
@@ -330,6 +336,7 @@ class ProcessRunner:
     async def _retire(self, task: _Task) -> None:
         await task.forgotten.wait()
         if shim := task.shim:
+            await asyncio.to_thread(self._host.disk.claim_log, task.name, shim.submission)
             shim.send(signal.SIGKILL)
             await _readable(shim.process)
             await asyncio.to_thread(shim.close)

@@ -11,6 +11,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -24,6 +25,7 @@ from hocket.agent.shim.orders import (
     CHANNEL,
     ERRORS,
     LISTENER,
+    PLANS,
     RECORD,
     TABLE,
     TMPFS,
@@ -54,6 +56,17 @@ _ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
 _REOPENED = {RECORD: os.O_RDONLY, BELL: os.O_RDONLY, CHANNEL: os.O_RDWR}
 
 
+class Submission(NamedTuple):
+    """What tells a job from one that had its number before, as under an earlier site."""
+
+    user: str
+    key: str
+
+    @classmethod
+    def of(cls, orders: Orders) -> "Submission":
+        return cls(orders["user"], orders["key"])
+
+
 @dataclass(frozen=True)
 class ShimHandle:
     """A shim's open files, which stay valid whatever becomes of the shim or its process id."""
@@ -64,6 +77,8 @@ class ShimHandle:
     record: int
     bell: int
     channel: int
+    plans: int | None  # none: the shim is of a release that left the agent to write them
+    submission: Submission
 
     def read_record(self, so_far: bool = False) -> tuple[Orders, Exit | None]:
         return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0), so_far)
@@ -85,6 +100,8 @@ class ShimHandle:
             os.waitid(os.P_PIDFD, self.process, os.WEXITED | os.WNOHANG)
         for descriptor in self.process, self.record, self.bell, self.channel:
             os.close(descriptor)
+        if self.plans is not None:
+            os.close(self.plans)
 
 
 def format_record(orders: Orders) -> bytes:
@@ -124,6 +141,11 @@ def spawn_shim(
         bell, ringer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
         _closed_by(on_failure, bell)
         _closed_by(always, ringer)
+        unread, plans = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+        _closed_by(always, unread)
+        _closed_by(on_failure, plans)
+        # Open for writing too, so that it never ends, though agents come and go.
+        planned = _closed_by(always, os.open(f"/proc/self/fd/{unread}", os.O_RDWR))
         errors = _closed_by(always, os.open(errors_file, os.O_WRONLY | os.O_CREAT, 0o600))
         if orders["cgroup"]:
             cgroup = Cgroup(orders["cgroup"])
@@ -140,7 +162,7 @@ def spawn_shim(
         if account := orders["account"]:
             os.fchown(channel, account["uid"], account["gid"])
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
-        files |= {TABLE: table, TMPFS: tmpfs}
+        files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
         if listener:
             _write_step_key(tag, orders, tmpfs)
             if listener.family == socket.AF_UNIX:
@@ -148,7 +170,7 @@ def spawn_shim(
             files[LISTENER] = listener.fileno()
         pid, process = _spawn(tag, files)
         on_failure.pop_all()
-        return ShimHandle(tag, pid, process, record, bell, channel)
+        return ShimHandle(tag, pid, process, record, bell, channel, plans, Submission.of(orders))
 
 
 def _write_step_key(tag: int, orders: Orders, tmpfs: int) -> None:
@@ -198,13 +220,21 @@ def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
             if not ((tag := _shim_tag(pid)) and is_wanted(tag)):
                 continue
             process = _closed_by(on_failure, os.pidfd_open(pid))
-            files = [
-                _closed_by(on_failure, os.open(f"/proc/{pid}/fd/{number}", mode | os.O_NONBLOCK))
+            record, bell, channel = (
+                _closed_by(on_failure, _reopen(pid, number, mode))
                 for number, mode in _REOPENED.items()
-            ]
+            )
+            orders, plans = parse_record(os.pread(record, os.fstat(record).st_size, 0))[0], None
+            if "plan_bytes" in orders:
+                plans = _closed_by(on_failure, _reopen(pid, PLANS, os.O_RDWR))
             if _shim_tag(pid) == tag:
                 on_failure.pop_all()
-                yield ShimHandle(tag, pid, process, *files)
+                files = record, bell, channel, plans
+                yield ShimHandle(tag, pid, process, *files, Submission.of(orders))
+
+
+def _reopen(pid: int, number: int, mode: int) -> int:
+    return os.open(f"/proc/{pid}/fd/{number}", mode | os.O_NONBLOCK)
 
 
 def _shim_tag(pid: int) -> int:

@@ -6,7 +6,7 @@ from hocket.agent.shim.batch_folder import BatchOrders
 from hocket.agent.shim.launch_table import LaunchEntry
 from hocket.agent.shim.output_files import OutputFile
 
-RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, LISTENER = range(7)
+RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, LISTENER = range(8)
 STEPS = TMPFS  # whose place it takes
 
 Json = dict[str, Any]
@@ -24,6 +24,7 @@ class TaskLimits(TypedDict, total=False):
     cores: list[int]
     memory_gib: float
     hidden: list[int]  # the numbers of devices that it may not open
+    closed_ports: list[int]  # that it may not bind
 
 
 class Orders(TypedDict):
@@ -50,6 +51,8 @@ class Orders(TypedDict):
     interactive: Json | None  # a `model.spec.Interactive`
     batch: BatchOrders | None
     step_key: str  # with which the job's own processes start steps, if they may
+    step_name: str  # for which they ask at its TCP port
+    plan_bytes: int  # the size of each record that comes through PLANS
     kept_port: int | None  # which no job may take, since later ones need it for their steps
     log_folder: str
     record_file: str  # the record's copy on disk, for after a reboot

@@ -21,6 +21,7 @@ from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 
 from hocket.agent.shim.orders import LISTENER, TMPFS, Json, Orders
+from hocket.agent.shim.step_port import StepPort
 from hocket.agent.shim.steps import Refusal, Steps
 from hocket.agent.timeouts import SHIM_POLL_S, STEP_CONNECTION_S
 
@@ -42,7 +43,9 @@ def serving(steps: Steps, orders: Orders) -> Iterator[None]:
     if key := orders["step_key"]:
         os.set_inheritable(LISTENER, False)
         listener = socket.socket(fileno=LISTENER)
-        servers.append(_Server(listener, partial(steps.answer, is_own=True), key))
+        servers.append(
+            _Server(listener, partial(steps.answer, is_own=True), key, orders["step_name"])
+        )
         orders["environment"]["HOCKET_SHIM_PID"] = str(os.getpid())
     with _keeping(orders["kept_port"]):
         yield
@@ -78,9 +81,12 @@ def _listen_unnamed(folder: int) -> socket.socket:
 
 
 class _Server:
-    def __init__(self, listener: socket.socket, answer: Answer, key: str = "") -> None:
+    def __init__(
+        self, listener: socket.socket, answer: Answer, key: str = "", name: str = ""
+    ) -> None:
         """With a `key`, which is a certificate and its private key, callers must have it too."""
         self._listener = listener
+        self._port = StepPort(listener, name) if listener.family != socket.AF_UNIX else None
         self._answer = answer
         self._tls = _tls_wrapper(key) if key else None
         self._room = threading.Semaphore(MOST_CONNECTIONS)
@@ -99,7 +105,7 @@ class _Server:
     def _accept(self) -> None:
         while not self._is_closed:
             try:
-                connection = self._listener.accept()[0]
+                connection = self._port.accept() if self._port else self._listener.accept()[0]
                 connection.settimeout(STEP_CONNECTION_S)
                 threading.Thread(target=self._serve, args=[connection], daemon=True).start()
             except (OSError, RuntimeError):  # it is out of files or threads
@@ -118,7 +124,7 @@ class _Server:
                 self._room.release()
 
     def _shake_hands(self, plain: socket.socket) -> socket.socket:
-        """Strangers cannot keep the job out by waiting here, since the oldest has to go."""
+        """Nobody can keep the job out by waiting here, since the oldest has to go."""
         if not self._tls:
             return plain
         if plain.family != socket.AF_UNIX:

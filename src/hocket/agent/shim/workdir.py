@@ -4,6 +4,7 @@ It lies on the agent's disk, which may be emptied or replaced between the agent'
 job's start. So the job's process makes it again if it has to.
 """
 
+import errno
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -18,7 +19,14 @@ def make_work_folder(folder: Path, owner: tuple[int, int] | None) -> None:
         passage.chmod(passage.stat().st_mode | 0o011)
     folder.mkdir(0o700, exist_ok=True)
     if owner:
+        if _is_of_another(folder, owner[0]):  # an old disk has come back
+            raise FileExistsError(errno.EEXIST, "it holds another account's files")
         os.chown(folder, *owner)
+
+
+def _is_of_another(folder: Path, uid: int) -> bool:
+    """The owner is looked at again, since another process of the job may be making it too."""
+    return folder.stat().st_uid != uid and any(folder.iterdir()) and folder.stat().st_uid != uid
 
 
 def enter_work_folder(folder: Path, owner: tuple[int, int] | None) -> None:

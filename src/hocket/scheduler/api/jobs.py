@@ -190,7 +190,7 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
 
     number = placement.servers[node_rank]
     progress = _task_progress(state, job, attempt, number)
-    read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes, rank)
+    read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes, rank, job.user, job.key)
     if (chunk := await call.replica.read_log(number, read)) is None:
         raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
     if chunk.missing and progress == "ran":

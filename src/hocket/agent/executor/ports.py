@@ -1,0 +1,41 @@
+"""How jobs that share a server are kept from taking each other's `MASTER_PORT`.
+
+A BPF program on each task's cgroup refuses to let it bind the ports of the other slots. Many
+scripts name 29500, PyTorch's default, or a port just above it. So the guarded ports lie further up.
+Only a job of one server has neighbours, and nothing outside that server needs to reach its port.
+"""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from hocket.agent.executor.bpf import QUESTION, READ, SKIP_UNLESS_EQUAL, answer, attach, instruction
+from hocket.model.messages import Launch
+
+GUARDED_OFFSET = 200  # above the port that the scheduler names
+
+_SOCKET_PROGRAM, _AFTER_BIND_HOOKS = 9, (12, 13)  # for IPv4 and IPv6
+_PORT = 2  # a register
+_PORT_AT = 44  # in a `bpf_sock`
+
+
+def with_guarded_port(launch: Launch) -> Launch:
+    if len(launch.peers) > 1:
+        return launch
+    [peer] = launch.peers
+    return replace(launch, peers=(replace(peer, port=peer.port + GUARDED_OFFSET),))
+
+
+def ports_of_others(launch: Launch) -> list[int]:
+    first = launch.peers[launch.node_rank].port - min(launch.slots) + GUARDED_OFFSET
+    return [first + slot for slot in range(launch.size.slots) if slot not in launch.slots]
+
+
+def deny_ports(cgroup: Path, ports: Iterable[int]) -> None:
+    """From now on no process of the cgroup can bind these ports, on any address."""
+    code = instruction(READ, _PORT, QUESTION, offset=_PORT_AT)
+    for port in ports:
+        code += instruction(SKIP_UNLESS_EQUAL, _PORT, offset=2, value=port) + answer(0)
+    for hook in _AFTER_BIND_HOOKS:
+        attach(cgroup, _SOCKET_PROGRAM, hook, code + answer(1))
