@@ -53,7 +53,7 @@ def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
 
 
 def script_command(
-    batch: Batch, arguments: tuple[str, ...], rank: str | None, folder: Path
+    batch: Batch, arguments: tuple[str, ...], folder: Path, rank: str | None = None
 ) -> list[str]:
     """Reads the #! line as the kernel would, since /dev/shm may not allow programs.
 
