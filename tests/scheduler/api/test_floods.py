@@ -2,19 +2,24 @@
 
 import asyncio
 import json
+import selectors
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from types import SimpleNamespace
+from typing import Any
 from unittest.mock import patch
 
 import pytest
 
 from hocket.model.spec import JobSpec
-from hocket.scheduler.api import shares
+from hocket.scheduler.api import server, shares
 from hocket.scheduler.core import machine
 from hocket.scheduler.core.commands import Command, Refused
 from hocket.scheduler.replica import Replica
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request
-from tests.waiting import eventually
+from tests.waiting import DEADLINE_S, eventually
 
 ALICE, BOB = Identity("user", "alice"), Identity("user", "bob")
 
@@ -79,3 +84,53 @@ def test_a_user_has_few_large_submissions_on_their_way_to_the_log(
         connections = [served.http(BOB) for _ in range(8)]
         list(pool.map(lambda each: request(each, "POST", "/v1/jobs", body), connections))
     assert 1 <= most <= 2
+
+
+@pytest.mark.parametrize(("flooders", "least", "most"), [(1, 0.2, 0.3), (8, 0.45, 0.7)])
+def test_all_who_flood_together_leave_the_log_its_part_of_the_thread(
+    monkeypatch: pytest.MonkeyPatch, flooders: int, least: float, most: float
+) -> None:
+    """On a clock that only their requests and their waits move."""
+    clock = SimpleNamespace(now_s=0.0, used_s=0.0)
+    timers = SimpleNamespace(monotonic=lambda: clock.used_s, thread_time=lambda: clock.used_s)
+    monkeypatch.setattr(shares, "time", timers)
+
+    class Waitless(selectors.SelectSelector):
+        def select(self, timeout: float | None = None) -> list[Any]:
+            clock.now_s += timeout or 0.0
+            return []
+
+    async def work() -> None:
+        clock.now_s, clock.used_s = clock.now_s + 0.002, clock.used_s + 0.002
+        await asyncio.sleep(0)
+
+    async def flood(limit: shares.Shares, caller: str) -> None:
+        while clock.now_s < 20:
+            with suppress(Refused):
+                await limit.serve(caller, "plain", work)
+
+    async def all_flood() -> None:
+        limit = shares.Shares()
+        await asyncio.gather(*(flood(limit, f"user{n}") for n in range(flooders)))
+
+    with closing(asyncio.SelectorEventLoop(Waitless())) as loop:
+        monkeypatch.setattr(loop, "time", lambda: clock.now_s)
+        loop.run_until_complete(all_flood())
+    assert least < clock.used_s / clock.now_s < most
+
+
+def test_a_requests_time_runs_from_its_arrival_at_the_proxy(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The replica's clock is an hour further on when it gets to the request, as after a stall."""
+
+    async def never(_: Replica) -> None:
+        await asyncio.Future()
+
+    monkeypatch.setattr(Replica, "read", never)
+    monkeypatch.setattr(server, "REQUEST_S", 1800.0)
+    later = SimpleNamespace(monotonic=lambda: time.monotonic() + 3600)
+    monkeypatch.setattr(server, "time", later)
+    alice = served.http(ALICE)
+    alice.timeout = DEADLINE_S
+    assert request(alice, "GET", "/v1/cluster")[0] == 503

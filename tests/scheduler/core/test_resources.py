@@ -123,3 +123,23 @@ def test_a_step_that_ran_out_of_memory_matters_only_if_the_job_fails(
     ended = site.state.jobs[job]
     assert (ended.state, ended.exit_code) == (state, code)
     assert ("out of memory on server1" in ended.reason) == bool(code)
+
+
+@pytest.mark.parametrize("small", [Machine(64, 0.001), Machine(1, 800)])
+@pytest.mark.parametrize("place", range(4))
+def test_a_server_far_smaller_than_most_is_unready_and_does_not_shrink_its_pool(
+    site: Driver, small: Machine, place: int
+) -> None:
+    for server in range(4):
+        restart_agent(site, server, small if server == place else Machine(64, 800))
+    assert (reserved(site, memory_gib=200), reserved(site, cores=16)) == (2, 2)
+    assert [n for n, each in enumerate(site.state.servers) if each.state != "up"] == [place]
+    declare(site, small.cores, small.memory_gib)
+    assert site.state.servers[place].state == "up"
+
+
+def test_a_server_that_claims_to_be_huge_makes_no_other_unready(site: Driver) -> None:
+    restart_agent(site, 0, Machine(10**6, 1e9))
+    for server in 1, 2, 3:
+        restart_agent(site, server, Machine(64, 800))
+        assert all(each.usable for each in site.state.servers)

@@ -15,7 +15,7 @@ from hocket.model.planning import (
     StoppableChanged,
 )
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core import checkpoints, commands, snapshot
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.presence import desired
 from hocket.scheduler.core.watchdog import Watchdog
@@ -283,3 +283,14 @@ def test_a_site_can_cap_how_long_a_job_may_take_to_leave(site: Driver) -> None:
         assert site.refusal(commands.Submit("alice", "key", spec, limited=True)) == "forbidden"
     site.submit(JobSpec(("x",), grace_s=30))
     site.submit(replace(STOPPABLE, save_limit_s=120))
+
+
+def test_a_failed_save_reads_few_of_a_long_queue_and_the_rest_as_they_start(
+    site: Driver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(checkpoints, "QUEUED_TOLD", 3)
+    *_, last = (site.submit(STOPPABLE) for _ in range(10))
+    leave(site, stopped(site), FAILED, FAILED)
+    assert sum(isinstance(fact, StoppableChanged) for fact in site.state.changes.facts) == 3
+    site.place(last, 2, 3)
+    assert StoppableChanged(last, False) in site.state.changes.facts

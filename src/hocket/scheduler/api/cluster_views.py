@@ -45,7 +45,8 @@ def _reason(replica: Replica, number: int) -> str:
     state, outlook = replica.state, replica.fencing.outlook
     server = state.servers[number]
     ordered = server.fenced or server.drained
-    return ordered or outlook(state, number) or server.problem or server.set_aside
+    small = "it has far fewer cores or less memory than most of its pool" * server.undersized
+    return ordered or outlook(state, number) or server.problem or small or server.set_aside
 
 
 def cluster(replica: Replica, policy: str) -> api.ClusterView:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+import time
 from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
@@ -88,6 +89,12 @@ class _Runner(web.AppRunner):
         self.server.request_factory = without_expect
 
 
+def _waited_s(request: web.Request) -> float:
+    """Since the proxy passed it on, as when this replica was stalled. It still gets a moment."""
+    sent_s: float | None = request.get_extra_info("sent_s")
+    return min(max(0.0, time.monotonic() - sent_s), REQUEST_S - LAST_WORD_S) if sent_s else 0.0
+
+
 def _kind(label: str, request: web.Request) -> Kind:
     if label == f"{routes.SUBMIT.method} {routes.SUBMIT.path}":
         size_bytes = request.content_length
@@ -114,7 +121,7 @@ class _Server:
     @web.middleware
     async def limit(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Applies the caller's rate limit. Every request passes here, even one with no route."""
-        request[_BEGAN_S] = now_s()
+        request[_BEGAN_S] = now_s() - _waited_s(request)
         credential = request[_CREDENTIAL] = self._credential_shown(request)
         caller = credential.identity.name if credential and self._admits(credential) else STRANGERS
         resource = request.match_info.route.resource

@@ -3,8 +3,9 @@
 A replica is one thread, which also keeps the log going. So the time for which each request holds
 that thread is charged to its caller, whatever the route. A caller who has used more than a quarter
 of the thread waits until the average is down again. Elapsed time is charged and not processor time,
-since a replica on a busy machine may get less than a quarter of a processor in all. Only so many of
-a caller's requests are in service at once, which bounds their memory.
+since a replica on a busy machine may get less than a quarter of a processor in all. While all
+callers together use too much, each is charged more, so that the log and the agents keep their part.
+Only so many of a caller's requests are in service at once, which bounds their memory.
 
 Requests over the limit are delayed, not refused. A delay costs nothing and slows the sender down,
 while a refusal costs nearly as much as an answer and brings the next request.
@@ -33,6 +34,9 @@ MOST_OF_A_PERSON = 64
 MOST_BULKY_OF_A_PERSON = 2
 MOST_IN_SERVICE = 4096
 THREAD_SHARE = 0.25
+SHARE_OF_ALL = 0.6
+FREE_EXCESS_S = 0.3  # of the thread's time beyond that share, before its price rises
+MOST_EXCESS_S = 10.0
 BURST_S = 0.1  # of the thread's time, that a caller who has been idle may use without a pause
 MOST_PREEMPTED_S = BURST_S  # of one stretch; the rest of a longer pause is charged to nobody
 UNMEASURED_S = 50e-6  # what reading a request costs before its caller is known
@@ -75,25 +79,36 @@ class Shares:
     def __init__(self) -> None:
         self._of = defaultdict[str, _Share](_Share)
         self._in_service = asyncio.Semaphore(MOST_IN_SERVICE)
+        self._all_paid_s = -math.inf  # as a caller's, for all of them together
 
     async def serve(self, caller: str, kind: Kind, work: Callable[[], Awaitable[Item]]) -> Item:
         share = self._of[caller]
         room = share.room[kind]
-        share.charge(UNMEASURED_S)
+
+        def charge(used_s: float) -> None:
+            share.charge(used_s * self._price(used_s))
+
+        charge(UNMEASURED_S)
         if not (room.locked() or self._in_service.locked() or share.overdrawn_s > 0):
             async with room, self._in_service:  # with no timer, since nothing has to wait
-                return await _metered(work(), share.charge)
+                return await _metered(work(), charge)
         try:
             async with asyncio.timeout(OVER_LIMIT_WAIT_S) as waiting, room:
                 await share.await_credit()
                 async with self._in_service:
                     waiting.reschedule(None)
-                    return await _metered(work(), share.charge)
+                    return await _metered(work(), charge)
         except TimeoutError:
             if not waiting.expired():
                 raise
         who = "this replica has" if self._in_service.locked() else f"{caller} has sent"
         raise Refused("retry_later", f"{who} too many requests")
+
+    def _price(self, used_s: float) -> float:
+        """By what factor the thread's time is dearer. It rises while all together use too much."""
+        excess_s = max(0.0, (self._all_paid_s - now_s()) * SHARE_OF_ALL) + min(used_s, BURST_S)
+        self._all_paid_s = now_s() + min(excess_s, MOST_EXCESS_S) / SHARE_OF_ALL
+        return max(1.0, excess_s / FREE_EXCESS_S)
 
 
 @types.coroutine

@@ -22,7 +22,8 @@ After `failed`, `killed` or `unconfirmed` the job runs again from whatever it sa
 planner stops no job of that recipe until one of them has saved.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
 from typing import get_args
 
 from msgspec.structs import replace
@@ -37,6 +38,7 @@ from hocket.scheduler.core.state import State
 from hocket.scheduler.core.verdicts import Verdict
 
 STOPS_KEPT = 10
+QUEUED_TOLD = 1_000
 
 _WORSE: tuple[StopOutcome, ...] = get_args(StopOutcome)
 _OUTCOMES: dict[str, StopOutcome] = {"in_time": "saved", "failed": "failed", "too_late": "killed"}
@@ -136,15 +138,25 @@ def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:
         recipes.put(ledger.failed_saves, job.user, job.recipe, job.id)
     elif had_failed:
         recipes.drop(ledger.failed_saves, job.user, job.recipe)
-    if has_failed == had_failed:
+    if has_failed != had_failed:
+        saves, recipe = state.changes.saves, (job.user, job.recipe)
+        saves[recipe] = "" if recipe in saves else job.id
+
+
+def tell_planner(state: State) -> None:
+    """Which jobs it may now stop, after all that an entry has shown of their recipes.
+
+    Of a long queue it hears only about the front. `validator` tells it of the rest as they start.
+    """
+    if not (saves := state.changes.saves):
         return
-    alike = [
-        other
-        for other in (*state.placed(), *state.by_state["queued"].values())
-        if other.recipe == job.recipe and other.user == job.user and other.id != job.id
-    ]
-    for other in sorted(alike, key=lambda other: id_order(other.id)):
-        state.changes.facts.append(StoppableChanged(other.id, ledger.planner_may_stop(other)))
+
+    def alike(jobs: Iterable[Job]) -> Iterator[Job]:
+        return (job for job in jobs if saves.get((job.user, job.recipe), job.id) != job.id)
+
+    queued = islice(alike(state.by_state["queued"].values()), QUEUED_TOLD)
+    for job in sorted((*alike(state.placed()), *queued), key=lambda job: id_order(job.id)):
+        state.changes.facts.append(StoppableChanged(job.id, state.ledger.planner_may_stop(job)))
 
 
 def resume(state: State, job: Job) -> Job:

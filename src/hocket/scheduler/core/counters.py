@@ -23,6 +23,7 @@ class ServerCounters:
 
     def __init__(self) -> None:
         self.by_state: Counter[ServerState] = Counter()
+        self.undersized = 0
         self.servers_of_rack: Counter[int] = Counter()
         self.up_of_rack: Counter[int] = Counter()
         self.slots_of_rack: Counter[int] = Counter()
@@ -39,6 +40,7 @@ class ServerCounters:
         state, busy_slots = server.state, server.busy_slots
         own, width = self.of_pool[pool.name], pool.accelerators_per_server
         self.by_state[state] += sign
+        self.undersized += sign * server.undersized
         self.servers_of_rack[rack] += sign
         self.up_of_rack[rack] += sign * (state == "up")
         self.slots_of_rack[rack] += sign * width
@@ -46,8 +48,8 @@ class ServerCounters:
         own.by_state[state] += sign
         own.busy_slots += sign * busy_slots
         own.free_slots += sign * server.usable * (width - busy_slots)
-        own.with_runtime += sign * bool((machine := server.machine).container_runtime)
-        if machine.cores and server.drained is None and server.fenced is None:
-            own.by_size[size := (machine.cores, machine.memory_gib)] += sign
+        own.with_runtime += sign * bool(server.machine.container_runtime)
+        if size := server.size:
+            own.by_size[size] += sign
             if not own.by_size[size]:
                 del own.by_size[size]

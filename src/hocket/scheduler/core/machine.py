@@ -9,6 +9,7 @@ from hocket.scheduler.core import (
     agenda,
     backoff,
     bad_servers,
+    checkpoints,
     commands,
     forgotten_keys,
     hangs,
@@ -18,6 +19,7 @@ from hocket.scheduler.core import (
     pools,
     power_orders,
     presence,
+    resources,
     restore,
     updates,
     validator,
@@ -117,5 +119,7 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.results[proposal.ticket] = result
         if ledger.agenda:
             agenda.work(state)
+    checkpoints.tell_planner(state)
+    resources.judge_sizes(state)
     admission.forget_old_jobs(state)
     return changes

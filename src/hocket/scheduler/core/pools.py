@@ -72,5 +72,6 @@ def set_pool(state: State, command: SetPool) -> Done:
         raise Refused("conflict", "a pool's accelerators per server cannot change; add a new pool")
     pool = pools[name] = replace(pools[name], **to_builtins(command.settings))
     state.ledger.cluster = cluster.with_pools(list(pools.values()), cluster.pool_numbers)
+    state.changes.resized.add(name)
     state.ledger.generation += state.ledger.cluster != cluster
     return Done(f"Each server of the pool {name} has {pool.description}.")

@@ -312,6 +312,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     launch_table: str = ""  # the id of its agent's record of the tasks that have begun
     machine: Machine = UNMEASURED
     problem: str = ""  # why its agent wants no new jobs
+    undersized: bool = False  # it has far less than most of its pool; see `resources`
     incomplete: bool = False  # its agent last said that it cannot account for some processes
     replica: int | None = None  # the one its agent is connected to
     # The uptime when it last fell silent, which identifies that silence.
@@ -343,7 +344,17 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
             return "silent" if self.address else "unregistered"
         if self.drained is not None or self.set_aside:
             return "drained"
-        return "unready" if self.problem or self.power_orders else "up"
+        return "unready" if self.problem or self.power_orders or self.undersized else "up"
+
+    @property
+    def size(self) -> tuple[int, float] | None:
+        """The cores and memory that its agent found, if it is in service."""
+        is_out = self.removed or self.drained is not None or self.fenced is not None
+        return (
+            None
+            if is_out or not self.machine.cores
+            else (self.machine.cores, self.machine.memory_gib)
+        )
 
     @property
     def usable(self) -> bool:

@@ -1,4 +1,13 @@
-"""Admitting a job that asks for cores, memory or an image. `model.resources` has the rule."""
+"""Admitting a job that asks for cores, memory or an image. `model.resources` has the rule.
+
+The planner counts only slots, so a job is admitted by the smallest server of its pool. One server
+could then have such jobs refused for all. So a server that has far less than most is *undersized*:
+it does not count, and takes no jobs.
+"""
+
+from collections import Counter
+
+from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.pool import Pool
@@ -6,6 +15,8 @@ from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.state import State
+
+LEAST_PART = 0.25  # of what most servers of its pool have
 
 
 def spare_slots(state: State, spec: JobSpec) -> int:
@@ -40,7 +51,43 @@ def check_image(state: State, spec: JobSpec) -> None:
 
 def smallest(state: State, pool: Pool) -> ServerSize:
     """What every server of the pool has at least: as declared, unless an agent has found less."""
-    size = ServerSize.of(pool)
-    for cores, memory_gib in state.counters.of_pool[pool.name].by_size:
-        size = size.capped(cores, memory_gib)
+    size, undersized = ServerSize.of(pool), _undersized(state, pool)
+    for found in state.counters.of_pool[pool.name].by_size.keys() - undersized:
+        size = size.capped(*found)
     return size
+
+
+def judge_sizes(state: State) -> None:
+    """Marks the servers that an entry has made undersized, and clears the others."""
+    cluster = state.ledger.cluster
+    for pool in map(cluster.pool, sorted(state.changes.resized)):
+        if not ((undersized := _undersized(state, pool)) or state.counters.undersized):
+            continue
+        for number, server in enumerate(state.servers):
+            if (server.size in undersized) != server.undersized and cluster.pool_of(number) == pool:
+                state.put_server(number, replace(server, undersized=not server.undersized))
+
+
+def _undersized(state: State, pool: Pool) -> set[tuple[int, float]]:
+    """Of the sizes in the pool. Neither a minority nor a pool's settings can raise the standard."""
+    by_size = state.counters.of_pool[pool.name].by_size
+    if len(by_size) < 2:
+        return set()
+    usual = ServerSize(0, int(_median(by_size, 0)), _median(by_size, 1))
+    usual = usual.capped(
+        usual.cores and pool.cores_per_server, usual.memory_gib and pool.memory_gib
+    )
+    return {
+        (cores, memory_gib)
+        for cores, memory_gib in by_size
+        if cores < LEAST_PART * usual.cores or 0 < memory_gib < LEAST_PART * usual.memory_gib
+    }
+
+
+def _median(by_size: Counter[tuple[int, float]], part: int) -> float:
+    """The lower one, if there are two."""
+    left = by_size.total() / 2
+    for size in sorted(by_size, key=lambda size: size[part]):
+        if (left := left - by_size[size]) <= 0:
+            return size[part]
+    return 0.0

@@ -31,6 +31,9 @@ class Changes:
     ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
     waits_s: list[tuple[str, float]] = field(default_factory=list)  # of first placements; by tenant
     notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
+    # By user and recipe, whose failed save came or went: the job that knows, if there is just one.
+    saves: dict[tuple[str, str], str] = field(default_factory=dict)
+    resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
     side_effects: int = 0  # about how many jobs it changed that no command named
 
 
@@ -192,6 +195,8 @@ class State:
         rack, pool = self.ledger.cluster.rack_of[number], self.ledger.cluster.pool_of(number)
         self.counters.count(old, rack, pool, -1)
         self.counters.count(server, rack, pool, +1)
+        if server.size != old.size:
+            self.changes.resized.add(pool.name)
         self.changes.servers.add(number)
         if server.usable != old.usable:
             self.changes.facts.append(self.server_fact(number))

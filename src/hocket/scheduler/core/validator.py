@@ -9,7 +9,16 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Peer
 from hocket.model.plan import Placement
-from hocket.model.planning import RecipeLearned, Replan, RoomKept, Standing, Start, Stop, StopReason
+from hocket.model.planning import (
+    RecipeLearned,
+    Replan,
+    RoomKept,
+    Standing,
+    Start,
+    Stop,
+    StoppableChanged,
+    StopReason,
+)
 from hocket.scheduler.core import backoff, checkpoints, pools, recipes, transitions
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
@@ -125,6 +134,8 @@ def _start(state: State, job: Job, start: Start) -> None:
     )
     sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
     transitions.move(state, placed, "place", sentence)
+    if job.spec.stoppable:  # see `checkpoints.tell_planner`
+        state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
 
 
 def _stop(state: State, job: Job, stop: Stop) -> None:

@@ -8,6 +8,7 @@ consumed at the other end.
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Callable
 from typing import Any, Literal, cast
 
@@ -43,6 +44,7 @@ class Admit(_Signal, frozen=True):
 class _Piece(_Signal, frozen=True):
     stream: int
     data: bytes
+    sent_s: float = 0.0  # by the monotonic clock, which both ends share
 
 
 class _Taken(_Signal, frozen=True):
@@ -128,6 +130,7 @@ class Stream(asyncio.Transport):
         "_protocol",
         "_reading",
         "_received_bytes",
+        "_sent_s",
     )
 
     def __init__(self, mux: Mux, opened: Opened, protocol: asyncio.Protocol, gap_s: float) -> None:
@@ -139,10 +142,12 @@ class Stream(asyncio.Transport):
         self._reading = True
         self._in_flight_bytes = 0
         self._received_bytes = 0  # and not yet said to be taken
+        self._sent_s = 0.0  # of the latest piece received
 
     def hear(self, signal: _Traffic) -> None:
         assert self._protocol
         if isinstance(signal, _Piece):
+            self._sent_s = signal.sent_s
             self._received_bytes += len(signal.data) + PIECE_OVERHEAD_BYTES
             try:
                 self._protocol.data_received(signal.data)
@@ -160,7 +165,7 @@ class Stream(asyncio.Transport):
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if self._protocol:
-            self._mux.send(_Piece(self._number, bytes(data)), self._gap_s)
+            self._mux.send(_Piece(self._number, bytes(data), time.monotonic()), self._gap_s)
             was_full = self._in_flight_bytes > WINDOW_BYTES
             self._in_flight_bytes += len(data) + PIECE_OVERHEAD_BYTES
             if not was_full and self._in_flight_bytes > WINDOW_BYTES:
@@ -187,7 +192,7 @@ class Stream(asyncio.Transport):
         return self._in_flight_bytes
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        return self._credential if name == "credential" else default
+        return {"credential": self._credential, "sent_s": self._sent_s}.get(name, default)
 
     def _take(self) -> None:
         if self._reading and self._received_bytes >= WINDOW_BYTES // 2:
