@@ -23,6 +23,7 @@ from tests.faults.checkers import judge
 from tests.faults.disks import why_no_lossy_disks
 from tests.faults.history import read_history
 from tests.faults.schedules import (
+    BAD_DISKS,
     FALSE_WORD,
     FENCING,
     FORGETTING,
@@ -59,6 +60,7 @@ def plan(
         WITH_CGROUPS,
         FENCING,
         TRUSTING,
+        BAD_DISKS,
         FALSE_WORD,
         SHARING,
         SHARING_RESTORED,
@@ -83,7 +85,7 @@ def plan(
     proxied = Campaign(WITH_TWO_PROXIES * 2, seed + clusters + 3, 60 * minutes, two_proxies=True)
     attacked = Campaign(HOSTILE * 2, seed + clusters + 4, 60 * minutes)
     fenced = Campaign(FENCING, seed + clusters + 5, 60 * minutes, fence_after_s=SHORT_SILENCE_S)
-    trusted = [*TRUSTING * 2, "13-empty", "snapshot-deaths"]
+    trusted = [*TRUSTING * 2, "13-empty", "snapshot-deaths", *BAD_DISKS]
     trusting = Campaign(trusted, seed + clusters + 6, trust_disks=True)
     misled = Campaign([*FALSE_WORD], seed + clusters + 7)
     also = ["1", "3", "4", "13-old", "14", "15", "agent-restarts", "rolling-restart"]

@@ -50,6 +50,10 @@ class Disk:
     def make_room(self) -> None:
         self._resize(ROOM_BYTES)
 
+    def set_writable(self, writable: bool) -> None:
+        mode = "rw" if writable else "ro"
+        _run("mount", "--options-mode=ignore", "-o", f"remount,bind,{mode}", self._folder)
+
     def _resize(self, size_bytes: int) -> bool:
         command = ["mount", "--options-mode=ignore", "-o", f"remount,size={size_bytes}"]
         return not subprocess.run([*command, self._folder], capture_output=True).returncode

@@ -6,6 +6,7 @@ meets both limits. It forgets finished jobs early, or has a large site's two pro
 environment says so.
 """
 
+import asyncio
 import os
 import sys
 import time
@@ -74,6 +75,30 @@ def _wire_replica(wires: Tripwires, name: str) -> None:
     proxy_pool.SERVERS_FOR_TWO = int(os.environ.get(PROXIES_VARIABLE, proxy_pool.SERVERS_FOR_TWO))
 
 
+def hang_sign(records: Path, name: str) -> Path:
+    """While this file exists, the replica's disk has hung."""
+    return records / f"{name}.hung"
+
+
+def _wire_disk(sign: Path) -> None:
+    from hocket.store.managed.process import Etcd
+
+    fsync, stop = os.fsync, Etcd.stop
+
+    def wired_fsync(descriptor: int) -> None:
+        while sign.exists():
+            time.sleep(0.1)
+        fsync(descriptor)
+
+    async def wired_stop(etcd: Etcd, grace_s: float = 0.0) -> None:
+        while await asyncio.to_thread(sign.exists):  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+        await stop(etcd, grace_s)
+
+    patch.object(os, "fsync", wired_fsync).start()
+    patch.object(Etcd, "stop", wired_stop).start()
+
+
 def _wire_agent(wires: Tripwires, name: str) -> None:
     from hocket.agent.executor import runner
     from hocket.agent.executor.disk import AgentDisk
@@ -99,6 +124,8 @@ def main(records: str, name: str, bug: str, *arguments: str) -> int:
     patch.object(time, "time", SteppedClock(records, name).time).start()
     wire = _wire_replica if arguments[0] == "scheduler" else _wire_agent
     wire(Tripwires(Path(records)), name)
+    if arguments[0] == "scheduler":
+        _wire_disk(hang_sign(Path(records), name))
     if bug != "none":
         from tests.faults.planted import BUGS, SMALL_BUGS
         from tests.faults.planted_in_sharing import SHARING_BUGS

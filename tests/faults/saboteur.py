@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from pathlib import Path
 from typing import Literal
 
 import psutil
@@ -22,6 +23,7 @@ from tests.faults import filler, hostile
 from tests.faults.clock import SteppedClock
 from tests.faults.history import read_verdicts
 from tests.faults.network import both_ways
+from tests.faults.node import hang_sign
 from tests.faults.power import Defect
 from tests.faults.records import Fault, FaultKind, Started, Window, WindowKind
 from tests.faults.rig import Missed, Rig, expect
@@ -266,6 +268,29 @@ class Saboteur:
         for disk in (self._rig.disks[node] for node in nodes):
             disk.fill()
             self._undos.append(disk.make_room)
+
+    def flip_a_bit(self, replica: int, files: Iterable[Path], word: str) -> bool:
+        """In each copy of the word that the files hold. False if there is none."""
+        self.note("damaged disk", replicas=[replica])
+        right = word.encode()
+        holding = [file for file in files if right in file.read_bytes()]
+        for file in holding:
+            file.write_bytes(file.read_bytes().replace(right, right[:-1] + bytes([right[-1] ^ 1])))
+        return bool(holding)
+
+    def make_read_only(self, replica: int) -> None:
+        self.note("read-only disk", replicas=[replica])
+        disk = self._rig.disks[self._lab.replicas[replica]]
+        disk.set_writable(False)
+        self._undos.append(partial(disk.set_writable, True))
+
+    def hang_disk(self, replica: int) -> None:
+        """Its etcd stands still and cannot be ended, and its supervisor's syncs do not return."""
+        self.note("hung disk", replicas=[replica])
+        sign = hang_sign(self._rig.records, self._lab.replicas[replica].name)
+        sign.touch()
+        self._undos.append(sign.unlink)
+        self._pause(self._rig.member(replica))
 
     def fill_store(self) -> None:
         self.note("full store")

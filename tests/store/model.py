@@ -4,7 +4,8 @@ Each supervisor is a generator that can be interrupted between any two of its ac
 asking one peer and the next, and its timers may run out at any moment. A request to change the list
 of members may arrive long after its sender has died. A fixed minority of disks may be wiped, and
 may go back to any earlier state unless somebody has truly vouched for them. Links between
-members may be broken, one way or both.
+members may be broken, one way or both. If asked, that minority's disks may also be damaged, which
+shows only when a seed is made of them, and any member may count as missing for a time.
 """
 
 import itertools
@@ -54,6 +55,7 @@ class Life:
     log: Log
     id: int
     proposal: str | None
+    damaged: bool = False
 
 
 @dataclass
@@ -61,6 +63,8 @@ class Member:
     disk: Life | None
     runs: bool = False
     off: bool = False  # for good
+    failed: bool = False  # it answers, but counts as missing
+    condemned: Life | None = None  # a disk that made no seed
     promised: int = 0  # this is on its disk too
     status: rules.Status | None = None  # none while its supervisor is down
     news: gossip.Gossip = field(default_factory=gossip.Gossip)
@@ -78,6 +82,8 @@ class World:
         self.strikes = 0.02  # the share of steps
         self.broken: set[Link] = set()
         self.rewires = False  # links break and heal at random
+        self.spoils = False  # disks are damaged, and fail
+        self.condemned = 0  # disks
         self.undone = 0  # joins
         self._voucher = voucher
         self._now = 0
@@ -141,7 +147,9 @@ class World:
         )
 
     def _meddle(self, me: int) -> None:
-        if self.rewires and self.random.random() < 0.5:
+        if self.spoils and self.random.random() < 0.5:
+            self.members[me].failed = not self.members[me].failed and self.random.random() < 0.3
+        elif self.rewires and self.random.random() < 0.5:
             links = itertools.permutations(range(len(self.members)), 2)
             share = self.random.choice([0.0, 0.15, 0.3])
             self.broken = {link for link in links if self.random.random() < share}
@@ -154,12 +162,16 @@ class World:
         member = self.members[me]
         member.images.append((member.disk, member.promised))
         member.status, self._supervisors[me] = None, self._supervise(me)
+        member.condemned = None
         if member.request:
             self._late.append(member.request)
             member.request = None
         if self.random.random() < 0.8:
             member.runs = False
-            if me < len(self.members) // 2 and self.random.random() < 0.7:
+            is_weak = me < len(self.members) // 2
+            if is_weak and self.spoils and member.disk and self.random.random() < 0.6:
+                member.disk = replace(member.disk, damaged=True)
+            elif is_weak and self.random.random() < 0.7:
                 images = member.images[-4:] if self.rolls_back else member.images[:1]
                 member.disk, member.promised = self.random.choice(images)
 
@@ -222,6 +234,7 @@ class World:
             hasty = not self.calm and self.random.random() < hastiness
             leaderless_s = math.inf if hasty else (self._now - led_at) / STEPS_A_SECOND
             instruction = rules.decide(me, view, leaderless_s, trust_disks, member.news.relayed)
+            instruction = rules.Wait() if member.failed else instruction
             yield
             match instruction:
                 case rules.Halt():
@@ -241,6 +254,10 @@ class World:
                         patience = joining.Patience()
                 case rules.Follow(seeder) if (me, seeder) in self.broken:
                     member.status = Busy()
+                case rules.Seed() if member.disk and member.disk.damaged:
+                    member.order = member.order or promised.present[me].order
+                    member.status, member.condemned = Busy(), member.disk
+                    self.condemned += 1
                 case rules.Seed() | rules.Follow():
                     self._bootstrap(me, promised)
                     led_at = self._now
@@ -252,6 +269,7 @@ class World:
             yield
             other = self.members[peer]
             arrives = (me, peer) not in self.broken and (self.calm or self.random.random() > 0.02)
+            arrives = arrives and not other.failed
             answers[peer] = (other.status, other.news) if arrives and other.status else None
         del answers[me]
         member.news = gossip.merge(me, answers)
@@ -273,6 +291,8 @@ class World:
             disk = Position(life.generation.number, 1, 1 + len(life.log)) if life else None
             highest = max(member.promised, life.generation.number if life else 0)
             stop = Stop(str(self._now), highest + 1, disk, member.order)
+            if life and life is member.condemned:
+                stop = Stop(stop.name, highest + 1, None, member.order, "it is damaged")
             member.status, member.order = Stopped(stop), None
 
     def _join(

@@ -154,6 +154,23 @@ def test_links_that_break_and_heal_lose_no_write(count: int, voucher: Voucher) -
         assert_heals(world, seed)
 
 
+@pytest.mark.parametrize("count", [3, 5])
+@pytest.mark.parametrize("voucher", ["nobody", "site"])
+def test_damaged_and_failed_disks_lose_no_write(count: int, voucher: Voucher) -> None:
+    condemned = 0
+    for seed in SEEDS:
+        world = World(seed, count, voucher)
+        world.spoils = True
+        world.run(3000)
+        world.calm = True
+        for me, member in enumerate(world.members):
+            member.failed = False
+            world.reboot(me)
+        assert_heals(world, seed)
+        condemned += world.condemned
+    assert condemned
+
+
 def test_a_join_that_is_left_at_any_step_blocks_nobody() -> None:
     undone = 0
     for seed in SEEDS:

@@ -9,6 +9,7 @@ from functools import partial
 
 from tests.faults.schedules import (
     agents,
+    bad_disks,
     fencing,
     fine_print,
     fleet,
@@ -86,6 +87,10 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "vouch-reboot": partial(vouching.vouched, outage="reboot"),
     "trusted-blackout": partial(vouching.vouched, outage="blackout", by_site=True),
     "trusted-reboot": partial(vouching.vouched, outage="reboot", by_site=True),
+    "damaged-database": partial(bad_disks.damaged_disk, where="database"),
+    "damaged-log": partial(bad_disks.damaged_disk, where="log"),
+    "read-only-disk": bad_disks.read_only_disk,
+    "hung-disk": bad_disks.hung_disk,
     "false-word": vouching.false_word,
     "drains": settings.drains,
     "quotas": settings.quotas,
@@ -143,6 +148,7 @@ FALSE_WORD = {"false-word": {"P1", "P2", "P4", "P5", "P6", "P9", "P10", "P11", "
 
 # They need a site that trusts its disks, where no other schedule may roll one back.
 TRUSTING = ["trusted-blackout", "trusted-reboot"]
+BAD_DISKS = ["damaged-database", "damaged-log", "read-only-disk", "hung-disk"]
 
 # They share a cluster whose replicas have two proxies each, as a large site's do.
 WITH_TWO_PROXIES = [
