@@ -111,6 +111,7 @@ class Call(Record, frozen=True):
     position: int = 0  # of the log, in a view of the cluster
     epoch: int = 0  # likewise
     time_limit_s: float | None = None  # that an update asked for
+    may_repeat: bool = False
 
 
 ChallengeKind = Literal[
