@@ -94,3 +94,29 @@ def test_lost_output_is_shown_in_the_status_and_the_log(client: Client) -> None:
         printed(f"hocket status {job}").split()
     )
     assert "is missing" in printed(f"hocket logs {job} 2>&1")
+
+
+def test_the_other_tasks_keep_their_grace_when_a_step_is_lost(client: Client) -> None:
+    Path("train.sh").write_text(TRAIN + "[ $SLURM_PROCID = 1 ] || { sleep 2; echo saved; }")
+    job = submit("\n#SBATCH -N2\nsrun sh train.sh", "--grace 10m job.sh")
+    os.kill(second_shim(), signal.SIGKILL)
+    assert "saved" in output(client, job, "failed")
+
+
+def test_output_is_passed_on_while_another_task_cannot_start(client: Client) -> None:
+    script = """
+        #SBATCH -N2
+        second=$(scontrol show hostnames | tail -n 1)
+        srun -N1 -n1 -w $second printenv HOCKET_SHIM_PID > draft; mv draft shim
+        until [ -e go ]; do sleep 0.05; done
+        srun printenv SLURM_PROCID
+        """
+    job = submit(script)
+    eventually(Path("shim").exists)
+    os.kill(shim := int(Path("shim").read_text()), signal.SIGSTOP)
+    try:
+        Path("go").touch()
+        eventually(lambda: Path(f"slurm-{job}.out").read_text())
+    finally:
+        os.kill(shim, signal.SIGCONT)
+    assert output(client, job) == ["0", "1"]

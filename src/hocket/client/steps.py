@@ -149,23 +149,40 @@ class Step:
                 raise
 
 
-def merged(some: Iterable[Step]) -> Iterator[tuple[Step, Output | Ended]]:
-    """The events of several steps as they come, until all have ended or one is lost."""
+def merged(some: Iterable[Step], to_the_end: bool = False) -> Iterator[tuple[Step, Output | Ended]]:
+    """The events of several steps as they come, until all have ended or one is lost.
+
+    `some` may be slow to give them. With `to_the_end`, an error waits until the others have ended.
+    """
     arrived: queue.Queue[tuple[Step, Output | Ended] | Exception | None] = queue.Queue(64)
 
     def follow(step: Step) -> None:
         try:
             for event in step.events():
                 arrived.put((step, event))
-            arrived.put(None)
         except Exception as error:
             arrived.put(error)
 
-    threads = [threading.Thread(target=follow, args=[step], daemon=True) for step in some]
-    for thread in threads:
-        thread.start()
-    for _ in threads:
-        for item in iter(arrived.get, None):
-            if isinstance(item, Exception):
-                raise item
+    def follow_all() -> None:
+        threads = []
+        try:
+            for step in some:
+                (thread := threading.Thread(target=follow, args=[step], daemon=True)).start()
+                threads.append(thread)
+        except Exception as error:
+            arrived.put(error)
+        for thread in threads:
+            thread.join()
+        arrived.put(None)
+
+    threading.Thread(target=follow_all, daemon=True).start()
+    errors = []
+    for item in iter(arrived.get, None):
+        if not isinstance(item, Exception):
             yield item
+        elif to_the_end:
+            errors.append(item)
+        else:
+            raise item
+    if errors:
+        raise errors[0]

@@ -169,7 +169,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
     detail: Line = ""
     rank: Natural | None = None  # of the first process to fail, unless it had been told to end
     failed_s: Annotated[float, Meta(ge=0, le=1e12)] = 0.0  # and the Unix time when it did
-    # If any process of it was killed for lack of memory: its limit, or 0 if it had none.
+    # If any process of it was killed for lack of memory: its limit, or 0 if the server ran out.
     out_of_memory_gib: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     requeue: bool = False  # a batch job asked to run again, by `scontrol requeue`
     cut_short: (

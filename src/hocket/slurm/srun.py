@@ -6,9 +6,9 @@ import shutil
 import sys
 import threading
 import time
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from hocket.client.errors import Refused
@@ -24,6 +24,7 @@ from hocket.slurm.shares import LOOK_AGAIN_S
 from hocket.slurm.streams import Streams
 
 STARTS_AT_ONCE = 32
+WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has failed to start
 
 _HONOURED = f"""
     {SHAPE} w,nodelist= x,exclude= r,relative= overlap c,cpus-per-task= J,job-name= D,chdir= export=
@@ -72,32 +73,59 @@ def _run(
     kills = options.get("kill-on-bad-exit", os.environ.get("SLURM_KILL_BAD_EXIT", "0")) != "0"
     wait_s, has_ended, exit_code = number(options, "wait", 0), False, 0
     umask = umask_variable()
-    with forward_signals() as steps:
+    tasks_of: dict[Step, list[Task]] = {}
+    all_started = threading.Event()
+    with forward_signals() as steps, ExitStack() as before_closing:
+        before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
             step = _start(group[0], _step_spec(options, command, group, has_input, umask))
+            tasks_of[step] = group
             steps.append(step)
             return step
 
-        with ThreadPoolExecutor(STARTS_AT_ONCE) as starters:
-            tasks_of = dict(zip(starters.map(start, groups), groups, strict=True))
         if has_input:
-            threading.Thread(target=_pass_input, args=[steps], daemon=True).start()
-        for step, event in merged(steps):
+            threading.Thread(target=_pass_input, args=[steps, all_started], daemon=True).start()
+        # A step that is lost or refused ends the job, and the others may be saving meanwhile.
+        for step, event in merged(_as_started(start, groups, all_started), to_the_end=True):
             task = tasks_of[step][event.process]
             if isinstance(event, Output):
                 streams.write(task.rank, event.stream, event.data)
                 continue
             streams.finish(task.rank)
             if wait_s and not has_ended:
-                _kill_after(wait_s, steps)
+                _kill_after(wait_s, steps, all_started)
             if event.code and not (kills and exit_code):
                 where = f"{task.host}: task {task.rank}"
                 print(f"srun: error: {where}: Exited with exit code {event.code}", file=sys.stderr)
                 if kills:
-                    _kill_after(0, steps)
+                    _kill_after(0, steps, all_started)
             has_ended, exit_code = True, exit_code or event.code
     return exit_code
+
+
+def _as_started(
+    start: Callable[[list[Task]], Step], groups: list[list[Task]], all_started: threading.Event
+) -> Iterator[Step]:
+    """Each step as soon as it has started, so that no output waits for a server that is away."""
+    started, failure = [], None
+    with ExitStack() as stack:
+        stack.callback(all_started.set)
+        starters = stack.enter_context(ThreadPoolExecutor(STARTS_AT_ONCE))
+        starts = [starters.submit(start, group) for group in groups]
+        for done in as_completed(starts):
+            if done.cancelled():
+                continue
+            if error := done.exception():
+                failure = failure or error
+                for each in starts:
+                    each.cancel()
+            else:
+                started.append(done.result())
+                yield done.result()
+    if failure:
+        _kill_after(WITHOUT_PEERS_S, started, all_started)
+        raise failure
 
 
 def _start(task: Task, spec: StepSpec) -> Step:
@@ -135,7 +163,8 @@ def _step_spec(
     )
 
 
-def _pass_input(steps: list[Step]) -> None:
+def _pass_input(steps: list[Step], all_started: threading.Event) -> None:
+    all_started.wait()
     with suppress(StepLost, OSError):
         while True:
             data = os.read(0, 1 << 16)
@@ -144,12 +173,15 @@ def _pass_input(steps: list[Step]) -> None:
                 return
 
 
-def _kill_after(delay_s: float, steps: list[Step]) -> None:
+def _kill_after(delay_s: float, steps: list[Step], all_started: threading.Event) -> None:
     def kill(step: Step) -> None:
         with suppress(StepLost):  # it has ended, or its reader is told
             step.signal("SIGKILL")
 
-    for step in steps:
-        timer = threading.Timer(delay_s, kill, [step])
-        timer.daemon = True
-        timer.start()
+    def kill_all() -> None:
+        time.sleep(delay_s)
+        all_started.wait()
+        for step in steps:
+            threading.Thread(target=kill, args=[step], daemon=True).start()
+
+    threading.Thread(target=kill_all, daemon=True).start()

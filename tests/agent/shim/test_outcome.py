@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.agent.shim import step_server
+from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.signals import SAVE
 from hocket.agent.timeouts import STEP_TEND_S
 from hocket.model.batch import Batch
@@ -104,3 +105,19 @@ def test_a_server_of_steps_can_be_closed_just_as_it_accepts_a_request(tmp_path: 
         eventually(lambda: calls)
         server.close()
         eventually(lambda: listener.fileno() == -1)
+
+
+@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("times_at_limit", [0, 3])
+def test_a_kill_for_memory_is_put_down_to_the_limit_only_if_that_was_reached(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, version: int, times_at_limit: int
+) -> None:
+    """The files are as the kernel leaves them, since no test may exhaust the machine."""
+    cgroup = Cgroup(tmp_path)
+    monkeypatch.setattr(cgroup, "twins", lambda: {"memory": cgroup} if version == 1 else {})
+    (tmp_path / "memory.events").write_text(f"max 9\noom {times_at_limit}\noom_kill 1\n")
+    (tmp_path / "memory.oom_control").write_text("under_oom 0\noom_kill 1\n")
+    (tmp_path / "memory.failcnt").write_text("0\n")
+    (tmp_path / "memory.memsw.failcnt").write_text(f"{times_at_limit}\n")
+    assert cgroup.has_run_out_of_memory()
+    assert cgroup.has_reached_memory_limit() == bool(times_at_limit)

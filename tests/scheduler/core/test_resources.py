@@ -143,3 +143,9 @@ def test_a_server_that_claims_to_be_huge_makes_no_other_unready(site: Driver) ->
     for server in 1, 2, 3:
         restart_agent(site, server, Machine(64, 800))
         assert all(each.usable for each in site.state.servers)
+
+
+def test_the_whole_server_s_lack_of_memory_is_not_blamed_on_the_job(site: Driver) -> None:
+    job = site.run(spec(accelerators=8), 0)
+    site.report(0, job, Exit("exited", 137, out_of_memory_gib=0.0))
+    assert site.state.jobs[job].reason.startswith("server0 as a whole ran out of memory")

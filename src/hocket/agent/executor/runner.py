@@ -320,7 +320,6 @@ class ProcessRunner:
         if exit is None:
             await end_processes(task.entry, partial(self._readiness.doubt, task.name))
             self._readiness.doubt(task.name, None)
-            await end_processes(task.entry)
             exit = task.shim.read_record(so_far=True)[1] if task.shim else None
         await self._end(task, exit or SHIM_DIED)
 

@@ -56,6 +56,13 @@ class Cgroup:
             return bool(re.search(r"^oom_kill [1-9]", counts, re.MULTILINE))
         return False
 
+    def has_reached_memory_limit(self) -> bool:
+        """If it has not, any such kill was for the whole machine's lack of memory."""
+        if twin := self.twins().get("memory"):
+            counts = twin.folder.glob("memory*.failcnt")
+            return any(twin.read(count.name).strip() not in ("", "0") for count in counts)
+        return bool(re.search(r"^oom [1-9]", self.read("memory.events"), re.MULTILINE))
+
     def kill(self) -> bool:
         """Kills every process in it. True if there was none."""
         if self.is_empty():

@@ -121,11 +121,12 @@ def _stop_for_memory(state: State, job: Job, end: Exit, server_name: str) -> Job
 
     A task that only ran steps ends well even so, and it is the job's command that fails.
     """
-    limit_gib = end.out_of_memory_gib
-    limit = f", where it may use {words.size(limit_gib)} (see --memory)" if limit_gib else ""
+    reason = f"{server_name} as a whole ran out of memory, and killed one of its processes"
+    if limit_gib := end.out_of_memory_gib:
+        limit = f"where it may use {words.size(limit_gib)} (see --memory)"
+        reason = f"it ran out of memory on {server_name}, {limit}"
     if end.code:
         job = replace(job, exit_code=end.code, failed=None if end.rank is None else (end.rank, 0.0))
-    reason = f"it ran out of memory on {server_name}{limit}"
     return stop(state, replace(job, suspect=None), "failure", reason)
 
 

@@ -1,0 +1,14 @@
+# A slow disk lost the end of a job's output, in silence
+
+The disk of a job's `--output` stalled for 15 s as it printed its results and exited. It succeeded, and those lines were
+in neither the file nor the log.
+
+All output passes through `tee`, which the shim took for a leftover of the job's and killed after the grace period.
+
+The shim now knows its `tee` processes, and kills them last. After a job's own success it waits for them until the time
+limit or an order to stop. If one is killed or fails, the job's status says so, and so does the end of its log. So a
+hung disk now holds a finished job's slots. An exit, a job's record and its status have new fields for the loss.
+
+`tests/agent/shim/test_lost_output.py`: `test_a_finished_job_waits_for_the_disk_of_its_output` and
+`test_a_stop_ends_that_wait_and_the_loss_is_reported`. `tests/slurm/test_outcomes.py`:
+`test_lost_output_is_shown_in_the_status_and_the_log`.
