@@ -154,6 +154,19 @@ def test_connections_take_the_planned_spine_through_a_crash_and_no_rule_is_left(
     eventually(lambda: not scene.rules())
 
 
+def test_steered_connections_outlive_a_reload_of_the_firewall_with_no_agent(scene: Scene) -> None:
+    scene.start_job()
+    scene.await_connections(2)
+    scene.agent.kill()
+    scene.run("server0", tool("nft"), "flush", "ruleset")
+    assert "type nat" in scene.rules()
+    assert scene.busy_spines() == {SPINE}
+    (scene.folder / "end").touch()
+    eventually(lambda: not scene.rules())
+    scene.start_agent()
+    assert scene.scheduler.exit_of("1").code == 0
+
+
 def test_the_roce_port_takes_the_planned_spine_and_a_hung_agent_blocks_nothing(
     scene: Scene,
 ) -> None:

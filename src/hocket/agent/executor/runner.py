@@ -73,6 +73,7 @@ class _Task:
     shim: ShimHandle | None = None
     channel: Channel | None = None  # whenever it has a shim
     loops: LoopReader = field(default_factory=LoopReader)
+    kept: socket.socket | None = None  # for its shim, until it has one
     ended: bool = False
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -149,6 +150,11 @@ class ProcessRunner:
             return None
         await asyncio.to_thread(Cgroup(folder).create)
         return Cgroup(folder)
+
+    def keep_open(self, launch: Launch, kept: socket.socket) -> socket.socket:
+        """Has the task's shim keep a socket open for as long as the task runs."""
+        self._task_of(launch).kept = kept
+        return kept
 
     def pids(self, name: TaskId) -> set[int]:
         """The processes that a task has now, without its shim."""
@@ -254,13 +260,15 @@ class ProcessRunner:
         prepared = self._host.disk_calls.quick(partial(self._prepare, task, launch))
         called_off = self._call_off(task.name)
         await _either(prepared, called_off)
+        if task.kept and (called_off.done() or prepared.exception()):
+            task.kept.close()
         if called_off.done():
             await self._end_unstarted(task, prepared)
             return
         try:
             orders = prepared.result()
             listener = await listen_for_steps(launch, self._open_socket)
-            with listener or nullcontext():
+            with listener or nullcontext(), task.kept or nullcontext():
                 task.shim = await asyncio.to_thread(self._spawn, task, launch, orders, listener)
         except OSError as error:
             await self._put_off(task, error)
@@ -299,7 +307,9 @@ class ProcessRunner:
         tag, table = task.entry.tag, self._host.table
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
-        return spawn_shim(tag, orders, timing_of(launch), errors_file, table.descriptor, listener)
+        return spawn_shim(
+            tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
+        )
 
     async def _put_off(self, task: _Task, error: OSError) -> None:
         """Postpones a task that the server cannot start just now.

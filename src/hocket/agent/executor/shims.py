@@ -24,6 +24,7 @@ from hocket.agent.shim.orders import (
     BELL,
     CHANNEL,
     ERRORS,
+    KEPT,
     LISTENER,
     PLANS,
     RECORD,
@@ -133,6 +134,7 @@ def spawn_shim(
     errors_file: Path,
     table: int,
     listener: socket.socket | None = None,
+    kept: socket.socket | None = None,
 ) -> ShimHandle:
     """Starts a shim. An OSError means that no process was made."""
     with ExitStack() as on_failure, ExitStack() as always:
@@ -163,6 +165,7 @@ def spawn_shim(
             os.fchown(channel, account["uid"], account["gid"])
         files = {RECORD: record, BELL: ringer, ERRORS: errors, CHANNEL: channel}
         files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
+        files[KEPT] = kept.fileno() if kept else errors
         if listener:
             _write_step_key(tag, orders, tmpfs)
             if listener.family == socket.AF_UNIX:

@@ -3,13 +3,14 @@
 import os
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 ROUTE, SOCK_DIAG, NETFILTER = 0, 4, 12  # protocols
 ACKNOWLEDGE, DUMP = 0x4, 0x300  # flags
 NESTED = 0x8000  # in an attribute's type
 
-_REQUEST = 0x1
+_REQUEST, _CREATE = 0x1, 0x400
+_BATCH_BEGIN, _BATCH_END = 0x10, 0x11
 _ERROR, _DONE = 2, 3
 _HEADER = struct.Struct("=IHHII")
 _ATTRIBUTE = struct.Struct("=HH")
@@ -23,7 +24,24 @@ def ask(channel: socket.socket, kind: int, body: bytes, flags: int = 0) -> list[
 
 def answers(channel: socket.socket, kind: int, body: bytes, flags: int = 0) -> Iterator[bytes]:
     """Like `ask`, for a long list. The channel can do nothing else until all have been read."""
-    channel.send(_HEADER.pack(_HEADER.size + len(body), kind, _REQUEST | flags, 0, 0) + body)
+    channel.send(_message(kind, body, flags))
+    return _answers(channel, flags)
+
+
+def create_together(channel: socket.socket, subsystem: int, bodies: Mapping[int, bytes]) -> None:
+    """Has netfilter make all these things, or none."""
+    flags, ends = _CREATE | ACKNOWLEDGE, netfilter_header(subsystem)
+    batch = (_message(kind, netfilter_header() + body, flags) for kind, body in bodies.items())
+    channel.send(b"".join([_message(_BATCH_BEGIN, ends), *batch, _message(_BATCH_END, ends)]))
+    for _ in bodies:
+        list(_answers(channel, flags))
+
+
+def _message(kind: int, body: bytes, flags: int = 0) -> bytes:
+    return _HEADER.pack(_HEADER.size + len(body), kind, _REQUEST | flags, 0, 0) + body
+
+
+def _answers(channel: socket.socket, flags: int) -> Iterator[bytes]:
     while True:
         for answer_kind, answer in receive(channel):
             if answer_kind == _ERROR and (code := -struct.unpack_from("=i", answer)[0]):

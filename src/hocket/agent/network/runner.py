@@ -29,6 +29,7 @@ from hocket.agent.network import netlink
 from hocket.agent.network.counters import Counters, InterfaceCounter, PortCounters, TcpCounters
 from hocket.agent.network.meter import Meter
 from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.nat_anchor import anchor_nat
 from hocket.agent.network.owners import OpenFiles
 from hocket.agent.network.paths import SpineFinder
 from hocket.agent.network.probes import Prober
@@ -50,6 +51,7 @@ from hocket.model.messages import (
 ROCE_VARIABLE = "HOCKET_ROCE_PORTS"
 
 _SOCK_DIAG = socket.AF_NETLINK, socket.SOCK_RAW, netlink.SOCK_DIAG
+_NETFILTER = socket.AF_NETLINK, socket.SOCK_RAW, netlink.NETFILTER
 _ROUTES = socket.AF_NETLINK, socket.SOCK_RAW, netlink.ROUTE
 
 log = logging.getLogger(__name__)
@@ -151,6 +153,8 @@ class NetworkRunner:
                 for address in ports
             )
             cgroup = await self._inner.make_cgroup(launch)
+            anchor = self._inner.keep_open(launch, await self._namespace.open(*_NETFILTER))
+            await asyncio.to_thread(anchor_nat, anchor, launch.peers[launch.node_rank].server)
             async with self._changing_rules:
                 self._using_rules.add(name)
                 await self._rules.install(destinations, cgroup)

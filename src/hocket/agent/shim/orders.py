@@ -6,7 +6,7 @@ from hocket.agent.shim.batch_folder import BatchOrders
 from hocket.agent.shim.launch_table import LaunchEntry
 from hocket.agent.shim.output_files import OutputFile
 
-RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, LISTENER = range(8)
+RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, KEPT, LISTENER = range(9)
 STEPS = TMPFS  # whose place it takes
 
 Json = dict[str, Any]
