@@ -17,7 +17,9 @@ EPOCHS = {"eval_strategy": "epoch", "save_strategy": "epoch", **BEST}
 STEPS = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 4, **BEST}
 
 
-def train(folder: Path, signals_at: range, patience: int = 0, **options: Any) -> list[object]:
+def train(
+    folder: Path, signals_at: range, patience: int = 0, is_stream: bool = False, **options: Any
+) -> list[object]:
     """All that happens in a run, which is started again each time that it is stopped."""
     import torch
     from transformers import EarlyStoppingCallback, Trainer, TrainingArguments
@@ -38,15 +40,19 @@ def train(folder: Path, signals_at: range, patience: int = 0, **options: Any) ->
             aim = x if self.training else 0.58  # which it passes at step 6
             return {"loss": (self.weight - aim).square().mean()}
 
+    class Stream(torch.utils.data.IterableDataset):  # type: ignore[misc]
+        def __iter__(self) -> Any:
+            return iter(rows)
+
     rows = [{"x": 5.0 + at, "labels": 0.0} for at in range(3)]
     usual = {"per_device_train_batch_size": 1, "learning_rate": 0.1, "use_cpu": True}
     usual |= {"disable_tqdm": True, "num_train_epochs": 3, "save_total_limit": 2}
     for _ in range(50):
         arguments = TrainingArguments(folder, **{"lr_scheduler_type": "constant"} | usual | options)
         callbacks = [SaveOnSignal(), *[EarlyStoppingCallback(patience)] * bool(patience)]
-        model = Model()
+        model, data = Model(), Stream() if is_stream else rows
         trainer = Trainer(
-            model, arguments, train_dataset=rows, eval_dataset=rows, callbacks=callbacks
+            model, arguments, train_dataset=data, eval_dataset=rows, callbacks=callbacks
         )
         with suppress(SystemExit):
             trainer.train(resume_from_checkpoint=last_checkpoint(folder))
@@ -71,6 +77,8 @@ def assert_no_stop_matters(folder: Path, **settings: Any) -> None:
         {**EPOCHS, "lr_scheduler_type": "reduce_lr_on_plateau", "eval_on_start": True},
         {"eval_strategy": "epoch", "save_steps": 3},
         STEPS,
+        {"is_stream": True, "max_steps": 8, "eval_strategy": "epoch"},
+        {"is_stream": True, "max_steps": 5, "gradient_accumulation_steps": 2},
     ],
     ids=str,
 )
