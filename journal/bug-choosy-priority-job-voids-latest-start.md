@@ -5,13 +5,14 @@ and a large job started 154 hours after its latest start.
 
 Such a job went last only within its priority. The promise was made to the foremost job, whatever it was, and
 that of such a job is empty. Fair share had the same flaw: it kept idle servers from a heavy user for such a
-job, which could not use them.
+job, which could not use them. And it claimed its tenant's quota all the while.
 
 The promise goes to the foremost job that does not exclude most servers. One that does, and has a higher
-priority, still takes its servers when they are free together, and still stops lower priorities. The cost:
-servers are no longer gathered for it against lower priorities, which is what the pages always said. The
-referee of the tests had an excuse for this case, which is gone.
+priority, still takes its servers when they are free together, and still stops lower priorities. It claims a
+quota only once it has room. The cost: servers are no longer gathered for it against lower priorities, which
+is what the pages always said. The referee of the tests had an excuse for this case, which is gone.
 
 `tests/scheduler/queueing/test_features_together.py`:
-`test_a_job_that_excludes_most_servers_takes_no_promise_from_a_lower_priority` and
+`test_a_job_that_excludes_most_servers_takes_no_promise_from_a_lower_priority`,
+`test_a_job_that_waits_for_the_few_servers_it_allows_ties_up_no_quota` and
 `test_such_a_job_keeps_no_idle_server_from_a_user_who_holds_much`.

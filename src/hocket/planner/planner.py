@@ -138,6 +138,10 @@ class Planner(ABC):
         """The foremost waiting jobs that could fit, in the order in which they claim quotas."""
         return filter(self._could_fit, self.queue.front(1))
 
+    def claims_quota(self, request: Request) -> bool:
+        """A job that excludes most servers could wait for ever, so it claims only with room."""
+        return not self.slots.is_choosy(request) or self.slots.has_room_for(request)
+
     def within_quota(self, request: Request, claimed: int = 0) -> bool:
         """`claimed` is how much of the quota is kept for the tenant's other waiting jobs."""
         quota = self._quotas.get(request.tenant)
@@ -192,7 +196,7 @@ class Planner(ABC):
             elif request.accelerators <= self._quotas[tenant]:
                 if self.within_quota(request, claimed[tenant]):
                     yield request
-                claimed[tenant] += request.accelerators
+                claimed[tenant] += request.accelerators * self.claims_quota(request)
 
     def _why_no_room(self, request: Request) -> Waiting:
         return Waiting("slots")

@@ -121,9 +121,13 @@ class Site:
                 self.before_commit(decision)
                 self.do(commands.Decided(self._generation, decision))
             self.after_round()
-            if not (self._facts or self._new_requests or self._to_report or self.planner.busy):
+            if self.is_at_rest:
                 return
         raise AssertionError("the planner never comes to rest")
+
+    @property
+    def is_at_rest(self) -> bool:
+        return not (self._facts or self._new_requests or self._to_report or self.planner.busy)
 
     def _tell_planner(self) -> None:
         state = self.state

@@ -21,7 +21,9 @@ TWINS = [Pool("one", 8, 400.0), Pool("other", 8, 200.0)]
 
 
 def submit(site: Site, user: str, accelerators: int, run_s: float, **fields: Any) -> str:
-    return site.submit(JobSpec((user,), accelerators, **fields), Conduct(run_s), user)
+    checkpoint = "/run" if fields.get("stoppable") else None
+    spec = JobSpec((user,), accelerators, checkpoint=checkpoint, **fields)
+    return site.submit(spec, Conduct(run_s), user)
 
 
 def servers_of(site: Site, job: str) -> tuple[int, ...]:
@@ -118,7 +120,7 @@ def test_such_a_job_keeps_no_idle_server_from_a_user_who_holds_much() -> None:
 class SlowSavers(Site):
     def _when_told(self, launch: Launch) -> tuple[float, Exit]:
         if launch.save and launch.spec.save_limit_s == HOUR_S:
-            return self.now_s + 3500, Exit("exited", 0, save="in_time")
+            return self.now_s + 3500, Exit("exited", 0, save="in_time", checkpoint_changed=True)
         return super()._when_told(launch)
 
 
@@ -247,3 +249,31 @@ def test_the_first_job_keeps_nobody_from_a_rack_that_it_cannot_reach() -> None:
     small = submit(site, "carol", 8, DAY_S)
     site.run(60)
     assert small in site.started_s
+
+
+@pytest.mark.parametrize("pool", ["one", "other"])
+def test_a_job_that_waits_for_the_few_servers_it_allows_ties_up_no_quota(pool: str) -> None:
+    site = Site(Cluster.regular(2, 4).with_pools(TWINS, [0] * 4 + [1] * 4))
+    site.do(commands.SetQuota("lab", 8))
+    service = submit(site, "olga", 8, 300 * DAY_S)
+    site.run(60)
+    exclude = all_but(site, *servers_of(site, service))
+    choosy = submit(site, "bob", 8, 60, tenant="lab", priority=1, exclude=exclude)
+    others = [submit(site, "alice", 8, 300, tenant="lab", pool=pool) for _ in range(9)]
+    site.run(60)
+    assert others[0] in site.started_s
+    site.do(commands.Cancel(service, "olga"))
+    site.run(300)
+    assert choosy in site.started_s
+
+
+def test_nor_does_it_wait_for_a_better_place_than_those() -> None:
+    site = Site(Cluster.regular(3, 2, oversubscription=16))
+    submit(site, "bob", 8, DAY_S, exclude=all_but(site, 5))
+    site.run(60)
+    ring: dict[str, Any] = {"declared": Profile(500, 0.5, 400), "pattern": "ring"}
+    choosy = submit(site, "alice", 16, DAY_S, exclude=all_but(site, 0, 2), **ring)
+    site.do(commands.Drain(4, "so that there is no room for all"))
+    submit(site, "bob", 48, DAY_S)
+    site.run(60)
+    assert choosy in site.started_s

@@ -140,7 +140,8 @@ class Pools:
         """By tenant, the foremost waiting jobs that its quota could hold, in order."""
         claims = defaultdict[str, list[Request]](list)
         for request in pool.planner.in_order(now_s) if self._quotas else ():
-            if request.accelerators <= self._quotas.get(request.tenant, 0):
+            is_small_enough = request.accelerators <= self._quotas.get(request.tenant, 0)
+            if is_small_enough and pool.planner.claims_quota(request):
                 claims[request.tenant].append(request)
         return claims
 
