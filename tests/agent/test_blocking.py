@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import os
 import ssl
+import subprocess
 import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -89,6 +90,29 @@ while struct.unpack("q", os.pread(gate, 8, 0)) != (3,):
     finally:
         (tmp_path / "go").touch()
     assert scheduler.exit_of("1").code == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_a_lock_on_a_job_s_gate_file_cannot_keep_its_slots(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """Another job of its user can reach that file through /proc."""
+    (tmp_path / "accounts.toml").write_text('alice = "nobody"')
+    unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
+    scheduler.desire(
+        one := launch("1", "echo /proc/$$/root$HOCKET_GATE; exec sleep 600", workdir="/")
+    )
+    env = {"HOCKET_GATE": eventually(lambda: scheduler.log("1")).strip()}
+    with subprocess.Popen(
+        [sys.executable, "-uc", LOCK_THE_GATE], env=env, stdout=subprocess.PIPE
+    ) as other:
+        try:
+            if other.stdout and other.stdout.readline() != b"locked\n":
+                pytest.skip("it needs the right to use userfaultfd")
+            scheduler.desire(replace(one, stop=True))
+            assert scheduler.exit_of("1")
+        finally:
+            other.kill()
 
 
 def is_stuck_writing(pid: int) -> bool:

@@ -3,6 +3,7 @@
 import os
 import platform
 import shutil
+import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -184,3 +185,35 @@ with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF
     assert eventually(lambda: scheduler.log("3")) != "False\n"
     scheduler.desire(neighbour, on(0, meet), on(7, meet))
     assert scheduler.exit_of("0").code == scheduler.exit_of("7").code == 0
+
+
+LEAVE_A_CONNECTION = """
+import os, socket
+listener = socket.socket()
+listener.bind(("127.0.0.1", int(os.environ["MASTER_PORT"])))
+listener.listen()
+with socket.create_connection(listener.getsockname()):
+    listener.accept()[0].close()
+"""
+LISTEN = 'import os, socket; socket.create_server(("", int(os.environ["MASTER_PORT"])))'
+
+
+def test_no_job_can_leave_its_port_unusable_for_the_next(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    """A connection that it has closed would keep the port for a minute after it had gone."""
+    first = 61_000 + (os.getpid() + 1000) % 4000
+    trial = (
+        'export MASTER_PORT=$0; "$1" -c "$2" && ss -tK state time-wait sport = :$0; "$1" -c "$3"'
+    )
+    arguments = str(first), sys.executable, LEAVE_A_CONNECTION, LISTEN
+    if subprocess.run(["sh", "-c", trial, *arguments], capture_output=True).returncode:
+        pytest.skip("it needs ss, and a kernel that can destroy closed connections")
+    server.start(scheduler, single_user=False)
+    if "BPF" in scheduler.machine.unenforced.get("devices", ""):
+        pytest.skip("it needs BPF")
+    one, two = (Peer(0, "127.0.0.1", first),), (Peer(0, "127.0.0.1", first), Peer(1, "::1", first))
+    programs = [(peers, each) for peers in (one, two) for each in (LEAVE_A_CONNECTION, LISTEN)]
+    for job, (peers, program) in zip("1234", programs, strict=True):
+        scheduler.desire(launch(job, command=python(program), peers=peers))
+        assert scheduler.exit_of(job).code == 0

@@ -68,7 +68,7 @@ def test_each_folder_holds_only_its_own_secrets() -> None:
     for whom in ("user alice", "server gpu[04-05] 900", "replica 1"):
         assert hocket(f"issue {whom} --out out") == 0
     public = {"site.toml", "ca.pem"}
-    assert files_in(Path("out/user-alice")) == public | {"user-alice.pem"}
+    assert files_in(Path("out/user-alice")) == public | {"user-alice.pem", "browser-ca.pem"}
     assert load_site(Path("out/user-alice")).person() == Identity("user", "alice")
     for number in (3, 4, 900):
         assert files_in(Path(f"out/server-{number}")) == public | {f"server-{number}.pem"}

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec import structs
 
 from hocket.model.cluster import Cluster
 from hocket.site.authenticator import Authenticator
@@ -49,6 +50,21 @@ def test_a_new_site_loads_and_is_never_overwritten(site: Site) -> None:
     assert site.person("alice") == ALICE
     with pytest.raises(BadFile):
         make_site(site.folder)
+
+
+@pytest.mark.parametrize("host", ["bank.example", "192.0.2.7", "2001:db8::7"])
+def test_a_browser_takes_the_site_s_word_for_its_replicas_alone(site: Site, host: str) -> None:
+    def browse(authority: bytes) -> None:
+        browser = ssl.create_default_context(cadata=authority.decode())
+        browser.check_hostname = False
+        shake_hands(browser, server_context(site, 0, browsers=True))
+
+    browse(imported := site.browser_ca_file.read_bytes())
+    moved = structs.replace(site, replicas=(structs.replace(site.replicas[0], host=host),))
+    issue(moved, [Identity.replica(0)])
+    with pytest.raises(ssl.SSLCertVerificationError, match="permitted subtree"):
+        browse(imported)
+    browse(site.browser_ca_file.read_bytes())
 
 
 def test_only_the_owner_can_read_a_secret(site: Site) -> None:

@@ -106,7 +106,8 @@ def dashboard(
     else:
         typer.echo(url)
         note("Keep this link to yourself: it signs you in.")
-        note(f"A browser will warn of the certificate until you import {find_site(site).ca_file}.")
+        authority = find_site(site).browser_ca_file
+        note(f"A browser will warn of the certificate until you import {authority}.")
     if browser:
         # Any account can read a browser's arguments, so the token goes by way of a private file.
         with tempfile.NamedTemporaryFile("w", suffix=".html", delete=False) as page:

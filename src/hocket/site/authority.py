@@ -21,23 +21,13 @@ AUTHORITY_DAYS = 20 * 365
 CREDENTIALS_DAYS = 2 * 365
 CLOCK_SLACK = timedelta(days=2)
 
+_OWN_HOSTS = "localhost", "127.0.0.1"
+
 
 def create_authorities(site: Site) -> None:
     for certificate_file in (site.ca_file, site.callers_ca_file, site.store_ca_file):
         key = ec.generate_private_key(ec.SECP256R1())
-        name = f"Hocket {certificate_file.stem}"
-        only_signs = x509.KeyUsage(
-            False, False, False, False, False, True, crl_sign=True,
-            encipher_only=False, decipher_only=False,
-        )  # fmt: skip
-        certificate = (
-            _draft(name, key, AUTHORITY_DAYS)
-            .issuer_name(_name(name))
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(only_signs, critical=True)
-            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
-            .sign(key, hashes.SHA256())
-        )
+        certificate = _draft_authority(certificate_file, key).sign(key, hashes.SHA256())
         write_secret(_key_file(certificate_file), _key_pem(key))
         certificate_file.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
 
@@ -49,7 +39,7 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
         authority, hosts = callers, []
         if identity.role == "replica":
             authority = _Authority(site.ca_file)
-            hosts = [site.replicas[identity.number].host, "localhost", "127.0.0.1"]
+            hosts = [site.replicas[identity.number].host, *_OWN_HOSTS]
         signed = authority.sign(
             str(identity), hosts, days, first_valid_ms(revoked_ms, str(identity))
         )
@@ -57,6 +47,9 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
         if hosts and not site.store_endpoints:
             credentials = _Authority(site.store_ca_file).sign(str(identity), hosts, days)
             write_secret(site.store_credentials_file(identity.number), credentials)
+        if hosts:
+            all_hosts = [*(replica.host for replica in site.replicas), *_OWN_HOSTS]
+            site.browser_ca_file.write_bytes(authority.only_for(all_hosts))
 
 
 def shared_credentials(secret: bytes) -> str:
@@ -92,9 +85,21 @@ class _Authority:
                 f"{key_file}: {error.strerror}; credentials are issued where `hocket init` ran"
             ) from None
         assert isinstance(key, ec.EllipticCurvePrivateKey)
-        self._key = key
+        self._file, self._key = certificate_file, key
         self._key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key())
         self._subject = x509.load_pem_x509_certificate(certificate_file.read_bytes()).subject
+
+    def only_for(self, hosts: Sequence[str]) -> bytes:
+        """Its certificate for browsers, which would otherwise let it vouch for any web site."""
+        names = [
+            x509.IPAddress(ipaddress.ip_network(name.value))
+            if isinstance(name, x509.IPAddress)
+            else name
+            for name in map(_host, dict.fromkeys(hosts))
+        ]
+        draft = _draft_authority(self._file, self._key)
+        draft = draft.add_extension(x509.NameConstraints(names, None), critical=True)
+        return draft.sign(self._key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
     def sign(self, name: str, hosts: Sequence[str], days: int, earliest_ms: int = 0) -> bytes:
         """A new key and its certificate, which is good for serving only if it has hosts."""
@@ -111,6 +116,21 @@ class _Authority:
             .sign(self._key, hashes.SHA256())
         )
         return _key_pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def _draft_authority(file: Path, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    name = f"Hocket {file.stem}"
+    only_signs = x509.KeyUsage(
+        False, False, False, False, False, True, crl_sign=True,
+        encipher_only=False, decipher_only=False,
+    )  # fmt: skip
+    return (
+        _draft(name, key, AUTHORITY_DAYS)
+        .issuer_name(_name(name))
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(only_signs, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
+    )
 
 
 def _draft(

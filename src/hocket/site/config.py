@@ -6,6 +6,7 @@ person                         whom commands act as, where there are several peo
 revoked.toml                   credentials that replicas refuse, if there are any
 fencing.toml                   the command by which replicas switch servers off, if there is one
 ca.pem                         the certificate that vouches for the replicas
+browser-ca.pem                 the same, but good only for the replicas' hosts
 callers-ca.pem, store-ca.pem   those that vouch for people and agents, and for the store
 credentials/user-alice.pem     a key with its certificate; also operator-, server-, replica-
 credentials/store-0.pem        what replica 0 and its store member show to the store
@@ -27,7 +28,7 @@ Port = Annotated[int, Meta(ge=1, le=65535)]
 MACHINE_SITE = Path("/etc/hocket")  # of a replica or a server, as the units in deploy/ have it
 SITE_FILES = (
     *("site.toml", "cluster.toml", "person", "revoked.toml", "fencing.toml", "new-store"),
-    *("ca.pem", "callers-ca.pem", "store-ca.pem", "credentials", "authority"),
+    *("ca.pem", "callers-ca.pem", "store-ca.pem", "browser-ca.pem", "credentials", "authority"),
 )
 
 
@@ -100,6 +101,10 @@ class Site(Struct, frozen=True):
     @property
     def ca_file(self) -> Path:
         return self.folder / "ca.pem"
+
+    @property
+    def browser_ca_file(self) -> Path:
+        return self.folder / "browser-ca.pem"
 
     @property
     def callers_ca_file(self) -> Path:

@@ -74,6 +74,8 @@ def _refuse_to_overwrite(site: Site, cluster: Cluster) -> None:
 def export_site(site: Site, identity: Identity, folder: Path) -> Site:
     """A site folder with all that one machine or person needs, and no other secret."""
     public, secret = [site.site_file, site.ca_file], [site.credentials_file(identity)]
+    if identity.role in ("user", "operator"):
+        public += filter(Path.exists, [site.browser_ca_file])
     if identity.role == "replica":
         public += [site.cluster_file, site.callers_ca_file, site.store_ca_file]
         public += filter(Path.exists, [site.revoked_file])

@@ -85,13 +85,20 @@ def test_forged_tags_do_not_hold_up_the_next_agent(
     assert scheduler.exit_of("1").cause == "exited"
 
 
+@pytest.mark.parametrize("runtime", ["run", "another"])
 def test_an_agent_with_another_data_folder_waits_for_the_jobs_of_the_last(
-    either_way: None, agent: AgentProcess, scheduler: Scheduler, site: Site, tmp_path: Path
+    either_way: None,
+    agent: AgentProcess,
+    scheduler: Scheduler,
+    site: Site,
+    tmp_path: Path,
+    runtime: str,
 ) -> None:
     scheduler.desire(launch("1", "echo $$; exec sleep 600"))
     [process] = processes_of(scheduler, "1")
     agent.kill()
     with closing(AgentProcess(site, tmp_path / "elsewhere")) as second:
+        second.runtime = tmp_path / runtime
         second.spawn()
         status = eventually(lambda: (seen := scheduler.status) and seen.incomplete and seen)
         assert status and "job 1 still runs here" in status.problem

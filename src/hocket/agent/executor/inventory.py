@@ -103,7 +103,12 @@ def unaccounted_for(host: Host, adopted: Collection[int]) -> str:
     """
     if not (host.table.is_complete or _kill_nameless(host, adopted)):
         return "processes of an unknown job have been killed, and have not ended yet"
-    return _abandoned(host.table, adopted)
+    if job := _abandoned(host.table, adopted) or _under_other_runtime(host, adopted):
+        return (
+            f"job {job} still runs here, and was started by an agent with "
+            "another --data folder; start the agent with that folder, or end the job"
+        )
+    return ""
 
 
 def _kill_nameless(host: Host, adopted: Collection[int]) -> bool:
@@ -118,10 +123,17 @@ def _kill_nameless(host: Host, adopted: Collection[int]) -> bool:
 def _abandoned(table: LaunchTable, adopted: Collection[int]) -> str:
     for entry in table.abandoned_entries():
         if entry.tag not in adopted and _is_running(entry):
-            return (
-                f"job {entry.job} still runs here, and was started by an agent with "
-                "another --data folder; start the agent with that folder, or end the job"
-            )
+            return entry.job
+    return ""
+
+
+def _under_other_runtime(host: Host, adopted: Collection[int]) -> str:
+    """A running job of this site and server, whose launch table is not in our runtime folder."""
+    for shim in find_shims(lambda tag: tag not in host.tags and tag not in adopted):
+        with closing(shim):
+            orders, exit = shim.read_record()
+        if exit is None and orders.get("table_owner") == host.table.owner:
+            return orders["job"]
     return ""
 
 

@@ -5,16 +5,22 @@ scripts name 29500, PyTorch's default, or a port just above it. So the guarded p
 Only a job of one server has neighbours, and nothing outside that server needs to reach its port.
 """
 
+import errno
+import socket
+import subprocess
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from hocket.agent.executor.bpf import QUESTION, READ, SKIP_UNLESS_EQUAL, answer, attach, instruction
+from hocket.agent.timeouts import CLEAR_PORT_S
 from hocket.model.messages import Launch
 
 GUARDED_OFFSET = 200  # above the port that the scheduler names
 
+_CLOSED_STATES = "time-wait", "fin-wait-1", "fin-wait-2", "closing", "last-ack"
 _SOCKET_PROGRAM, _AFTER_BIND_HOOKS = 9, (12, 13)  # for IPv4 and IPv6
 _PORT = 2  # a register
 _PORT_AT = 44  # in a `bpf_sock`
@@ -39,3 +45,25 @@ def deny_ports(cgroup: Path, ports: Iterable[int]) -> None:
         code += instruction(SKIP_UNLESS_EQUAL, _PORT, offset=2, value=port) + answer(0)
     for hook in _AFTER_BIND_HOOKS:
         attach(cgroup, _SOCKET_PROGRAM, hook, code + answer(1))
+
+
+def clear_port(port: int) -> None:
+    """Destroys the closed connections that an earlier job has left, if they would keep the port.
+
+    That needs `ss`, and a kernel that allows it. Otherwise they go in a minute or two.
+    """
+    if any(_is_taken(port, family) for family in (socket.AF_INET, socket.AF_INET6)):
+        states = [word for state in _CLOSED_STATES for word in ("state", state)]
+        command = ["ss", "--kill", "--tcp", "--numeric", *states, "sport", "=", f":{port}"]
+        with suppress(OSError, subprocess.TimeoutExpired):
+            subprocess.run(command, capture_output=True, timeout=CLEAR_PORT_S, check=False)
+
+
+def _is_taken(port: int, family: int) -> bool:
+    try:
+        with socket.socket(family) as trial:
+            trial.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            trial.bind(("", port))
+    except OSError as error:
+        return error.errno == errno.EADDRINUSE
+    return False

@@ -36,6 +36,7 @@ from hocket.agent.executor.channels import Channel
 from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.inventory import take_inventory, unaccounted_for
 from hocket.agent.executor.orders import Host
+from hocket.agent.executor.ports import clear_port, with_guarded_port
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
@@ -307,6 +308,8 @@ class ProcessRunner:
         tag, table = task.entry.tag, self._host.table
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
+        if "closed_ports" in orders["limits"] and not launch.node_rank:
+            clear_port(with_guarded_port(launch).peers[0].port)
         return spawn_shim(
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )

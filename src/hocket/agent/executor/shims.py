@@ -54,6 +54,7 @@ from hocket.model.messages import Exit
 from hocket.model.spec import as_line
 
 _ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
+_RECORD_NAME = "hocket-record"
 _REOPENED = {RECORD: os.O_RDONLY, BELL: os.O_RDONLY, CHANNEL: os.O_RDWR}
 
 
@@ -138,7 +139,7 @@ def spawn_shim(
 ) -> ShimHandle:
     """Starts a shim. An OSError means that no process was made."""
     with ExitStack() as on_failure, ExitStack() as always:
-        record = _closed_by(on_failure, os.memfd_create("hocket-record"))
+        record = _closed_by(on_failure, os.memfd_create(_RECORD_NAME))
         os.write(record, format_record(orders))
         bell, ringer = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
         _closed_by(on_failure, bell)
@@ -222,6 +223,8 @@ def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
         ):
             if not ((tag := _shim_tag(pid)) and is_wanted(tag)):
                 continue
+            if _RECORD_NAME not in str(Path(f"/proc/{pid}/fd/{RECORD}").readlink()):
+                continue  # it is a shim's fork, on its way to exec
             process = _closed_by(on_failure, os.pidfd_open(pid))
             record, bell, channel = (
                 _closed_by(on_failure, _reopen(pid, number, mode))

@@ -73,6 +73,10 @@ class LaunchTable:
     def id(self) -> str:
         return self._header.id
 
+    @property
+    def owner(self) -> str:
+        return self._header.owner
+
     def is_settled(self) -> bool:
         """False while an earlier agent's shim has yet to write its entry.
 

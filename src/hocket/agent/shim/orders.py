@@ -43,6 +43,7 @@ class Orders(TypedDict):
     limits: TaskLimits
     private_shm: bool
     table: str  # the launch table's id
+    table_owner: str  # and its site and server
     table_file: str
     account: UnixAccount | None  # none: the shim's own
     environment: dict[str, str]
