@@ -27,6 +27,7 @@ from tests.faults.schedules import (
     FALSE_WORD,
     FENCING,
     FORGETTING,
+    FULL_QUEUE,
     HOSTILE,
     LOSING_WRITES,
     SCHEDULES,
@@ -56,6 +57,7 @@ def plan(
         FORGETTING,
         WITH_TWO_PROXIES,
         HOSTILE,
+        FULL_QUEUE,
         LOSING_WRITES,
         WITH_CGROUPS,
         FENCING,
@@ -96,6 +98,7 @@ def plan(
     if lossy:
         power_cuts = [*LOSING_WRITES, "vouch-blackout", "cold-start", "vouch-reboot"] * 2
         special.append(Campaign(power_cuts, seed + clusters + 20, loses_writes=True))
+    special.append(Campaign(FULL_QUEUE, seed + clusters + 21))
     return [[*of_three, of_five, *special], [large]]
 
 

@@ -17,6 +17,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 import uvloop
+from msgspec.structs import replace
 
 from hocket.client import Client
 from hocket.model import api, routes
@@ -35,10 +36,12 @@ SPECS = {
     "holder": JobSpec(("sleep", "1d"), tenant=TENANT),
     "blocker": JobSpec(("true",), QUOTA, tenant=TENANT),  # the tenant's later jobs wait behind it
     "waiter": JobSpec(("true",), tenant=TENANT),
+    "stuck": JobSpec(("true",), QUOTA + 1, tenant=TENANT),
 }
+WITH_DEPENDENCIES = 8_200
 BULKY = JobSpec(("x",) + ("",) * 1023, QUOTA + 1, tenant=TENANT)
 
-Attack = Literal["pester", "flood", "read logs", "queue and ask why", "fill history"]
+Attack = Literal["pester", "flood", "read logs", "queue and ask why", "fill history", "fill queue"]
 
 
 def start(site: Site, attack: Attack, job: str = "") -> subprocess.Popen[bytes]:
@@ -118,6 +121,19 @@ def _floods(site: Site, attack: Attack, job: str) -> list[_Flood]:
             return [_Flood(20, waiting), _Flood(40, why)]
         case "fill history":
             return [_Flood(4, map(_submission, itertools.repeat(BULKY)), follow_up=cancel)]
+        case "fill queue":
+            return [_Flood(20, map(_submission, _slow_to_read(job)))]
+
+
+def _slow_to_read(ended: str) -> Iterator[JobSpec]:
+    """Small jobs that wait for good, no two with the same texts. The first have the longest."""
+    times = 2_080 // len(f":{ended}")
+    for number in itertools.count():
+        first = 1 + number % (times - 1)
+        both = (f"afterany{f':{ended}' * count}" for count in (first, times - first))
+        dependency = ",".join(both) if number < WITH_DEPENDENCIES else None
+        mesh = f"dp=auto:.{number:06}" + ":1" * 120
+        yield replace(SPECS["stuck"], mesh=mesh, dependency=dependency)
 
 
 async def _send(replica: ReplicaAddress, tls: ssl.SSLContext, flood: _Flood) -> None:

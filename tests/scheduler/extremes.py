@@ -98,4 +98,4 @@ def _texts(kind: inspect.StrType) -> list[str]:
 
 
 def _length(kind: Any, draws: Random) -> int:
-    return draws.choice([kind.min_length or 0, 1, kind.max_length or UNBOUNDED_LENGTH])  # type: ignore[no-any-return]
+    return draws.choice([kind.min_length or 0, 1, kind.max_length or UNBOUNDED_LENGTH])

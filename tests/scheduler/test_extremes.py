@@ -31,7 +31,7 @@ from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.server import HANDLERS
 from hocket.scheduler.core import snapshot
-from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.commands import Cancel, Refused
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.replica import Replica
@@ -44,7 +44,7 @@ from tests.scheduler.served import MemoryStore
 from tests.scheduler.simulation.loops import Loop, Timeline
 
 START_S = 1_800_000_000.0
-CLUSTER = Cluster.regular(3, 3, spines=2)
+CLUSTER = Cluster.regular(4, 3, spines=2)
 STEPS = 120
 LOOP = Profile(500, 0.5, 400)
 MACHINE = Machine(64, 512.0, container_runtime="podman")
@@ -59,7 +59,7 @@ CHANGES: dict[routes.Route[Any, Any], api.Input] = {
     routes.CANCEL: routes.CANCEL.takes(),
     routes.REQUEUE: api.Input(),
     routes.SET_POOL: api.PoolSettings(),
-    routes.ADD_SERVER: api.NewServer("new", 3),
+    routes.ADD_SERVER: api.NewServer("new", 4),
     routes.SET_LINK: api.LinkCapacity(None),
     routes.SET_QUOTA: api.Quota(None),
     routes.SET_PRIORITY_LIMIT: api.PriorityLimit(0),
@@ -67,6 +67,11 @@ CHANGES: dict[routes.Route[Any, Any], api.Input] = {
     routes.FAIR_SHARE: sharing.FairShareSettings(True),
     routes.STOPS: api.StopSettings(),
     routes.MAX_DELAY: api.MaxDelay(0),
+}
+SANE: dict[routes.Route[Any, Any], api.Input] = {  # so that no extreme ends the run's jobs for good
+    routes.STOPS: api.StopSettings(True, 0.0, 3600.0, 3600.0),
+    routes.SET_POOL: api.PoolSettings(server_gbps=400.0, cores_per_server=0, memory_gib=0.0),
+    routes.SET_QUOTA: api.Quota(None),
 }
 VIEWS = [route for route in HANDLERS if route.method == "GET" and route is not routes.LOG]
 
@@ -101,7 +106,7 @@ class Agent:
             self._say(messages.Flows(launch.job, launch.attempt, self._stretched(flows, 0.3)), 0.05)
 
     def _task(self, launch: Launch) -> TaskStatus:
-        if not (launch.stop or self._site.draws.random() < 0.02):
+        if not (launch.stop or self._site.draws.random() < 0.03):
             return TaskStatus(launch.job, launch.attempt)
         end = Exit("exited", 0, save="in_time" if launch.save else None)
         return TaskStatus(launch.job, launch.attempt, self._stretched(end, 0.7))
@@ -159,6 +164,10 @@ class Site:
         assert contents(loaded(snapshot.encode(state))) == contents(state)
         await self._metrics.render()
         await self._ask(routes.MAX_DELAY, api.MaxDelay(self.draws.random()))  # for a new briefing
+        for route, given in SANE.items():
+            await self._ask(route, given)
+        for job in [job.id for job in state.queued() if not job.is_element]:
+            await self.replica.write(Cancel(job, "admin"))
 
     async def _ask(self, route: routes.Route[Any, Any], given: object) -> None:
         try:
@@ -181,10 +190,11 @@ class Site:
     async def _play(self, round_: Round) -> PlannerReply:
         await asyncio.sleep(0.05)
         reply = self._planner.play(msgpack.decode(msgpack.encode(round_), type=Round))
+        self.taken.update(type(decision).__name__ for decision in reply.decisions)
         return msgpack.decode(msgpack.encode(reply), type=PlannerReply)
 
 
-@pytest.mark.parametrize("seed", range(int(__import__("os").environ.get("SEEDS", 12))))
+@pytest.mark.parametrize("seed", range(16))
 def test_whatever_is_accepted_can_be_applied_planned_shown_and_stored(
     seed: int, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -208,5 +218,4 @@ def test_whatever_is_accepted_can_be_applied_planned_shown_and_stored(
         timeline.run_until(timeline.now_s + 10)
     timeline.run_until(timeline.now_s + 10)
     assert not [record for record in caplog.records if record.levelno >= logging.ERROR]
-    assert sites[0].taken["POST"] > STEPS // 10
-    print("STAT", sites[0].taken, Counter(j.state for j in sites[0].replica.state.jobs.values()), sum(bool(j.plan.turns) for j in sites[0].replica.state.jobs.values()), Counter(s.state for s in sites[0].replica.state.servers))
+    assert sites[0].taken["Start"], "nothing was placed, so little was tried"

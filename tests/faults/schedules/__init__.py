@@ -106,6 +106,7 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "lying-neighbour": neighbours.lying_neighbour,
     "flood": hostility.flood,
     "flood-of-whys": hostility.flood_of_whys,
+    "worst-queue": hostility.worst_queue,
     "fence-behind-logs": hostility.fence_behind_logs,
     "flush-history": hostility.flush_history,
     "mistyped-tenant": hostility.mistyped_tenant,
@@ -158,6 +159,9 @@ WITH_TWO_PROXIES = [
 
 # They share a cluster, since they leave a long queue and a full history behind.
 HOSTILE = ["flood", "fence-behind-logs", "mistyped-tenant", "flush-history", "flood-of-whys"]
+
+# It leaves the hostile user no room for any other attack.
+FULL_QUEUE = ["worst-queue"]
 
 # They need disks that lose what was not synced, which need root.
 LOSING_WRITES = ["lost-writes"]

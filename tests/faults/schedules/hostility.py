@@ -2,7 +2,11 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
+from hocket.client import Client
 from hocket.model import api
+from hocket.model.errors import HocketError
 from tests.faults import hostile
 from tests.faults.challenges import INTRUDER
 from tests.faults.rig import expect
@@ -10,6 +14,7 @@ from tests.faults.schedules.scene import BRIEF, RESIDENT_GANG, TIMEOUTS_S, Scene
 
 LONG_QUEUE = 15_000
 FILLING_S = 180.0
+FILLING_QUEUE_S = 600.0
 
 
 def flood(scene: Scene) -> None:
@@ -33,6 +38,31 @@ def flood_of_whys(scene: Scene) -> None:
         expect("a long queue", lambda: scene.rig.view().jobs["queued"] > LONG_QUEUE, FILLING_S)
         for _ in range(3):
             scene.carry_on()
+
+
+def worst_queue(scene: Scene) -> None:
+    """One user's whole share of the queue holds jobs that are slow to read. The leader dies."""
+    site, operator = scene.rig.lab.site, scene.rig.clients.operator
+    ended = hostile.own_job(site, "long-log")
+    expect("a job to depend on", lambda: operator.status(ended).state == "succeeded")
+    scene.faults.attack("fill queue", ended)
+
+    def is_full() -> bool:
+        scene.wait(2)
+        try:
+            with Client.for_site(site.folder, INTRUDER, 1.0) as client:
+                client.submit(replace(hostile.SPECS["stuck"], name="x" * 256, mesh="dp=auto"))
+        except HocketError as error:
+            return "as many jobs waiting" in str(error)
+        return False
+
+    expect("a full share of the queue", is_full, FILLING_QUEUE_S)
+    leader = scene.rig.leader()
+    with scene.faults.window("failover"):
+        scene.faults.kill_replica(leader, "scheduler")
+    scene.successor(leader)
+    with scene.faults.window("one leader"):
+        scene.carry_on()
 
 
 def fence_behind_logs(scene: Scene) -> None:
