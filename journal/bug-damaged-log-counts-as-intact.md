@@ -10,6 +10,8 @@ A stopped member reads its whole log. Only a frame with a sector of zeros and no
 tail. Anything else, a file that is short or missing, or a `life.json` with a wrong checksum, makes the disk count
 as empty, unless the member was a learner that never asked to vote. A power cut in the moment between two files of
 the log cannot be told from a missing file, so it counts as damage too: that costs availability if it strikes most
-members at once.
+members at once. If no disk is sound, `recover` goes on from a damaged member's database. A sector of zeros in the
+last two writes still passes for a torn tail, as a lost synced write would.
 
-`tests/store/test_damage.py`: `test_a_damaged_log_does_not_count_towards_a_majority`.
+`tests/store/test_damage.py`: `test_a_damaged_log_does_not_count_towards_a_majority` and
+`test_with_no_sound_log_the_operator_recovers_from_a_database`.

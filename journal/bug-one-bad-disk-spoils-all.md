@@ -8,8 +8,9 @@ etcd's database has no checksums, Hocket's entries had none, and nothing read a 
 Entries and claims end in a checksum of their key and value. A seed or a backup is unpacked and read back in full:
 each checksum, that the log has no gap and ends at its head, and that the snapshot is complete. A disk that fails
 counts as empty, a backup is taken from another member, and a replica that reads a wrong checksum turns to another
-member. This is state format 2, and format 1 is still read. An entry is 4 bytes longer, and a cold start unpacks and
-reads the store once more.
+member. A member that rejoins checks its copy in the same way before it votes, and has another member lead etcd if
+that is damaged. This is state format 2, and format 1 is still read. An entry is 4 bytes longer, and a cold start or
+a rejoining unpacks and reads the store once more, and needs the room for that.
 
-`tests/store/test_damage.py`: `test_a_wrong_bit_is_not_copied_to_the_others` and
-`test_a_backup_is_taken_from_a_sound_member_or_not_at_all`.
+`tests/store/test_damage.py`: `test_a_wrong_bit_is_not_copied_to_the_others`,
+`test_a_member_that_rejoins_takes_no_damaged_copy` and `test_a_backup_is_taken_from_a_sound_member_or_not_at_all`.

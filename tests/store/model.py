@@ -237,6 +237,8 @@ class World:
             instruction = rules.Wait() if member.failed else instruction
             yield
             match instruction:
+                case rules.Wait() if len(rules.leading(view)) == len(view):
+                    yield from self._tidy(me)
                 case rules.Halt():
                     member.runs = False
                 case rules.Promise(promised):
@@ -254,10 +256,6 @@ class World:
                         patience = joining.Patience()
                 case rules.Follow(seeder) if (me, seeder) in self.broken:
                     member.status = Busy()
-                case rules.Seed() if member.disk and member.disk.damaged:
-                    member.order = member.order or promised.present[me].order
-                    member.status, member.condemned = Busy(), member.disk
-                    self.condemned += 1
                 case rules.Seed() | rules.Follow():
                     self._bootstrap(me, promised)
                     led_at = self._now
@@ -329,6 +327,11 @@ class World:
             if not (yield from self._ask(me, change)):
                 return
 
+    def _tidy(self, me: int) -> Iterator[None]:
+        life = self.members[me].disk
+        if life and (one := joining.tidying(list(life.generation.listed.values()), me)):
+            yield from self._ask(me, partial(self._remove, life.generation, one.id))
+
     def _ask(self, me: int, change: Callable[[], bool]) -> Generator[None, None, bool]:
         """Now and then the sender gives up waiting, and the request arrives later."""
         if not self.calm and self.random.random() < 0.1:
@@ -367,6 +370,11 @@ class World:
         member = self.members[me]
         if proposal.name not in self._generations:
             assert member.disk
+            if member.disk.damaged:
+                member.order = member.order or proposal.present[me].order
+                member.status, member.condemned = Busy(), member.disk
+                self.condemned += 1
+                return
             log, listed = member.disk.log, _seeders(len(self.members))
             self._generations[proposal.name] = Generation(proposal.generation, log, log, listed)
         generation = self._generations[proposal.name]

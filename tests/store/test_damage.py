@@ -9,6 +9,7 @@ from unittest.mock import patch
 import pytest
 
 from hocket.model.errors import HocketError
+from hocket.store.client import Store
 from hocket.store.managed.rules import Stopped, View, leading
 from hocket.store.operator import operate
 from tests.store.wreck import AHEAD, BEHIND, FILES, HARMS, STALE, Harm, contents, wrecked
@@ -91,5 +92,39 @@ def test_a_backup_is_taken_from_a_sound_member_or_not_at_all(tmp_path: Path) -> 
                 wreck.damage(member, "database", "one bit wrong")
             with pytest.raises(HocketError, match=r"no backup was saved.*wrong checksum"):
                 await operator.back_up(backup)
+
+    asyncio.run(story())
+
+
+@patch("hocket.store.managed.disk_watch.FIRST_ABSENCE_S", 1.0)
+def test_a_member_that_rejoins_takes_no_damaged_copy(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with wrecked(tmp_path) as wreck:
+            members = wreck.members
+            await members.start(*members.all)
+            await members.until_voting(*members.all)
+            await members.kill(STALE)
+            await members.make_leader(AHEAD)
+            wreck.damage(AHEAD, "database", "one bit wrong")
+            await members.start(STALE)
+            await members.until_voting(STALE)
+            members.store = Store(members.gateway, [members.site.store_urls[STALE]])
+            assert await contents(members) == wreck.acknowledged
+
+    asyncio.run(story())
+
+
+def test_with_no_sound_log_the_operator_recovers_from_a_database(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with wrecked(tmp_path) as wreck, operate(wreck.members.site, BEHIND) as operator:
+            members = wreck.members
+            for member in members.all:
+                wreck.damage(member, "log", "cut short")
+            await members.start(*members.all)
+            await members.until_saying(BEHIND, "on a damaged replica's machine")
+            await operator.recover(frozenset())
+            members.store = members.new_client()
+            assert await contents(members) == wreck.acknowledged
+            assert members.store.restored_s
 
     asyncio.run(story())

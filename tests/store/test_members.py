@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -22,7 +23,7 @@ from hocket.store.managed.peers import Supervisors
 from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import View, leading
 from hocket.store.operator import operate
-from tests.store.members import Members, running_members
+from tests.store.members import DEADLINE_S, Members, running_members
 
 A, B, C = range(3)
 
@@ -140,6 +141,28 @@ def test_a_recovery_just_after_two_deaths_is_not_refused(
                 await operator.recover(frozenset({C}))
             members.store = members.new_client()
             assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
+def test_a_learner_that_is_added_late_is_cleared_up_before_it_can_cost_a_voter(
+    tmp_path: Path,
+) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members, asyncio.timeout(DEADLINE_S):
+            membership, late = (
+                Membership(members.gateway, members.site, A),
+                new_peer_url(members.site.replicas[C]),
+            )
+            listed = None
+            while not listed:
+                with suppress(OutcomeUnknown):
+                    listed = await membership._call("add", {"peerURLs": [late], "isLearner": True})
+            while len(listed) != len(members.all) or any(member.learner for member in listed):
+                await asyncio.sleep(0.1)
+                with suppress(OutcomeUnknown):
+                    listed = await membership._call("list", {})
+            await members.until_voting(A, B, C)
 
     asyncio.run(story())
 

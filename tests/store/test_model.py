@@ -171,6 +171,16 @@ def test_damaged_and_failed_disks_lose_no_write(count: int, voucher: Voucher) ->
     assert condemned
 
 
+@pytest.mark.parametrize("count", [3, 5])
+def test_what_late_requests_leave_is_cleared_up(count: int) -> None:
+    for seed in SEEDS:
+        world = shaken(seed, count)
+        assert_heals(world, seed)
+        world.run(int(2 * ANSWERING_TURN_S * STEPS_A_SECOND))
+        life = world.members[0].disk
+        assert life and len(life.generation.listed) == count, seed
+
+
 def test_a_join_that_is_left_at_any_step_blocks_nobody() -> None:
     undone = 0
     for seed in SEEDS:

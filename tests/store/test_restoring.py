@@ -114,18 +114,18 @@ def test_a_restore_that_is_killed_is_all_or_nothing_and_can_be_run_again(
     asyncio.run(story())
 
 
-@patch("hocket.store.managed.rules.STUCK_S", 3.0)
-@patch("hocket.store.managed.supervisor.ORDER_LIFE_S", 5.0)
 def test_a_seed_may_take_longer_than_any_limit_to_make_and_to_pass_on(tmp_path: Path) -> None:
     make, fetch = seed.seed_from_member, Supervisors.fetch_seed
 
     async def make_slowly(*arguments: Any) -> None:
-        await asyncio.sleep(6)
+        with patch.object(supervisor, "ORDER_LIFE_S", 5.0):
+            await asyncio.sleep(6)
         await make(*arguments)
 
     async def fetch_slowly(*arguments: Any) -> None:
         await fetch(*arguments)
-        await asyncio.sleep(5)
+        with patch("hocket.store.managed.rules.STUCK_S", 1.0):
+            await asyncio.sleep(3)
 
     async def story() -> None:
         async with wrecked(tmp_path) as wreck, operate(wreck.members.site, STALE) as operator:

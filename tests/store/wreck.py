@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -81,9 +82,10 @@ class Wreck:
             elif harm != "one bit wrong":
                 os.truncate(file, 0 if harm == "emptied" else at)
             elif data:
-                wrong = data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :]
-                with file.open("r+b") as opened:  # etcd may have it mapped
-                    opened.write(wrong.replace(telltale, wrong[at + 12 - len(telltale) : at + 12]))
+                copies = [one.end() - 12 for one in re.finditer(re.escape(telltale), data)]
+                with file.open("r+b", buffering=0) as opened:  # etcd may be running on it
+                    for place in copies or [at]:
+                        os.pwrite(opened.fileno(), bytes([data[place] ^ 1]), place)
 
     def digest(self, member: int) -> dict[Path, bytes]:
         files = self.members.disk(member).glob("store/member-*/**/*")

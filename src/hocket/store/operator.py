@@ -122,7 +122,12 @@ class Operator:
     async def recover(self, without: frozenset[int]) -> None:
         view = await self._leaderless_view("recover from")
         if all(s is None or (isinstance(s, Stopped) and not s.stop.disk) for s in view):
-            raise HocketError("no member that answers has any sound data; restore a backup instead")
+            mine = view[self._me]
+            if not (isinstance(mine, Stopped) and mine.stop.damage):
+                raise HocketError(
+                    "no member that answers has any sound data; restore a backup instead, or run "
+                    "this on the machine of a damaged member, to try its database"
+                )
         await self._check_clocks()
         await self._carry_out(Order("recover", without, at_ms=_now_ms()))
 

@@ -11,7 +11,7 @@ import pytest
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import snapshot
 from hocket.scheduler.core.commands import Submit
-from hocket.scheduler.replication import compaction
+from hocket.scheduler.replication import compaction, leadership
 from hocket.scheduler.replication.log import Log, Manifest
 from hocket.store.client import Put
 from tests.scheduler.core.driver import Driver
@@ -59,6 +59,19 @@ def test_leaders_that_die_in_mid_snapshot_leave_one_draft(monkeypatch: pytest.Mo
         assert deaths == DEATHS
         assert b"hocket/snapshot" in world.store.pasts[-1]
         assert most <= 2
+
+
+def test_no_change_is_taken_while_a_snapshot_is_overdue(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(leadership, "OVERDUE_LOG_BYTES", 200_000, raising=False)
+    with closing(World(0)) as world:
+        world.timeline.run_until(40.0)  # no snapshot is due, as if none were ever finished
+        submit = Submit("alice", "key", JobSpec(("train",)))
+        world.network.nodes[0].deliver(0.0, partial(propose, submit))
+        world.timeline.run_until(42.0)
+        assert not any(job.key == "key" for job in world.checks.truth.jobs.values())
+        monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 100_000)
+        world.timeline.run_until(50.0)
+        assert any(job.key == "key" for job in world.checks.truth.jobs.values())
 
 
 def test_a_deposed_writer_can_neither_add_to_its_draft_nor_harm_the_next() -> None:

@@ -25,10 +25,12 @@ from hocket.store.managed.maintenance import QUOTA_BYTES
 from hocket.store.managed.rules import Position
 
 DATA = "etcd"
+DATABASE = f"{DATA}/member/snap/db"
 SEED = "seed.db"
 LOG = "etcd.log"
 MOST_LOG_BYTES = 2**24
 _LIFE = "life.json"
+_FORGOTTEN = "holds-forgotten-writes"  # while a life has this file, it is never deleted
 _WAL = f"{DATA}/member/wal"
 
 
@@ -40,6 +42,7 @@ class Life(Struct, frozen=True, forbid_unknown_fields=True):
     quota_bytes: int = QUOTA_BYTES  # its etcd's, whatever the replica that adopts it was told
     marked: bool = False  # its generation began with a mark, as all do from format 2 on
     caught_up: bool = True  # false until a learner may ask to vote
+    origin: Position | None = None  # as in `Running`
     checksum: int | None = None  # none in format 1
 
     def sealed(self) -> "Life":
@@ -76,6 +79,24 @@ class MemberDisk:
         """Of a member that is running."""
         current = self.current()
         return wal.last_entry(current / _WAL)[1] if current else 0
+
+    def is_installing(self) -> bool:
+        """Whether a running member has been sent a database that is not yet in use."""
+        current = self.current()
+        return current is not None and any((current / DATABASE).parent.glob("*.snap.db"))
+
+    def keep_if_committed_past(self, origin: Position) -> None:
+        """Sets the present life aside, if it proves that a seed of this position lacked writes."""
+        current, life = self.current(), self.life()
+        if not (current and life and life.generation == origin.generation):
+            return
+        with contextlib.suppress(Damaged):
+            if wal.commit_index(current / _WAL) > origin.index:
+                (current / _FORGOTTEN).touch()
+                sync(current)
+
+    def set_aside(self) -> list[Path]:
+        return sorted(file.parent for file in self.folder.glob(f"member-*/{_FORGOTTEN}"))
 
     def stamp(self) -> object:
         """A value that changes if the disk is mounted, swapped, wiped or mended."""
@@ -123,7 +144,7 @@ class MemberDisk:
         current = scratch.rename(self.folder / f"member-{number:09}")
         self._sync_folder(current)
         whole = [one for one in earlier if (was := _life_in(one)) is None or was.caught_up]
-        for folder in set(earlier) - set(whole[-1:]):
+        for folder in set(earlier) - {*whole[-1:], *self.set_aside()}:
             shutil.rmtree(folder, ignore_errors=True)
         return current
 

@@ -11,7 +11,8 @@ voter that never runs. It counts as the replica's old voter did, and is replaced
 etcd cannot make one change depend on another, and a request may arrive any time later. So each
 change must stay safe once it has been decided. An old voter is gone before the lock passes on, so a
 late removal finds nothing. A learner may be promoted just before it is removed, but its placeholder
-was added first. A placeholder that comes late is one voter too many, and the next join removes it.
+was added first. A placeholder that comes late is one voter too many, and a learner that comes late
+would have the next join remove a sound voter. So while all is well, each replica clears up its own.
 """
 
 from collections.abc import Sequence
@@ -87,6 +88,12 @@ def next_step(members: Sequence[Member], me: int, added: int | None, may_undo: b
     if voters:
         return Remove(learner)
     return Ready() if learner.id == added else AddPlaceholder(learner)
+
+
+def tidying(members: Sequence[Member], me: int) -> Member | None:
+    """What a replica that votes removes, after a late request. If it is its voter, it rejoins."""
+    step = next_step(members, me, None, may_undo=False)
+    return step.member if isinstance(step, Remove) and step.member.replica == me else None
 
 
 def _surplus(members: Sequence[Member]) -> Member | None:

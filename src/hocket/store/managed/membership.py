@@ -1,5 +1,7 @@
 """Changing the store's list of members, through a voter that has a leader."""
 
+import contextlib
+import itertools
 import logging
 import re
 import secrets
@@ -12,7 +14,7 @@ from hocket.site.authority import issued_ms
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.identity import Identity
 from hocket.store.client import Range, Store
-from hocket.store.gateway import Gateway, Nothing
+from hocket.store.gateway import Gateway, Nothing, OutcomeUnknown
 from hocket.store.layout import MARK_KEY, Holder, claim_key, open_claim
 from hocket.store.managed import joining
 from hocket.store.timeouts import MEMBERSHIP_S
@@ -89,6 +91,23 @@ class Membership:
         if marks and not marks[0].value.startswith(b"%d " % generation):
             raise HocketError("the member that it would join through is of another generation")
         return bool(marks)
+
+    async def tidy(self, me: int) -> None:
+        if member := joining.tidying(list(map(self._read, await self._call("list", {}))), me):
+            log.warning("Removing a member of this replica's, to clear up after a late request")
+            await self._call("remove", {"ID": str(member.id)})
+
+    async def depose_leader(self, me: int) -> int | None:
+        """Has another replica lead etcd, and returns the one that did."""
+        members = map(self._read, await self._call("list", {}))
+        voters = [m for m in members if m.replica != me and not (m.learner or m.stands_in_for)]
+        for leader, successor in itertools.permutations(voters, 2):
+            url, request = self._replicas[leader.replica].store_url, {"targetID": str(successor.id)}
+            with contextlib.suppress(OutcomeUnknown):  # any but the leader refuses
+                path = "maintenance/transfer-leadership"
+                await self._gateway.call(url, path, request, Nothing, MEMBERSHIP_S)
+                return leader.replica
+        return None
 
     async def promote(self, peer_url: str) -> None:
         for member in await self._call("list", {}):

@@ -5,7 +5,7 @@ import contextlib
 import os
 import signal
 import subprocess
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 from typing import Self
 
@@ -63,6 +63,17 @@ class Etcd:
         except OSError:
             return False
 
+    @contextlib.asynccontextmanager
+    async def paused(self) -> AsyncIterator[None]:
+        try:
+            while self.is_alive() and not _is_paused(self.pid):
+                os.kill(self.pid, signal.SIGSTOP)
+                await asyncio.sleep(0.005)
+            yield
+        finally:
+            if self.is_alive():
+                os.kill(self.pid, signal.SIGCONT)
+
     async def stop(self, grace_s: float = 0.0) -> None:
         if grace_s:
             with contextlib.suppress(TimeoutError):
@@ -101,6 +112,10 @@ async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:
 
 def _read(process: Path, name: str) -> bytes:
     return (process / name).read_bytes()
+
+
+def _is_paused(pid: int) -> bool:
+    return _read(Path(f"/proc/{pid}"), "stat").rpartition(b")")[2].split()[0] in b"Tt"
 
 
 def _birth(pid: int) -> bytes | None:

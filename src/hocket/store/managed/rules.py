@@ -107,6 +107,12 @@ class BootstrapProposal(Struct, frozen=True):
         return member if member is not None and self.disks[member].index else None
 
     @property
+    def origin(self) -> Position | None:
+        """The position of its seed, if that is taken on trust to have every acknowledged write."""
+        kinds = {stop.order.kind for stop in self.present.values() if stop.order}
+        return None if self.furthest is None or kinds - {"vouch"} else self.disks[self.furthest]
+
+    @property
     def is_whole_if_intact(self) -> bool:
         """Whether the furthest disk holds every acknowledged write, if none was rolled back."""
         return len(self.disks) >= majority(len(self.stops)) and self.furthest is not None
@@ -133,6 +139,7 @@ class Running(Struct, frozen=True, tag=True):
     proposal: str | None = None  # the one that it was bootstrapped from, whose seed it offers
     standing: Standing = "voter"
     led: bool = False  # it is a voter that answers, and knows of a leader
+    origin: Position | None = None  # of its generation's proposal
 
 
 Status = Stopped | Busy | Running
@@ -167,7 +174,7 @@ class Retract(Struct, frozen=True):
 class Seed(Struct, frozen=True):
     """Bootstrap a generation on what this member has."""
 
-    source: Literal["disk", "backup", "nothing"]
+    source: Literal["disk", "remains", "backup", "nothing"]
     may_have_lost: bool
 
 
@@ -341,6 +348,8 @@ def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed]
         and (trust_disks or "vouch" in orders)
     ):
         return proposal.furthest, Seed("disk", may_have_lost=False)
+    if proposal.furthest is None and orders.get("recover") in proposal.damaged:
+        return orders["recover"], Seed("remains", may_have_lost=True)
     if proposal.damaged:
         return Wait(_too_much_damage(proposal))
     if proposal.furthest is not None:
@@ -358,10 +367,11 @@ def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed]
 
 def _too_much_damage(proposal: BootstrapProposal) -> str:
     disks = "; ".join(f"on replica {member}, {why}" for member, why in proposal.damaged.items())
-    way_on = "restore BACKUP`" if proposal.furthest is None else "recover` to go on with the rest"
+    where = " on a damaged replica's machine" if proposal.furthest is None else ""
     return (
-        f"too few members' disks are sound, so nothing is started or overwritten ({disks}); "
-        f"put the right disks back, or run `hocket store {way_on}"
+        f"too few members' disks are sound, so nothing is started or overwritten ({disks}); put "
+        f"the right disks back, restore a backup, or run `hocket store recover`{where} to go on "
+        "with what is left"
     )
 
 

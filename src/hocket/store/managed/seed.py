@@ -6,18 +6,19 @@ disk, it is then read back by another, as a member would read it, and all of it 
 """
 
 import asyncio
+import contextlib
 import shutil
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
-from hocket.store.layout import MARK_KEY, RESTORED_KEY, Damaged
+from hocket.store.layout import HEAD_KEY, MARK_KEY, RESTORED_KEY, Damaged
 from hocket.store.managed import contents, protobuf, wal
-from hocket.store.managed.disk import DATA, SEED, Life, last_words
+from hocket.store.managed.disk import DATA, DATABASE, SEED, Life, last_words
 from hocket.store.managed.disk_watch import LEAST_ROOM_BYTES, lacks_room
 from hocket.store.managed.process import Etcd, run_tool
 from hocket.store.programs import find_programs
@@ -54,29 +55,54 @@ async def seed_from_member(
     """Raises `Damaged` if the member's data is to blame for a failure."""
     logged = await asyncio.to_thread(_copy_member, member, scratch / "lone")
     save = partial(_save, generation, life.generation if life.marked else None, is_restore)
-    try:
+    with _blaming_the_data(scratch):
         before, was_full = await _with_lone_etcd(scratch, member, save)
         values = await _check_seed(scratch, generation)
+    values.pop(RESTORED_KEY, None)
+    contents.check_applied(values | before, [] if was_full else logged)
+
+
+async def seed_from_remains(scratch: Path, member: Path, generation: int) -> None:
+    """From a damaged member's database alone, which is a moment behind its log."""
+    save = partial(_save, generation, None, True)
+    await _with_lone_etcd(scratch, member / DATABASE, save, bare=True)
+    if HEAD_KEY not in await _check_seed(scratch, generation):
+        raise Damaged("its database is empty")
+
+
+async def check_learner(scratch: Path, member: Path, life: Life, etcd: Etcd) -> None:
+    """Reads all that a learner was sent, which is the leader's database as it lay on its disk."""
+    copy = scratch / "copy"
+    async with etcd.paused():
+        await asyncio.to_thread(shutil.copyfile, member / DATABASE, copy)
+    with _blaming_the_data(scratch):
+        values = await check_backup(scratch, copy, "the store's log", bare=True)
+    contents.check_mark(values, life.generation if life.marked else None)
+
+
+@contextlib.contextmanager
+def _blaming_the_data(scratch: Path) -> Iterator[None]:
+    """Turns a failure into `Damaged`, unless it is known to have another cause."""
+    try:
+        yield
     except HocketError as error:
         is_full = lacks_room(str(error)) or shutil.disk_usage(scratch).free < LEAST_ROOM_BYTES
         is_plain = isinstance(error, Damaged | FormatMismatch)
         if not is_plain and (is_full or any(w in str(error) for w in _NO_FAULT_OF_THE_DATA)):
             raise
         raise Damaged(str(error)) from None
-    values.pop(RESTORED_KEY, None)
-    contents.check_applied(values | before, [] if was_full else logged)
 
 
-async def check_backup(scratch: Path, backup: Path, what: str) -> Values:
+async def check_backup(scratch: Path, backup: Path, what: str, *, bare: bool = False) -> Values:
     """Reads all of a backup or a seed, and returns its small values. `what` names it."""
-    values = await _with_lone_etcd(scratch, backup, partial(_inspect, what))
+    values = await _with_lone_etcd(scratch, backup, partial(_inspect, what), bare=bare)
     contents.check_mark(values, None)
     return values
 
 
-async def unpack(snapshot: Path, folder: Path, membership: Mapping[str, object]) -> None:
+async def unpack(snapshot: Path, folder: Path, options: Mapping[str, object]) -> None:
     """Turn a seed or a backup into a member's data. Its checksum is verified on the way."""
-    settings = (f"--{name}={value}" for name, value in {"data-dir": DATA, **membership}.items())
+    settings = (f"--{name}={value}" for name, value in {"data-dir": DATA, **options}.items())
     await run_tool(find_programs().restorer, "snapshot", "restore", snapshot, *settings, cwd=folder)
 
 
@@ -87,14 +113,21 @@ async def _check_seed(scratch: Path, generation: int) -> Values:
 
 
 async def _with_lone_etcd(
-    scratch: Path, source: Path | None, work: Callable[[Path], Coroutine[None, None, T]]
+    scratch: Path,
+    source: Path | None,
+    work: Callable[[Path], Coroutine[None, None, T]],
+    *,
+    bare: bool = False,
 ) -> T:
-    """The source is a snapshot, nothing, or a member whose data has been copied already."""
+    """The source is a snapshot, nothing, or a member whose data has been copied already.
+
+    A `bare` snapshot is a member's database file, which ends in no checksum.
+    """
     folder = scratch / "lone"
     from_member = folder.exists()
     folder.mkdir(exist_ok=True)
     if source and not from_member:
-        await unpack(source, folder, {})
+        await unpack(source, folder, {"skip-hash-check": bare})
     lone = Etcd.start(folder, _LONE | {"force-new-cluster": from_member})
     working = asyncio.create_task(work(folder))
     try:

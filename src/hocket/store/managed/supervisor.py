@@ -70,8 +70,9 @@ class Supervisor:
         self._stamp: object = None  # of the disk, when its position was read
         self._verdict: _Verdict | None = None
         self._stalled = self._is_newly_seeded = False
-        self._changed_s = self._looked_s = self._under_way_s = time.monotonic()
+        self._changed_s = self._looked_s = time.monotonic()
         self._leaderless_s = 0.0
+        self._idle_s = 0.0  # with the same status, and no seed being made for it
 
     @contextlib.asynccontextmanager
     async def serving(self) -> AsyncIterator[None]:
@@ -128,11 +129,11 @@ class Supervisor:
     async def _adopt(self) -> None:
         life = self._disk.life()
         for etcd in Etcd.find(self._disk.folder):
-            if life and etcd.lives_in(self._disk.current()):
+            if life and life.caught_up and etcd.lives_in(self._disk.current()):
                 log.info("Adopting store member process %d, which kept running", etcd.pid)
                 self._enter(etcd, life, "voter")
             else:
-                log.info("Ending store process %d, because its folder is not in use", etcd.pid)
+                log.info("Ending store process %d, which has no member's data", etcd.pid)
                 with self._watch.ending_etcd():
                     await etcd.stop()
 
@@ -156,11 +157,10 @@ class Supervisor:
     def _stop_is_out_of_date(self) -> bool:
         if not isinstance(self.status, Stopped) or self._order or self._stamp != self._disk.stamp():
             return True
-        idle_s = time.monotonic() - max(self._changed_s, self._under_way_s)
-        if self._verdict and idle_s > VERDICT_S:
+        if self._verdict and self._idle_s > VERDICT_S:
             self._verdict = None
             return True
-        return bool(self.status.stop.order) and idle_s > ORDER_LIFE_S
+        return bool(self.status.stop.order) and self._idle_s > ORDER_LIFE_S
 
     async def _read_disk(self) -> None:
         first_start = Order("create") if self._site.new_store_file.exists() else None
@@ -183,13 +183,49 @@ class Supervisor:
     async def _check_health(self) -> None:
         assert isinstance(self.status, Running) and self._life
         if self.status.standing == "behind":
-            if await asyncio.to_thread(self._disk.index_so_far) >= self._life.joined_at:
-                self._life = structs.replace(self._life, caught_up=True)
-                await asyncio.to_thread(self._disk.amend, self._life)
+            if self._life.caught_up or await self._has_caught_up(self._life):
                 self._become(structs.replace(self.status, standing="caught up"))
         elif self.status.standing == "voter":
             await self._check_voter(self.status, self._life.quota_bytes)
         self._disk.trim_log()
+
+    async def _has_caught_up(self, life: Life) -> bool:
+        """Whether a learner has all the data, and that is sound. It is halted if that is not."""
+        if await asyncio.to_thread(self._disk.index_so_far) < life.joined_at:
+            return False
+        if self._disk.is_installing():  # it answers only once it has applied what it was sent
+            await maintenance.ask_health(self._gateway, self._replica.store_url)
+        current = self._disk.current()
+        assert current and self._etcd
+        self._say("it is checking the copy that it was sent")
+        try:
+            scratch = await asyncio.to_thread(self._disk.new_scratch)
+            await seed.check_learner(scratch, current, life, self._etcd)
+        except (HocketError, OSError) as error:
+            if self._etcd.lives_in(self._disk.current()):  # or else that is the reason
+                await self._reject_copy(error)
+            return False
+        await asyncio.to_thread(self._disk.clear_scratch)
+        self._life = structs.replace(life, caught_up=True)
+        await asyncio.to_thread(self._disk.amend, self._life)
+        return True
+
+    async def _reject_copy(self, error: Exception) -> None:
+        """etcd copies from its leader, so after a damaged copy another is made to lead."""
+        why = f"the copy that it was sent could not be checked: {error}"
+        await self._halt(why)
+        view = self._gossip.view(self._me, self.status, len(self._site.replicas))
+        if isinstance(error, Damaged) and (led := rules.leading(view)):
+            with contextlib.suppress(HocketError):
+                leader = await Membership(self._gateway, self._site, min(led)).depose_leader(
+                    self._me
+                )
+                why = (
+                    f"the copy that it was sent is damaged ({error}); once this member votes, "
+                    f"restart that of replica {leader}, which led, with `hocket store stop`"
+                )
+        log.error("The store member did not join, because %s", why)
+        await self._stay_away(why)
 
     async def _check_voter(self, status: Running, quota_bytes: int) -> None:
         try:
@@ -214,18 +250,21 @@ class Supervisor:
         self._gossip = await self._peers.gossip(self._me)
         view = self._gossip.view(self._me, self.status, len(self._site.replicas))
         before_s, self._looked_s = self._looked_s, time.monotonic()
-        self._leaderless_s += min(self._looked_s - before_s, LONGEST_POLL_GAP_S)
+        passed_s = min(self._looked_s - before_s, LONGEST_POLL_GAP_S)
+        self._leaderless_s, self._idle_s = self._leaderless_s + passed_s, self._idle_s + passed_s
         if not rules.is_leaderless(self._me, view, self._site.trust_disks, self._gossip.relayed):
             self._leaderless_s = 0.0
         if self._promised and rules.is_under_way(self._promised, view):
-            self._under_way_s = self._looked_s
+            self._idle_s = 0.0
         return view
 
     async def _step(self, view: View) -> None:
         trust_disks, relayed = self._site.trust_disks, self._gossip.relayed
         match rules.decide(self._me, view, self._leaderless_s, trust_disks, relayed):
             case rules.Wait(why):
-                self._say(why)
+                self._say(why or self._alarm())
+                if len(rules.leading(view)) == len(view):
+                    await Membership(self._gateway, self._site, self._me).tidy(self._me)
             case rules.Halt(why):
                 await self._halt(why)
             case rules.Join(through, generation):
@@ -243,6 +282,14 @@ class Supervisor:
             case rules.Seed() | rules.Follow() as how:
                 await self._bootstrap(how)
 
+    def _alarm(self) -> str:
+        if kept := self._disk.set_aside():
+            return (
+                f"the store went on from disks that lacked committed writes, which {kept[0]} "
+                "holds; see Nothing can be submitted in the runbook, and then delete that folder"
+            )
+        return ""
+
     async def _halt(self, why: str) -> None:
         if self._etcd:
             log.warning("Stopping the store member, because %s", why)
@@ -259,12 +306,19 @@ class Supervisor:
         marked = await membership.check_entry(self._me, generation)
         self._say("it is joining as a new learner, because its disk may be out of date")
         self._become(Busy())
+        if origin := rules.leading(view)[through].origin:
+            await asyncio.to_thread(self._disk.keep_if_committed_past, origin)
         peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
         members = await membership.replace(self._me, peer_url, has_had_its_turn)
         health = await maintenance.ask_health(self._gateway, self._site.replicas[through].store_url)
         life = Life(
-            generation, peer_url, joined_at=health.raft_index, marked=marked, caught_up=False
+            generation,
+            peer_url,
+            joined_at=health.raft_index,
+            marked=marked,
+            caught_up=False,
+            origin=origin,
         )
         await self._begin(life, scratch, members)
 
@@ -285,7 +339,11 @@ class Supervisor:
             replicas = enumerate(self._site.replicas)
             members = ",".join(f"replica-{n}={replica.store_peer_url}" for n, replica in replicas)
             life = Life(
-                proposal.generation, self._replica.store_peer_url, proposal.name, marked=True
+                proposal.generation,
+                self._replica.store_peer_url,
+                proposal.name,
+                marked=True,
+                origin=proposal.origin,
             )
             token = {"initial-cluster-token": proposal.name}
             try:
@@ -299,7 +357,7 @@ class Supervisor:
         finally:
             if not self._etcd:  # a promise is good for one try, but an order may serve another disk
                 order = proposal.present[self._me].order
-                if order and order.kind != "restore":
+                if order and order.kind != "restore" and proposal.disks:
                     self._order = self._order or order
                 self._become(Busy())
 
@@ -313,6 +371,8 @@ class Supervisor:
         elif how.source == "backup":
             assert order
             await seed.seed_from_backup(scratch, Path(order.backup), generation)
+        elif how.source == "remains" and current:
+            await seed.seed_from_remains(scratch, current, generation)
         elif current and life:
             try:
                 await seed.seed_from_member(scratch, current, life, generation, how.may_have_lost)
@@ -345,15 +405,13 @@ class Supervisor:
 
     def _enter(self, etcd: Etcd, life: Life, standing: rules.Standing) -> None:
         self._etcd, self._life, self._leaderless_s = etcd, life, 0.0
-        self._pulse, self._stalled = (
-            maintenance.Pulse(self._gateway, self._replica.store_url),
-            False,
-        )
-        self._become(Running(life.generation, life.proposal, standing))
+        self._pulse = maintenance.Pulse(self._gateway, self._replica.store_url)
+        self._stalled = False
+        self._become(Running(life.generation, life.proposal, standing, origin=life.origin))
 
     def _become(self, status: rules.Status) -> None:
         if status != self.status:
-            self.status, self._changed_s = status, time.monotonic()
+            self.status, self._changed_s, self._idle_s = status, time.monotonic(), 0.0
             metrics.VOTES.labels(self._me).set(isinstance(status, Running) and status.led)
 
     def _say(self, note: str) -> None:

@@ -82,6 +82,12 @@ def verified_end(folder: Path) -> tuple[int, int]:
     return max(snapshot, entry)
 
 
+def commit_index(folder: Path) -> int:
+    """The last index that the log knows to be committed."""
+    states = (data for kind, data in _verified(folder) if kind == _Kind.STATE)
+    return max((_numbers(state, 1, 3)[1] for state in states), default=0)
+
+
 def copy_committed(source: Path, target: Path) -> list[Guards]:
     """Copy a log for `etcd --force-new-cluster`, with every entry marked as committed.
 
