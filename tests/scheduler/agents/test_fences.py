@@ -1,10 +1,11 @@
 """An operator's fence is refused whenever anything that a replica can ask says that it is wrong."""
 
+import asyncio
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
@@ -13,10 +14,12 @@ from hocket.model.messages import Desired, LogChunk, Ping, ReadLog, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents import sessions
+from hocket.scheduler.agents.fencing import Fencing
 from hocket.scheduler.api import site as site_routes
 from hocket.scheduler.core import commands
 from hocket.site.config import Site
 from hocket.site.identity import Identity
+from hocket.site.power import PowerFailed
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import Served, request
 from tests.waiting import eventually
@@ -108,3 +111,26 @@ def test_a_server_is_not_fenced_while_its_power_command_says_that_it_is_on(
 def test_the_operators_word_stands_if_the_power_command_fails(tmp_path: Path) -> None:
     with with_power_command(tmp_path, "exit 1") as served:
         assert verdict(served)[0] == 200
+
+
+@pytest.mark.parametrize(("failed_before", "orders_left"), [(False, 0), (True, 1)])
+def test_a_power_order_ends_with_its_command_unless_an_earlier_one_may_still_act(
+    failed_before: bool, orders_left: int
+) -> None:
+    """Or a replica that died in the next minute would keep the repaired server out of use."""
+    site = Driver()
+    site.run(JobSpec(("train",), 8), 0)
+    site.do(commands.Detached(0, (0,)))
+    power = AsyncMock(silent_s=0, timeout_s=60, most_at_once=2, most_an_hour=6)
+    power.switch_off.side_effect = [*[PowerFailed("it timed out")] * failed_before, None]
+
+    async def sweep() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            peers, silences = Mock(me=0, replicas=3), Mock(lasted_s=lambda _: 60)
+            fencing = Fencing(power, peers, silences, AsyncMock(side_effect=site.do), tasks)
+            fencing.sweep(site.state, leading=True)
+
+    for _ in range(1 + failed_before):
+        asyncio.run(sweep())
+    server = site.state.servers[0]
+    assert (server.state, len(server.power_orders)) == ("fenced", orders_left)

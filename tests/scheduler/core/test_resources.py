@@ -77,6 +77,28 @@ def test_the_smallest_server_in_service_counts(site: Driver) -> None:
     assert reserved(site, memory_gib=200) == 2
 
 
+def test_a_queued_jobs_slots_are_counted_again_if_servers_shrink(site: Driver) -> None:
+    restart_agent(site, 0, Machine(64, 800))
+    job = site.submit(spec(memory_gib=200))
+    restart_agent(site, 0, Machine(64, 400))
+    site.place(job, 0, slots=(0, 1))
+    assert (site.state_of(job), site.state.jobs[job].request.accelerators) == ("queued", 4)
+    site.place(job, 0, slots=(0, 1, 2, 3))
+    assert site.state_of(job) == "starting"
+
+
+def test_a_queued_job_avoids_a_server_that_has_become_too_small_for_it(site: Driver) -> None:
+    for server in range(4):
+        restart_agent(site, server, Machine(64, 800))
+    job = site.submit(spec(accelerators=8, memory_gib=600))
+    for server in 0, 2:
+        restart_agent(site, server, Machine(64, 400))
+    site.place(job, 0)
+    assert (site.state_of(job), site.state.jobs[job].request.avoid) == ("queued", (0, 2))
+    site.place(job, 1)
+    assert site.state_of(job) == "starting"
+
+
 def test_spare_slots_are_held_and_charged_but_their_accelerators_are_not_given(
     site: Driver,
 ) -> None:

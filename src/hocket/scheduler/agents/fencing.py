@@ -103,10 +103,10 @@ class Fencing:
         for number, since_s in self._allowed_since_s.items():
             if now_s() - since_s >= half_s:
                 self._busy.add(number)
-                work = self._fence(power, number, state.server_name(number), state.servers[number])
-                self._tasks.create_task(work)
+                self._tasks.create_task(self._fence(power, state, number, state.servers[number]))
 
-    async def _fence(self, power: Power, number: int, name: str, server: Server) -> None:
+    async def _fence(self, power: Power, state: State, number: int, server: Server) -> None:
+        name = state.server_name(number)
         incarnation, silence = server.incarnation, server.silent_since_s
         limits = power.most_at_once, power.most_an_hour
         order = commands.OrderPowerOff(number, incarnation, silence, self._peers.me, *limits)
@@ -116,7 +116,10 @@ class Fencing:
             await self._write(order)
             if now_s() - ordered_s > REQUEST_S:
                 raise Refused("unavailable", "this replica was paused after it gave the order")
+            opened = self._own_order(state.servers[number])
             await power.switch_off(name)
+            if opened and not self._own_order(server):  # or an earlier command may still act
+                await self._offer(commands.ClosePowerOrder(number, opened))
             reason = f"switched off by replica {self._peers.me}, having been silent"
             await self._write(commands.Fence(number, incarnation, reason, silence))
         except Refused as refusal:
@@ -126,6 +129,9 @@ class Fencing:
             await self._offer(commands.PowerOffFailed(number, silence, as_line(str(failure))))
         finally:
             self._busy.discard(number)
+
+    def _own_order(self, server: Server) -> PowerOrder | None:
+        return next((one for one in server.power_orders if one.replica == self._peers.me), None)
 
     def _close_idle_orders(self, state: State, leading: bool) -> None:
         """Closes the power orders that this replica is not working on.

@@ -51,7 +51,7 @@ def steer_away(state: State, job: Job, placement: Placement) -> bool:
     now_s = state.ledger.uptime_s
     ends_s = {n: bad_servers.avoided_until_s(state, job.user, n) for n in placement.servers}
     new = [number for number, end_s in ends_s.items() if end_s > now_s and number not in job.avoid]
-    if not new or len(job.avoid) == MOST_AVOIDED:
+    if not new or len(job.avoid) >= MOST_AVOIDED:
         return False
     until_s = max(job.avoid_until_s, min(max(ends_s.values()), now_s + AVOID_S))
     state.put_job(replace(job, avoid=(*job.avoid, *new)[:MOST_AVOIDED], avoid_until_s=until_s))

@@ -10,10 +10,13 @@ from collections import Counter
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.model.plan import Placement
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core import backoff
 from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
 LEAST_PART = 0.25  # of what most servers of its pool have
@@ -39,6 +42,36 @@ def spare_slots(state: State, spec: JobSpec) -> int:
             "impossible", f"the job needs {wanted} and a server{where} has {has} for jobs"
         )
     return max(0, slots - spec.accelerators)
+
+
+def count_again(state: State, job: Job, placement: Placement) -> bool:
+    """Changes what a job asks of the planner, if these servers have shrunk too far for it.
+
+    It reserves more slots, or else avoids the servers that it no longer fits. False if there is
+    nothing more to try, so that the same placement is never refused twice.
+    """
+    spec, cluster = job.spec, state.ledger.cluster
+    if not (spec.cores or spec.memory_gib):
+        return False
+    size = ServerSize.of(pool := cluster.pool(spec.pool))
+
+    def slots_on(number: int) -> int:
+        machine = state.servers[number].machine
+        return size.capped(machine.cores, machine.memory_gib).slots_for(spec)
+
+    if (slots := max(map(slots_on, placement.servers))) <= len(placement.slots):
+        return False
+    if slots <= size.slots:
+        job = replace(job, spare_slots=slots - spec.accelerators, standing=None, room=())
+    else:
+        of_pool = (n for n in range(cluster.servers) if cluster.pool_of(n) == pool)
+        new = [n for n in of_pool if n not in job.avoid and slots_on(n) > size.slots]
+        if not new:
+            return False
+        until_s = state.ledger.uptime_s + backoff.AVOID_S
+        job = replace(job, avoid=(*job.avoid, *new), avoid_until_s=until_s)
+    state.put_job(job)
+    return True
 
 
 def check_image(state: State, spec: JobSpec) -> None:

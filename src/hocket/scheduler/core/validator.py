@@ -19,7 +19,7 @@ from hocket.model.planning import (
     StoppableChanged,
     StopReason,
 )
-from hocket.scheduler.core import backoff, checkpoints, pools, recipes, transitions
+from hocket.scheduler.core import backoff, checkpoints, pools, recipes, resources, transitions
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.plans import describe, put_plan
@@ -93,6 +93,9 @@ def _start(state: State, job: Job, start: Start) -> None:
         job = state.put_job(replace(job, standing=start.standing))
     if reason := objection(state, job, placement) or _over_quota(state, job):
         _hand_back(state, job, reason)
+        return
+    if resources.count_again(state, job, placement):
+        _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
         return
     if backoff.steer_away(state, job, placement):
         _hand_back(state, state.jobs[job.id], "jobs keep failing on one of those servers")

@@ -1,0 +1,13 @@
+# A queued job failed if servers shrank
+
+A job asked for memory, and a server came back with less while it was queued. It was placed there with too few slots,
+and failed at its start.
+
+Its slots were counted once, when it was submitted.
+
+The validator counts them again for the servers of each placement, and hands the job back with more slots, or with the
+servers that it no longer fits to avoid. A job that gets more slots gets a new latest start. One that cannot run
+without a server that is now too small still fails, and says why.
+
+`tests/scheduler/core/test_resources.py`: `test_a_queued_jobs_slots_are_counted_again_if_servers_shrink` and
+`test_a_queued_job_avoids_a_server_that_has_become_too_small_for_it`.
