@@ -77,6 +77,8 @@ class Scheduler:
         self.flows: Flows | None = None
         self.clock_ahead_s = 0.0
         self.pongs = True
+        self.pong_after_s = 0.0
+        self.pinged: list[int | None] = []  # the replica, for each ping
         self.replica: int | None = None  # the one that the agent spoke to last
         self.paused: set[int | None] = set()
         self._chunks: dict[int, LogChunk] = {}
@@ -165,6 +167,8 @@ class Scheduler:
                 self.status = message
             case Ping() if self.pongs:
                 self.ping = message
+                self.pinged.append(self.replica)
+                time.sleep(self.pong_after_s)
                 self.send(
                     Pong(message.sent_s, time.time() + self.clock_ahead_s, self.desired.epoch)
                 )

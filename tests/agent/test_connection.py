@@ -37,6 +37,14 @@ def test_it_leaves_a_paused_replica_and_rejects_that_one_s_epoch(
     assert not (tmp_path / "ran").exists()
 
 
+def test_it_settles_on_one_replica_when_all_are_slow(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    scheduler.pong_after_s = 1.9
+    unstarted.spawn()
+    eventually(lambda: len(last := scheduler.pinged[-4:]) == 4 and len(set(last)) == 1)
+
+
 def test_it_reports_its_clock_s_error(unstarted: AgentProcess, scheduler: Scheduler) -> None:
     scheduler.clock_ahead_s = 3600
     unstarted.start(scheduler)

@@ -7,6 +7,7 @@ thousands of agents on one event loop, each with a fake runner.
 import asyncio
 import itertools
 import logging
+import math
 import random
 import secrets
 import ssl
@@ -33,7 +34,14 @@ from hocket.agent.core.events import (
 from hocket.agent.core.state import AgentState
 from hocket.agent.telemetry.reporting import Reporting, contained, is_sendable
 from hocket.agent.telemetry.stalls import Stalls
-from hocket.agent.timeouts import AVOID_REPLICA_S, FIRST_RETRY_S, LONGEST_CONNECT_S, LONGEST_RETRY_S
+from hocket.agent.timeouts import (
+    AVOID_REPLICA_S,
+    FIRST_RETRY_S,
+    LAST_LOOK_S,
+    LONGEST_ANSWER_S,
+    LONGEST_CONNECT_S,
+    LONGEST_RETRY_S,
+)
 from hocket.model.api import Problem
 from hocket.model.messages import (
     PING_EVERY_S,
@@ -59,6 +67,8 @@ from hocket.model.steps import encode_problem
 
 MOST_LOG_READS = 64
 MOST_STEP_REQUESTS = 256
+ANSWER_S = REPLICA_SILENT_S - PING_EVERY_S  # for a ping, unless answers have been slow
+PATIENCE_KEPT = 0.8  # at each answer that is quick
 
 log = logging.getLogger(__name__)
 
@@ -142,6 +152,7 @@ class Agent:
         self._wasted_s: dict[tuple[str, int], float] = {}
         self._retry_s = FIRST_RETRY_S
         self._patience_s = REPLICA_SILENT_S
+        self._answer_s = ANSWER_S
 
     async def run(self) -> NoReturn:
         """Runs until it is cancelled, which leaves the jobs running."""
@@ -189,22 +200,32 @@ class Agent:
 
     async def _converse(self, connection: Connection) -> str:
         """Pings and reports until the connection ends, and says why it did."""
-        answer_s = REPLICA_SILENT_S - PING_EVERY_S
         self._reporting.connected()
         self._contact_s = None
+        asked_s = math.inf  # when the oldest ping was sent that nothing has followed
         while not connection.closed.done():
-            connection.heard = False
+            if connection.heard:
+                connection.heard, asked_s = False, time.monotonic()
             self._look_for_stalls()
             loops = self._reporting.loops(self.state.launches, self._measure)
             seen = self._network.flows() if self._network else ()
             flows = filter(is_sendable, self._reporting.flows(seen, time.monotonic()))
             ping = Ping(time.monotonic(), self._clock_error.estimate_ms)
             connection.send(ping, *([Telemetry(loops)] if loops else []), *flows)
-            await asyncio.wait([connection.closed], timeout=answer_s)
-            if not connection.heard:
-                connection.close("it has gone silent")
-            await asyncio.wait([connection.closed], timeout=PING_EVERY_S - answer_s)
+            if (due_s := asked_s + self._answer_s) < ping.sent_s + PING_EVERY_S:
+                await self._leave_if_silent(connection, due_s)
+            next_s = ping.sent_s + PING_EVERY_S - time.monotonic()
+            await asyncio.wait([connection.closed], timeout=max(0.0, next_s))
         return connection.closed.result()
+
+    async def _leave_if_silent(self, connection: Connection, due_s: float) -> None:
+        """The next replica gets more time, since all may be slow, and leaving loads them more."""
+        await asyncio.wait([connection.closed], timeout=max(0.0, due_s - time.monotonic()))
+        if not connection.heard:  # the answer may be waiting, if it is this process that is slow
+            await asyncio.wait([connection.closed], timeout=LAST_LOOK_S)
+        if not (connection.heard or connection.closed.done()):
+            connection.close("it has gone silent")
+            self._answer_s = min(2 * self._answer_s, LONGEST_ANSWER_S)
 
     def _measure(self, name: TaskId) -> Measurement | None:
         with contained(f"measure {name}"):
@@ -229,6 +250,8 @@ class Agent:
             case Pong():
                 self._retry_s = FIRST_RETRY_S
                 round_trip_s = time.monotonic() - message.sent_s
+                patience_s = max(3 * round_trip_s, PATIENCE_KEPT * self._answer_s, ANSWER_S)
+                self._answer_s = min(patience_s, LONGEST_ANSWER_S)
                 self._clock_error.observe(round_trip_s, time.time(), message.now_s)
                 self._note_contact(message.sent_s)
                 self._handle(message)
