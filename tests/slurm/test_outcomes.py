@@ -88,8 +88,10 @@ def test_lost_output_is_shown_in_the_status_and_the_log(client: Client) -> None:
         os.set_blocking(stalled.fileno(), False)
         while stalled.write(bytes(4096)):
             pass
-        job = printed("hocket submit --output out --time-limit 3s --workdir . -- seq 5000")
-        assert client.wait(job, DEADLINE_S).state == "succeeded"
+        job = printed("hocket submit --output out --grace 1s -- sh -c 'seq 5000; touch printed'")
+        eventually(Path("printed").exists)
+        client.cancel(job)
+        client.wait(job, DEADLINE_S)
     assert "its last output had not been written" in " ".join(
         printed(f"hocket status {job}").split()
     )

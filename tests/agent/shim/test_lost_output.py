@@ -17,6 +17,7 @@ from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
 from hocket.model.messages import Exit, Launch
 from tests.agent.launches import launch
 from tests.agent.rig import Scheduler
+from tests.agent.shim.test_steps import run
 from tests.waiting import eventually
 
 LINES = 5000
@@ -75,6 +76,22 @@ def test_a_full_disk_costs_the_file_alone_and_that_is_reported(scheduler: Schedu
     why = "its output file could not be written in full"
     assert scheduler.exit_of("1") == Exit("exited", 0, lost_output=why)
     assert "result" in scheduler.log("1")
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_step_s_client_cannot_use_that_wait_to_keep_a_finished_job(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """What the job leaves behind holds its output open, so the shim does wait for that."""
+    script = "trap '' TERM; sleep 600 & until [ -e go ]; do sleep 0.05; done"
+    step = run(scheduler, launch("1", script, workdir=str(tmp_path), output="out", grace_s=0.1))
+    step.start("touch go")
+
+    def has_ended_though_asked() -> bool:
+        step.ask("signal")
+        return bool((task := scheduler.task("1")) and task.exit)
+
+    eventually(has_ended_though_asked)
 
 
 def printing(text: bytes) -> int:

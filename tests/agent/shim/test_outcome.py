@@ -1,5 +1,6 @@
 """What a shim records of its job's end, when that races with something else."""
 
+import itertools
 import signal
 import socket
 import threading
@@ -15,10 +16,12 @@ from hocket.agent.shim import step_server
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.signals import SAVE
 from hocket.agent.timeouts import STEP_TEND_S
+from hocket.model.api import Problem
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
+from tests.agent.shim.test_steps import RawStep, run
 from tests.waiting import DEADLINE_S, eventually
 
 LEAVES_WELL = "trap 'exit 0' TERM; echo $PPID $$; while :; do sleep 0.01; done"
@@ -51,10 +54,14 @@ def test_a_job_that_leaves_before_its_shim_has_taken_a_shutdown_s_signal_is_lost
 @pytest.mark.usefixtures("agent")
 @pytest.mark.parametrize(("code", "cause"), [(0, "exited"), (3, "time_limit")])
 def test_a_job_that_finishes_unsignalled_after_its_limit_has_succeeded(
-    scheduler: Scheduler, code: int, cause: str
+    scheduler: Scheduler, tmp_path: Path, code: int, cause: str
 ) -> None:
-    one = launch("1", f"sleep 2; exit {code}", stoppable=True, time_limit_s=0.1)
-    scheduler.desire(one)
+    script = f"until [ -e go ]; do sleep 0.05; done; exit {code}"
+    run(scheduler, launch("1", script, workdir=str(tmp_path), stoppable=True, time_limit_s=0.1))
+    names = map(str, itertools.count())
+    too_late = Problem("conflict", "the job is ending")
+    eventually(lambda: RawStep(scheduler, next(names)).start("true") == too_late)
+    (tmp_path / "go").touch()
     end = scheduler.exit_of("1")
     assert (end.cause, end.is_success, end.cut_short) == (cause, not code, None)
 

@@ -43,6 +43,7 @@ def test_the_documents_have_the_same_table() -> None:
         (LEFT_STEPS, LOST, "queued"),
         (OK, replace(LOST, cut_short="told"), "queued"),
         (OK, Exit("time_limit"), "failed"),
+        (OK, Exit("exited", 125, "its container failed"), "queued"),
         (STEP_LOST, OK, "queued"),
         (replace(STEP_LOST, code=1, rank=0), OK, "queued"),
         (REFUSED, OK, "queued"),

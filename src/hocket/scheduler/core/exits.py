@@ -91,7 +91,10 @@ def note_lost_output(state: State, job: Job, task: Task, end: Exit) -> Job:
     if not end.lost_output:
         return job
     name = state.server_name(job.placement.servers[task.node_rank])
-    return replace(job, lost_output=f"in attempt {task.attempt} on {name}, {end.lost_output}")
+    told = f"in attempt {task.attempt} on {name}, {end.lost_output}"
+    return state.put_job(
+        replace(job, lost_output=told), None if job.lost_output else f"lost output: {told}"
+    )
 
 
 def command_has_ended(state: State, job: Job) -> bool:

@@ -27,9 +27,10 @@ Verdict = Literal[
 def _only_waited(job: Job, end: Exit) -> bool:
     """The job's command has finished on its first server, and this other one was no part of that.
 
-    It was told to end only afterwards. If it was lost, the job had no step open or cut short.
+    It was told to end only afterwards. If it was lost, the job had no step open or cut short. It
+    has no process of its own, so an exit code means that its container has failed under its steps.
     """
-    if not job.command_finished or end.save or end.cause == "time_limit":
+    if not job.command_finished or end.save or end.code or end.cause == "time_limit":
         return False
     return end.cause != "lost" or not (job.left_steps or end.cut_short)
 
