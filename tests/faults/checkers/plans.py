@@ -41,7 +41,7 @@ class Accepted:
         for launch in verdict.launches:
             task = verdict.server, launch.job, launch.attempt
             self._versions[task].setdefault(launch.version, verdict.at_s)
-            if not launch.stop:
+            if not (launch.stop or launch.standby):
                 wanted.add(task)
                 self._start_s.setdefault(task, verdict.at_s)
         for task in before - wanted:
