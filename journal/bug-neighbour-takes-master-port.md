@@ -11,4 +11,4 @@ lie 200 higher. That costs two small programs at each start. It needs an agent t
 BPF for cgroups. Without those the ports are as before.
 
 `tests/agent/test_inheritance.py`: `test_no_neighbour_can_take_a_job_s_port`, whose neighbour works out the others'
-ports from its own.
+ports from its own. Its case with `--no-limits` is expected to fail.

@@ -185,3 +185,14 @@ shim.makefile("rb").read()"""
     for job in "23":  # nor does a shim, though it is the first to close a connection
         scheduler.desire(launch(job, command=python(connect), peers=both, **STARTS_STEPS))
         assert scheduler.exit_of(job) == Exit("exited", 0)
+
+
+@pytest.mark.xfail(strict=True, reason="a shim's work for steps is outside its job's limits")
+@pytest.mark.usefixtures("server")
+def test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(scheduler: Scheduler) -> None:
+    scheduler.desire(launch("1", "echo $PPID $$; exec sleep 600", **STARTS_STEPS))
+    shim, job = map(int, eventually(lambda: scheduler.log("1")).split())
+    if (cores := os.sched_getaffinity(job)) == os.sched_getaffinity(0):
+        pytest.skip("the job is not kept to some of the cores")
+    threads = psutil.Process(shim).threads()
+    assert any(os.sched_getaffinity(thread.id) <= cores for thread in threads)

@@ -154,7 +154,13 @@ def test_a_log_that_goes_on_after_its_disk_was_emptied_is_still_its_owner_s(
     assert scheduler.log("1", user="alice", key="key1") == "new\n"
 
 
-def test_no_neighbour_can_take_a_job_s_port(server: AgentProcess, scheduler: Scheduler) -> None:
+UNGUARDED = pytest.mark.xfail(strict=True, reason="only an agent that enforces limits guards ports")
+
+
+@pytest.mark.parametrize("option", ["--limits", pytest.param("--no-limits", marks=UNGUARDED)])
+def test_no_neighbour_can_take_a_job_s_port(
+    server: AgentProcess, scheduler: Scheduler, option: str
+) -> None:
     """A port that a script names for itself, such as PyTorch's default, is still free."""
     first = 61_000 + os.getpid() % 4000  # above those of other tests
     take = f"""
@@ -178,7 +184,7 @@ with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF
         peers = (Peer(0, "127.0.0.1", first + slot),)
         return launch(str(slot), command=python(program), slots=(slot,), peers=peers)
 
-    server.start(scheduler, single_user=False)
+    server.start(scheduler, option, single_user=False)
     if "BPF" in scheduler.machine.unenforced.get("devices", ""):
         pytest.skip("it needs BPF")
     scheduler.desire(neighbour := on(3, take))
