@@ -129,7 +129,7 @@ def test_a_job_is_killed_when_it_is_due_even_if_its_shim_is_stuck(
     job = psutil.Process(int(eventually(lambda: scheduler.log("1"))))
     os.mkfifo(fifo := agent.data / "logs/1.1/0.log.new")
     fifo.rename(fifo := fifo.with_name("1.log"))
-    scheduler.desire(replace(one, stop=end == "save", save=True))
+    scheduler.desire(replace(one, stop=end == "save", save=end == "save"))
     eventually(lambda: not job.is_running() or job.status() == psutil.STATUS_ZOMBIE)
     with os.fdopen(os.open(fifo, os.O_RDWR)):
         fifo.unlink()

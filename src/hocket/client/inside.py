@@ -28,6 +28,7 @@ from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_STEP_REPLY_BYTES, StepVerb
 from hocket.model.routes import Gives, Route, Takes
 from hocket.model.steps import StepSignal
+from hocket.site.prctl import STEP_CLIENT_TITLE, name_thread
 from hocket.site.signal_wait import take_signal
 
 __all__ = ["forward_signals", "merged", "start_step"]
@@ -79,8 +80,8 @@ def forward_signals() -> Iterator[list[Step]]:
     Enter it in the main thread before making others, which must inherit its mask of signals.
     """
     started: list[Step] = []
+    title = name_thread(STEP_CLIENT_TITLE)  # first, or its handlers would pass for a trainer's
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, FORWARDED)
-    # A job that is told to save signals only those of its processes that have a handler.
     handlers = {number: signal.signal(number, lambda *_: None) for number in FORWARDED}
     is_over = threading.Event()
     forwarder = threading.Thread(target=_forward, args=(started, is_over), daemon=True)
@@ -94,6 +95,7 @@ def forward_signals() -> Iterator[list[Step]]:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         for number, handler in handlers.items():
             signal.signal(number, handler)
+        name_thread(title)
 
 
 def _forward(started: list[Step], is_over: threading.Event) -> None:

@@ -84,12 +84,13 @@ class Launch(Struct, frozen=True, gc=False):
     stop: bool = False  # end it; if it has not started, report it as unstarted
     spines: int = 0  # that probes may tell apart; 0 where they would add nothing
     steered: bool = False  # the plan's pins are for the agent to carry out, by source ports
-    save: bool = False  # with `stop`: give it the spec's `save_limit_s` to write a checkpoint
+    save: bool = False  # give it the spec's `save_limit_s` to write a checkpoint, and end it
     flows_seen: bool = True  # false: the agent reads no sockets, and neither probes nor steers
     step_secret: bytes = b""  # of this attempt, if its own processes may start steps
     size: ServerSize = ServerSize()  # of this server, as its pool declares it
     spare_slots: int = 0  # the last of `slots`, which it holds only for their cores or memory
     standby: bool = False  # do not start it yet, but list it in `Status.ready` while it could be
+    hold: bool = False  # with `save`: only hold its wrappers, until every server has
 
     @property
     def accelerators(self) -> tuple[int, ...]:
@@ -189,6 +190,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
         Literal[
             "in_time",  # its training processes exited cleanly
             "failed",  # one of them did not
+            "no_trainer",  # it had none here, but only a script that ran steps
             "too_late",  # it was killed at its limit
         ]
         | None
@@ -208,6 +210,7 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     attempt: Natural
     exit: Exit | None = None  # none: it has started, and some process may still be alive
     stalled_s: Annotated[float, Meta(ge=0, le=1e10)] = 0.0  # so long with no loop; 0: not stalled
+    held: bool = False  # its wrappers are held, and it awaits the order to signal
 
 
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):

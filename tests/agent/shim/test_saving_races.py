@@ -93,7 +93,7 @@ def test_a_command_before_its_exec_is_not_taken_for_the_trainer(
     eventually(lambda: advance(save, held, other).has_begun)
     os.kill(fork, signal.SIGCONT)
     eventually(lambda: advance(save, held, other).is_over)
-    assert (save.fault(), save.has_shells) == (fault, False)
+    assert (save.fault(), save.wrappers.are_gone) == (fault, True)
     assert read_line(held) == read_line(other) == b"saved\n"
 
 
@@ -141,8 +141,8 @@ def test_a_trainer_that_leaves_while_its_script_is_being_paused_has_saved(
 
 def test_a_trap_is_not_left_paused_for_a_trainer_that_has_gone(start: Start) -> None:
     script = start(f"trap 'echo saving; read go; exit 0' TERM; (echo; read go; exec {TRAINER}); :")
-    save = advance(Save(signal.SIGTERM, [script.pid], has_checkpoint_path=False), script)
-    assert save.has_begun
+    save = Save(signal.SIGTERM, [script.pid], has_checkpoint_path=False)
+    eventually(lambda: advance(save, script).has_begun)
     press_enter(script)
     read_line(script)
     advance(save, script)  # which finds the trainer, and begins to pause the script

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.api import StopSettings
-from hocket.model.messages import Exit
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.planning import (
     JobAdopted,
     JobGone,
@@ -294,3 +294,50 @@ def test_a_failed_save_reads_few_of_a_long_queue_and_the_rest_as_they_start(
     assert sum(isinstance(fact, StoppableChanged) for fact in site.state.changes.facts) == 3
     site.place(last, 2, 3)
     assert StoppableChanged(last, False) in site.state.changes.facts
+
+
+def say_held(site: Driver, job: str, server: int) -> None:
+    known = site.state.servers[server]
+    tasks = (TaskStatus(job, 1, held=True),)
+    status = Status(known.incarnation, known.incarnation, known.address, known.first_port, tasks)
+    site.do(commands.Reported(server, 0, status))
+
+
+def orders(site: Driver, server: int) -> tuple[bool, bool]:
+    (launch,) = desired(site.state, server).launches
+    return launch.save, launch.hold
+
+
+@pytest.mark.parametrize("other", ["held", "gone"])
+def test_no_server_signals_until_each_holds_its_wrappers_or_is_gone(
+    site: Driver, other: str
+) -> None:
+    job = stopped(site)
+    say_held(site, job, 0)
+    assert orders(site, 0) == orders(site, 1) == (True, True)
+    if other == "held":
+        say_held(site, job, 1)
+    else:
+        site.report(1, job, Exit("lost"))
+    assert 0 in site.state.changes.servers and orders(site, 0) == (True, False)
+
+
+def test_a_task_that_holds_at_its_time_limit_has_the_others_hold_and_save(site: Driver) -> None:
+    job = site.run(replace(STOPPABLE, time_limit_s=1000, requeue_at_limit=True), 0, 1)
+    site.wait(1000)
+    say_held(site, job, 0)
+    assert 1 in site.state.changes.servers and orders(site, 1) == (True, True)
+    say_held(site, job, 1)
+    assert orders(site, 0) == (True, False)
+    site.report(1, job, SAVED)
+    site.report(0, job, AT_LIMIT)
+    (stop,) = site.state.jobs[job].stops
+    assert (site.state_of(job), stop.outcome) == ("queued", "saved") and "limit" in stop.reason
+
+
+@pytest.mark.parametrize(("other", "outcome"), [(SAVED, "saved"), (OK, "unstarted")])
+def test_a_script_that_only_ran_steps_is_no_evidence(
+    site: Driver, other: Exit, outcome: str
+) -> None:
+    leave(site, job := stopped(site), replace(SAVED, save="no_trainer"), other)
+    assert (site.state_of(job), site.state.jobs[job].stops[0].outcome) == ("queued", outcome)

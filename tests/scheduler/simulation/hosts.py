@@ -182,6 +182,8 @@ class Host:
                     self.loop.call_later(self._random.uniform(0, 0.3), self._spawn, agent, launch)
                 case events.ApplyPlan(launch):
                     self._apply(launch)
+                case events.StopTask(name, hold=True):
+                    self.loop.call_later(self._random.expovariate(5.0), self._hold, agent, name)
                 case events.StopTask(name, _, save=True):
                     self._let_save(name)
                 case events.StopTask(name):
@@ -209,6 +211,10 @@ class Host:
         if process := self.processes.get(TaskId(launch.job, launch.attempt)):
             self._checks.planned(self.number, launch)
             process.version = launch.version
+
+    def _hold(self, agent: AgentState, name: TaskId) -> None:
+        if agent is self.agent and name in self.processes:
+            self._handle(events.TaskHeld(name))
 
     def _let_save(self, name: TaskId) -> None:
         """Now and then its save fails, or it ignores the signal and is killed."""

@@ -53,6 +53,12 @@ class TaskStalled(Struct, frozen=True):
     stalled_s: float  # it has made no loop for this long at least; 0: it goes on again
 
 
+class TaskHeld(Struct, frozen=True):
+    """Its wrappers are held, for a stop or at its time limit."""
+
+    task: TaskId
+
+
 class TaskGone(Struct, frozen=True):
     """Every process of the task is proven gone. It may never have started."""
 
@@ -81,7 +87,7 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskStalled | TaskGone
+TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskStalled | TaskHeld | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 
 
@@ -103,6 +109,7 @@ class StopTask(Struct, frozen=True):
     task: TaskId
     why: str
     save: bool = False  # give it time to write a checkpoint
+    hold: bool = False  # but for now only hold its wrappers
 
 
 class ForgetTask(Struct, frozen=True):

@@ -32,7 +32,9 @@ from hocket.agent.core.events import (
     StartTask,
     StopTask,
     Survivor,
+    TaskEvent,
     TaskGone,
+    TaskHeld,
     TaskId,
     TaskPutOff,
     TaskStalled,
@@ -71,6 +73,8 @@ class _Task:
     stopping: bool = False
     stalled_s: float = 0.0
     saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
+    holding: bool = False  # and so far it was told only to hold its wrappers
+    held: bool = False
 
 
 class AgentState:
@@ -137,14 +141,8 @@ class AgentState:
                 instructions += self._hear_desired(event)
             case Disconnected():
                 self._replaces = self._sent = None
-            case TaskStarted(name):
-                self._tasks[name].starting, self._tasks[name].listed = False, True
-            case TaskPutOff(name):
-                del self._tasks[name]
-            case TaskStalled(name, stalled_s) if name in self._tasks:
-                self._tasks[name].stalled_s = stalled_s
-            case TaskGone(name, exit):
-                self._tasks[name].exit, self._tasks[name].listed = exit, True
+            case TaskStarted() | TaskPutOff() | TaskStalled() | TaskHeld() | TaskGone():
+                self._hear_of_task(event)
             case Unready(why):
                 self._unready = why
             case Unaccounted(what):
@@ -159,6 +157,19 @@ class AgentState:
         held = [slot for task in self._tasks.values() if not task.exit for slot in task.slots]
         assert len(held) == len(set(held)), "a slot holds two tasks"
         assert all(task.listed or self.registered for task in self._tasks.values())
+
+    def _hear_of_task(self, event: TaskEvent) -> None:
+        match event:
+            case TaskStarted(name):
+                self._tasks[name].starting, self._tasks[name].listed = False, True
+            case TaskPutOff(name):
+                del self._tasks[name]
+            case TaskStalled(name, stalled_s) if name in self._tasks:
+                self._tasks[name].stalled_s = stalled_s
+            case TaskHeld(name):
+                self._tasks[name].held = True
+            case TaskGone(name, exit):
+                self._tasks[name].exit, self._tasks[name].listed = exit, True
 
     def _hear_epoch(self, epoch: int) -> list[Instruction]:
         if epoch < self.epoch:
@@ -247,11 +258,13 @@ class AgentState:
         if launch and launch.version >= least_version:
             task.version, task.planned = launch.version, True
             yield ApplyPlan(launch)
-        unwanted = launch.stop if launch else not spared
-        save = bool(launch and launch.save)
-        if unwanted and (not task.stopping or (task.saving and not save)):
-            task.stopping, task.saving = True, save
-            yield StopTask(name, "the scheduler says so" if launch else "it is an orphan", save)
+        unwanted = (launch.stop or launch.save) if launch else not spared
+        save, hold = (launch.save, launch.save and launch.hold) if launch else (False, False)
+        goes_further = (task.saving and not save) or (task.holding and not hold)
+        if unwanted and (not task.stopping or goes_further):
+            task.stopping, task.saving, task.holding = True, save, hold
+            why = "the scheduler says so" if launch else "it is an orphan"
+            yield StopTask(name, why, save, hold)
 
     def _may_start(self, launch: Launch) -> bool:
         return not self._health.problem and all(
@@ -268,6 +281,7 @@ class AgentState:
                 name.attempt,
                 None if self._health.holds_back(name) else task.exit,
                 0.0 if task.exit else task.stalled_s,
+                task.held and not task.exit,
             )
             for name, task in self._tasks.items()
             if task.listed

@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
 from typing import Any, NoReturn
 
 from hocket.agent.core.events import (
@@ -26,6 +26,7 @@ from hocket.agent.core.events import (
     StopTask,
     Survivor,
     TaskGone,
+    TaskHeld,
     TaskId,
     TaskInstruction,
     TaskPutOff,
@@ -44,8 +45,8 @@ from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import Log
-from hocket.agent.shim.orders import Orders
-from hocket.agent.shim.signals import SAVE, STOP
+from hocket.agent.shim.orders import HELD, Orders
+from hocket.agent.shim.signals import HOLD, SAVE, STOP
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
@@ -137,9 +138,10 @@ class ProcessRunner:
                     self._routes.follow(launch)
                     self._group.create_task(self._give_plan(task.channel, launch))
                 log.info("Gave %s version %d of its plan.", task.name, launch.version)
-            case StopTask(name, why, save):
+            case StopTask(name, why, save, hold):
                 log.info("Stopping %s, because %s.", name, why)
-                self._group.create_task(self._stop(self._tasks[name], save))
+                order = HOLD if hold else SAVE if save else STOP
+                self._group.create_task(self._stop(self._tasks[name], order))
             case ForgetTask(name) if name in self._tasks:
                 self._host.table.forget(self._tasks[name].entry)
                 self._tasks.pop(name).forgotten.set()
@@ -249,10 +251,10 @@ class ProcessRunner:
         await self._audited()
         channel.give(timing_of(launch))
 
-    async def _stop(self, task: _Task, save: bool) -> None:
+    async def _stop(self, task: _Task, order: int) -> None:
         await self._audited()
         if task.shim and not task.ended:  # with no shim, it is being killed already
-            task.shim.send(SAVE if save else STOP)
+            task.shim.send(order)
             task.shim.send(signal.SIGCONT)
 
     async def _start(self, task: _Task, launch: Launch) -> None:
@@ -329,7 +331,8 @@ class ProcessRunner:
         self._tell(TaskPutOff(task.name))
 
     async def _watch(self, task: _Task) -> None:
-        exit = await _outcome_of(task.shim) if task.shim else None
+        say_held = cache(lambda: self._tell(TaskHeld(task.name)))
+        exit = await _outcome_of(task.shim, say_held) if task.shim else None
         if exit is None:
             await end_processes(task.entry, partial(self._readiness.doubt, task.name))
             self._readiness.doubt(task.name, None)
@@ -363,13 +366,15 @@ class ProcessRunner:
             await asyncio.sleep(PRUNE_LOGS_EVERY_S)
 
 
-async def _outcome_of(shim: ShimHandle) -> Exit | None:
+async def _outcome_of(shim: ShimHandle, say_held: Callable[[], None]) -> Exit | None:
     """Waits for the task's exit. None if the shim dies without recording one."""
     alive = True
     while (exit := shim.read_record()[1]) is None and alive:
         await _readable(shim.bell)
         with suppress(BlockingIOError):
-            alive = bool(os.read(shim.bell, 16))
+            alive = bool(rings := os.read(shim.bell, 4096))
+            if HELD in rings:
+                say_held()
     return exit
 
 

@@ -1,52 +1,48 @@
-"""When the checkpoint that a job named was last written. Standard library only, for the shim."""
+"""Whether the checkpoint that a job named has been written. Standard library only, for the shim.
 
-import os
-import select
-import signal
-from contextlib import ExitStack, suppress
-
-from hocket.agent.shim.orders import Orders
-from hocket.agent.shim.spawn import become_job
-from hocket.agent.timeouts import CHECKPOINT_SCAN_S, SHIM_POLL_S
-
-MOST_DEPTH = 4
-
-_NEWEST = f"""
-{{ echo 0; find -H "$0" -maxdepth {MOST_DEPTH} -type f -printf '%C@\\n'; }} 2>/dev/null |
-    sort -n | tail -n 1
+A file counts if it is newer than the newest that was there when the stop began, so no two clocks
+must agree. If finding that one takes too long, the server's own clock stands in for it, so that
+the signal is not kept waiting. Logs do not count, since a job writes those without saving.
 """
 
+import re
+import time
 
-def last_written(job: Orders, path: str, limit_s: float) -> float | None:
-    """The time of the newest file at or under the path, by its file system's own clock.
+from hocket.agent.shim.errands import ask
+from hocket.agent.shim.orders import Orders
+from hocket.agent.timeouts import CHECKPOINT_SCAN_S
 
-    It is 0 if there is no such file, and none if that was not found out in time. Another process
-    looks, under the job's account: root may not read a shared file system, and a read may hang.
-    The job can pause or take over that process, so it is in the job's cgroup and is not trusted.
-    """
-    orders: Orders = {
-        **job,
-        "command": ["/bin/sh", "-c", _NEWEST, path],
-        "environment": {"PATH": os.defpath},
-        "workdir": "/",
-        "makes_workdir": False,
-    }
-    with suppress(OSError, ValueError), ExitStack() as stack:
-        stack.callback(os.close, answer := os.memfd_create("hocket-checkpoint"))
-        if (pid := os.fork()) == 0:
-            become_job(orders, {}, (None, answer, answer), None)
-        if _has_ended(pid, min(limit_s, CHECKPOINT_SCAN_S)):
-            return float(os.pread(answer, 64, 0))
-        for target in pid, -pid:
-            with suppress(ProcessLookupError):
-                os.kill(target, signal.SIGKILL)
-        _has_ended(pid, SHIM_POLL_S)
-    return None
+LOG_NAMES = "log", "log.txt", "*.log", "*.out", "*.err", "*.tfevents.*", "*.wandb", "metrics.csv"
+
+_FILES = """PATH=/usr/bin:/bin; export LC_ALL=C; exec 2>/dev/null
+[ -d "$0" ] || set --
+files() {{ find -H "$0" -type f "$@"; }}
+echo "newest: $({})"
+"""
+_NEWEST = _FILES.format("""{ echo 0; files "$@" -printf '%C@\\n'; } | sort -n | tail -n 1""")
+_NEWER = _FILES.format("""files "$@" -newerct @{since} -printf 1 -quit""")
+_ANSWER = re.compile(r"^newest: ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
 
 
-def _has_ended(child: int, within_s: float) -> bool:
-    poll = select.poll()
-    with os.fdopen(os.pidfd_open(child)) as process:
-        poll.register(process, select.POLLIN)
-        poll.poll(1000 * max(0.0, within_s))
-    return os.waitpid(child, os.WNOHANG)[0] == child
+class CheckpointPath:
+    def __init__(self, job: Orders, limit_s: float) -> None:
+        """Make it before any process of the job is signalled."""
+        self._job = job
+        self._has_changed = False
+        now = f"{time.time():.6f}"
+        self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S)) or now
+
+    def has_changed(self, limit_s: float) -> bool:
+        script = _NEWER.replace("{since}", self._since)
+        self._has_changed = self._has_changed or bool(self._look(script, limit_s))
+        return self._has_changed
+
+    def _look(self, script: str, limit_s: float) -> str | None:
+        job = self._job
+        if not (path := job["checkpoint"]):
+            return None
+        outputs = {file["path"] for files in job["output_files"].values() for file in files}
+        logs = [word for name in LOG_NAMES for word in ("!", "-name", name)]
+        logs += [word for output in sorted(outputs) for word in ("!", "-path", output)]
+        answer = ask(job, [*job["launcher"], "/bin/sh", "-c", script, path, *logs], limit_s)
+        return found[1] if (found := _ANSWER.search(answer or "")) else None

@@ -16,6 +16,7 @@ from hocket.agent.shim.container import Container
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.outcome import ExitRecord, describe_exit
 from hocket.agent.shim.output_files import Tees
+from hocket.agent.shim.process_tree import groups_below_shells, read_process
 from hocket.agent.shim.saving import Save
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.spawn import CANNOT_RUN, become_job
@@ -92,7 +93,11 @@ class Children:
 
     def warn(self, warned: set[int]) -> None:
         """Gives the job's warning to each target that is not in the set yet, and adds it."""
-        for target in self._but_servants(signal_targets()) - warned:
+        targets = self._but_servants(signal_targets()) - warned
+        for child in self._but_servants(_children()):
+            if -os.getpgid(child) in targets:  # only once, to spare what its traps then start
+                targets |= {-group for group in groups_below_shells(read_process(child))}
+        for target in targets - warned - {-os.getpgrp()}:
             send(target, self._orders["warning_signal"])
             send(target, signal.SIGCONT)
             warned.add(target)

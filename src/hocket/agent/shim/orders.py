@@ -8,6 +8,7 @@ from hocket.agent.shim.output_files import OutputFile
 
 RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, KEPT, LISTENER = range(9)
 STEPS = TMPFS  # whose place it takes
+HELD = b"h"  # what BELL gets while the wrappers are held
 
 Json = dict[str, Any]
 
@@ -61,6 +62,7 @@ class Orders(TypedDict):
     warning_signal: int
     grace_s: float
     save_limit_s: float | None  # none: the job is not stoppable
+    has_peers: bool  # the job has tasks on other servers
     checkpoint: str | None  # an absolute path that a save must change
 
 

@@ -1,23 +1,40 @@
-"""One task's save: signalling its training processes, and judging whether they saved.
+"""One task's part in a stop: choosing its trainers, signalling them, and judging how they left.
 
-Each process is signalled once it has a handler, so a job that is still starting gets its signal
-later. `process_tree` says which processes those are. A shell runs a trap only after its present
-command, so that command may get the signal after its shell. What the trap runs never gets it.
+`process_tree` finds the processes that have a handler, so a job that is still starting gets its
+signal later. Each process of the task then has one part:
 
-The shells above them are paused first. A paused shell cannot go on to its script's next command,
-which would take a half-trained model for a finished one. Nor can it collect its children, so their
-own exit codes can be read from /proc: the shell's code for `python train.py | tee log` is tee's.
+    part         which                                  gets the signal   awaited         judged
+    trainer      has a handler, in the foreground       first             to the limit    yes
+                 or with `&`, if it runs a trainer's
+                 program, or there is no other
+    service      any other that has a handler           after trainers    for a while     no
+    step client  srun                                   no                by its script   no
+    wrapper      above any of those: see `wrappers`     after those       its traps are   no
+    launcher     above any of those, such as torchrun   no                for its trainers, and so
+    bystander    all the rest                           last              for the grace   no
 
-Standard library only, for the shim.
+No process is signalled until the wrappers above it are held. `stop` has the phases.
+
+A script with a trap is itself the trainer if nothing in it has a handler. A shell runs a trap only
+after its present command, so that command may get the signal later. What the trap runs never does.
+
+`scheduler.core.checkpoints` has the table from these facts to the outcome of the stop. Standard
+library only, for the shim.
 """
 
 import re
 import signal
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from os import killpg
 from pathlib import Path
+from typing import Literal
 
 from hocket.agent.shim.logs import Log
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
+from hocket.agent.shim.traps import Trap, trap_on
+from hocket.agent.shim.wrappers import Wrappers
 
 OUTPUT_LINES = 5
 OUTPUT_LETTERS = 600
@@ -25,151 +42,275 @@ _OUTPUT_READ_BYTES = 1 << 16
 _SUBMITIT_CODE = 255
 _ERROR = re.compile(r"(\[\w+\]: ?)?[\w.]*(Error|Exception)(:|$)")
 
+# Which scripts may be taken for trainers. A trap that only cleans up is no save, so its script is
+# left alone for as long as a trainer may yet start in it.
+Scripts = Literal["likely", "any"]
+
+
+@dataclass
+class _Chosen:
+    branch: Branch
+    reporter: Process  # whose exit code stands for it: the lowest whose code can be seen
+    command: tuple[str, str]
+    is_client: bool
+    is_background: bool
+    is_signalled: bool = False
+
 
 class Save:
-    def __init__(self, number: int, started: Iterable[int], has_checkpoint_path: bool) -> None:
-        """`started` are the processes that the shim started, and that still run."""
+    def __init__(
+        self,
+        number: int,
+        started: Iterable[int],
+        has_checkpoint_path: bool,
+        steps: Iterable[Iterable[int]] = (),
+        read_files: Callable[[list[str]], str] = lambda _: "",
+    ) -> None:
+        """`started` are the job's own running processes, and `steps` those of each of its steps."""
         self._number = number
-        self._started = {each.pid: each for each in map(read_process, started) if each}
-        self._exits_on_signal = {0, -number, 128 + number, _SUBMITIT_CODE}
-        self._good_exits = self._exits_on_signal if has_checkpoint_path else {0}
-        self._signalled: dict[int, Branch] = {}
-        self._paused: dict[int, Process] = {}
-        self._due: dict[int, Branch] = {}  # to be signalled once their shells have paused
+        self._own, self._steps = set(started), [pids for pids in map(set, steps) if pids]
+        roots = map(read_process, self._own.union(*self._steps))
+        self._started = {each.pid: each for each in roots if each}
+        exits_on_signal = {0, -number, 128 + number, _SUBMITIT_CODE}
+        self._good_exits = exits_on_signal if has_checkpoint_path else {0}
+        self._read_files = read_files
+        self._texts: dict[tuple[int, int], str] = {}
+        self.wrappers = Wrappers(number, self._trap_of)
+        self._due: dict[int, Branch] = {}  # to be chosen once their wrappers have paused
+        self._chosen: dict[int, _Chosen] = {}
+        self._scripts: list[Branch] = []  # that would be chosen, were it time for the signal
         self._before_traps: list[Branch] = []  # what shells were running when they were signalled
-        self._watched = dict(self._started)  # the save is over when these have ended
+        self._watched = dict(self._started)
         self._codes: dict[int, int | None] = {}
         self._was_restarted = False
+        self._told_steps: set[tuple[int, int]] = set()
 
     @property
     def has_begun(self) -> bool:
-        return bool(self._signalled)
+        """Whether the task can no longer be said to end by itself."""
+        return bool(self._chosen)
+
+    @property
+    def has_trainers(self) -> bool:
+        return bool(self._trainers())
+
+    @property
+    def is_found(self) -> bool:
+        """Whether nothing that was seen is still to be chosen."""
+        return not self._due
+
+    @property
+    def is_held(self) -> bool:
+        """Whether its trainers have started, and could leave without any wrapper going on."""
+        scripts = {each[0].pid for each in self._scripts if self.wrappers.hold(each)}
+        ready = self._engaged() | self._codes.keys() | scripts
+        has_step = any(step <= ready for step in self._steps) or not self._steps
+        return self.is_found and self._own <= ready and has_step
+
+    @property
+    def may_be_over(self) -> bool:
+        """Whether all has left but what may be a bystander, or else a trainer that is starting."""
+        engaged = self._engaged()
+        awaited = self._own.union(*(step for step in self._steps if step & engaged))
+        have_left = self.has_begun and self.is_found and all(map(self._has_left, self._trainers()))
+        return have_left and awaited <= self._done()
 
     @property
     def is_over(self) -> bool:
-        return self._watched.keys() <= self._codes.keys() | self._waiting()
-
-    @property
-    def has_shells(self) -> bool:
-        shells = (shell.now() for shell in self._paused.values())
-        return any(shell and shell.wait_status is None for shell in shells)
+        trainers = self._trainers()
+        if not (self.may_be_over and self._started.keys() <= self._done()):
+            return False
+        if not trainers:
+            return all(map(self._has_left, self._chosen.values()))
+        return not (all(each.is_background for each in trainers) and self._has_foreground())
 
     def collected(self, pid: int, code: int) -> None:
         if pid in self._watched:
             self._codes.setdefault(pid, code)
 
-    def advance(self, children: Iterable[int]) -> None:
-        """Signals the processes that are ready for it. Call it often, with the shim's children."""
-        for pid in self._watched.keys() - self._codes.keys():
-            process = self._watched[pid].now()
-            if process is None or process.wait_status is not None:
-                self._codes[pid] = process.exit_code() if process else None
-        for branch in self._find(children):
-            if branch[-1].pid not in self._due:
+    def advance(
+        self, children: Iterable[int], may_signal: bool = True, scripts: Scripts = "likely"
+    ) -> None:
+        """Holds wrappers, and signals trainers. Call it often, with the shim's children."""
+        self._note_exits()
+        have_left = [each for each in self._scripts if each[1:] and not each[-1].is_alive()]
+        self._scripts = []
+        for branch in (*have_left, *self._find(children, scripts)):
+            if branch[-1].role == "shell" and not may_signal:
+                self._scripts.append(branch)  # a trainer may yet start in it
+                self.wrappers.hold(branch)
+            elif branch[-1].pid not in self._due:
                 self._due[branch[-1].pid] = branch
                 self._was_restarted |= self._replaces_a_trainer(branch)
         for branch in list(self._due.values()):
-            if self._pause_shells(branch):  # or else at the next call
-                del self._due[branch[-1].pid]
-                self._signal(branch)
-        self._resume_idle_shells()
+            if self.wrappers.hold(branch) and self._has_paused_if_shell(branch[-1]):
+                self._choose(self._due.pop(branch[-1].pid))  # or else at the next call
+        for each in self._trainers() if may_signal and self.is_found else ():
+            self._signal(each)
+        self.wrappers.tend([*self._branches(), *self._scripts])
 
-    def signal_shells(self) -> None:
-        """Signals the paused shells, so that each runs its traps and not its next command.
+    def wind_up(self, is_patient: bool) -> bool:
+        """Once the trainers have left, ends services and then wrappers. True when that is done.
 
-        But bash disregards a SIGINT that came while it waited for a command which exited cleanly.
+        Without patience, the wrappers no longer wait for services, or for steps with no trainer.
         """
-        for shell in self._paused.values():
-            shell.send(signal.SIGTERM if self._number == signal.SIGINT else self._number)
-            shell.send(signal.SIGCONT)
+        self._note_exits()
+        left = [each for each in self._chosen.values() if not self._has_left(each)]
+        for each in left:
+            self._signal(each)
+        engaged = self._engaged()
+        for pid in set().union(*(it for it in self._steps if not it & engaged)) - set(self._codes):
+            if (told := (pid, self._number if is_patient else signal.SIGKILL)) in self._told_steps:
+                continue
+            self._told_steps.add(told)
+            with suppress(ProcessLookupError, PermissionError):
+                killpg(*told)
+        awaited = [each for each in left if is_patient or each.is_client]
+        self.wrappers.end(each.branch[: each.branch.index(each.reporter) + 1] for each in awaited)
+        return self.wrappers.are_gone and not awaited
+
+    def end_survivors(self, children: Iterable[int]) -> None:
+        """In place of all the rest, for a job that has no time to save."""
+        roots = filter(None, map(read_process, children))
+        found = (find_handlers((root,), self._number, lambda _: False, False) for root in roots)
+        self.wrappers.end_survivors(branch for each in found for branch in each)
 
     def fault(self) -> str:
         """Once it is over, why this does not look like a save. Empty if it does."""
         if self._was_restarted:
             return "its launcher started it again, as after a failure"
-        trainers = {self._reporter(branch).pid for branch in self._signalled.values()}
-        foreground = {pid for pid in trainers if not self._watched[pid].is_background}
-        essential = (foreground | self._started.keys()) if foreground else self._watched.keys()
-        for pid in sorted((essential | trainers) - self._waiting()):
-            code = self._codes.get(pid)
-            if code not in (self._good_exits if pid in essential else self._exits_on_signal):
+        reporters = {each.reporter.pid for each in self._trainers()} - self._waiting()
+        engaged = {each.branch[0].pid for each in self._trainers()}
+        peers = self._own.union(*(step for step in self._steps if step & engaged)) - self._engaged()
+        for pid in sorted(reporters | peers):
+            if (code := self._codes.get(pid)) not in self._good_exits:
                 return _describe(code)
         return ""
 
-    def _find(self, children: Iterable[int]) -> list[Branch]:
-        """The processes to signal. Background ones come last, since trainers may need them."""
+    def _note_exits(self) -> None:
+        for pid in self._watched.keys() - self._codes.keys():
+            process = self._watched[pid].now()
+            if process is None or process.wait_status is not None:
+                self._codes[pid] = process.exit_code() if process else None
+
+    def _find(self, children: Iterable[int], scripts: Scripts) -> list[Branch]:
         roots = [pid for pid in children if pid in self._started or not self.has_begun]
         starts: list[Branch] = [(root,) for root in map(read_process, roots) if root]
         starts += ((*above, now) for *above, last in self._before_traps if (now := last.now()))
-        found = [branch for start in starts for branch in self._find_below(start)]
-        saving = [self._reporter(branch) for branch in self._signalled.values()]
-        is_busy = any(each.pid not in self._codes and not each.is_background for each in saving)
-        foreground = [b for b in found if b[0].pid in self._started and not b[-1].is_background]
-        return foreground if foreground or is_busy else found
+        return [branch for start in starts for branch in self._find_below(start, scripts)]
 
-    def _find_below(self, start: Branch) -> list[Branch]:
+    def _find_below(self, start: Branch, scripts: Scripts) -> list[Branch]:
         """A shell is found only if nothing else in its tree has been chosen.
 
         Nothing is found while it is unclear whose a handler is. A later call will see.
         """
-        is_first = all(branch[0].pid != start[0].pid for branch in self._chosen())
-        found = find_handlers(start, self._number, lambda it: it.pid in self._signalled, is_first)
-        return [] if any(self._may_have_inherited(branch[-1]) for branch in found) else found
+        is_first = all(it[0].pid != start[0].pid for it in self._branches())
+        is_chosen, is_held = (lambda it: it.pid in self._chosen), (lambda it: it in self.wrappers)
+        found = find_handlers(start, self._number, is_chosen, is_first, is_held)
+        if any(self._may_have_inherited(branch[-1]) for branch in found):
+            return []
+        return [branch for branch in found if scripts == "any" or not self._only_cleans_up(branch)]
 
     def _may_have_inherited(self, process: Process) -> bool:
         if process.pid in self._started:
             return process.is_fork  # of the shim, whose blocked signals it has
         return process.is_new_fork
 
-    def _chosen(self) -> tuple[Branch, ...]:
-        return *self._signalled.values(), *self._due.values()
+    def _only_cleans_up(self, branch: Branch) -> bool:
+        return branch[-1].role == "shell" and self._trap_of(branch, self._number) == "returns"
+
+    def _trap_of(self, branch: Branch, number: int) -> Trap:
+        """A subshell's text is that of the shell of which it is a fork."""
+        shell = next((each for each in reversed(branch) if not each.is_fork), branch[-1])
+        if (key := (shell.pid, shell.started)) not in self._texts:
+            files = shell.script_files()
+            self._texts[key] = "\n".join(
+                [*shell.arguments(), self._read_files(files) if files else ""]
+            )
+        return trap_on(number, self._texts[key])
 
     def _replaces_a_trainer(self, branch: Branch) -> bool:
         reporter = self._reporter(branch)
-        earlier = [b[-1] for b in self._signalled.values() if self._reporter(b).pid == reporter.pid]
+        earlier = [it.branch[-1] for it in self._trainers() if it.reporter.pid == reporter.pid]
         return reporter.role == "launcher" and bool(earlier) and not any(e.now() for e in earlier)
 
-    def _pause_shells(self, branch: Branch) -> bool:
-        """True if they have all paused."""
-        shells = [now for each in branch[:-1] if (now := each.now()) and now.role == "shell"]
-        for shell in shells:
-            self._paused[shell.pid] = shell
-            shell.send(signal.SIGSTOP)
-        return all(shell.is_paused for shell in shells)
+    def _has_paused_if_shell(self, process: Process) -> bool:
+        """Or it could start a command between the listing of its children and its signal."""
+        if not (now := process.now()) or now.role != "shell":
+            return True
+        now.send(signal.SIGSTOP)
+        return now.is_paused
 
-    def _resume_idle_shells(self) -> None:
-        """Those that had gone on to another command by the time that they paused."""
-        above = {each.pid for branch in self._chosen() for each in branch[:-1]}
-        for pid in self._paused.keys() - above:
-            self._paused.pop(pid).send(signal.SIGCONT)
-
-    def _signal(self, branch: Branch) -> None:
+    def _choose(self, branch: Branch) -> None:
         """One that has just left counts too, if its exit code can still be seen."""
         process, reporter = branch[-1], self._reporter(branch)
         if not reporter.now():
+            process.send(signal.SIGCONT)
             return
         if process.role == "shell":
             self._before_traps += ((*branch, child) for child in process.children())
-        self._signalled[process.pid] = branch
         self._watched[reporter.pid] = reporter
-        for shell in (each for each in branch if each.pid in self._paused):
-            for beside in shell.children():
-                if not (beside.is_background or beside.reads_output_of(shell)):
-                    self._watched[beside.pid] = beside
-        process.send(self._number)
-        process.send(signal.SIGCONT)
+        self._chosen[process.pid] = _Chosen(
+            branch,
+            reporter,
+            command=(process.program, process.script),
+            is_client=process.role == "step client",
+            is_background=process.is_background or branch[0].pid not in self._started,
+        )
+
+    def _signal(self, chosen: _Chosen) -> None:
+        """Not while it has no handler: it may have removed that since it was chosen."""
+        now = chosen.branch[-1].now()
+        if now and now.handles(self._number) and not (chosen.is_signalled or chosen.is_client):
+            chosen.is_signalled = True
+            chosen.branch[-1].send(self._number)
+            if chosen.branch[-1] not in self.wrappers:
+                chosen.branch[-1].send(signal.SIGCONT)
+
+    def _trainers(self) -> list[_Chosen]:
+        foreground = [each for each in self._chosen.values() if not each.is_background]
+        commands, roots = {it.command for it in foreground}, {it.branch[0].pid for it in foreground}
+
+        def is_trainer(each: _Chosen) -> bool:
+            root = each.branch[0].pid
+            has_no_other = root not in roots if root in self._started else not roots
+            return not each.is_client and (each.command in commands or has_no_other)
+
+        return list(filter(is_trainer, self._chosen.values()))
 
     def _reporter(self, branch: Branch) -> Process:
-        """The process whose exit code stands for the branch: the lowest whose code we can see."""
-        shells = [at for at, process in enumerate(branch[:-1]) if process.pid in self._paused]
-        return branch[shells[-1] + 1 if shells else 0]
+        held = [at for at, process in enumerate(branch[:-1]) if process in self.wrappers]
+        return branch[held[-1] + 1 if held else 0]
+
+    def _branches(self) -> list[Branch]:
+        return [*(each.branch for each in self._chosen.values()), *self._due.values()]
+
+    def _engaged(self) -> set[int]:
+        """The processes that the shim started, at or below which something has been chosen."""
+        return {each.branch[0].pid for each in self._chosen.values()}
 
     def _waiting(self) -> set[int]:
-        """The processes that cannot end before a paused shell does."""
-        branches = self._signalled.values()
-        return {
-            p.pid for branch in branches for p in branch[: branch.index(self._reporter(branch))]
-        }
+        """The processes that cannot end before a wrapper does."""
+        above = (it.branch[: it.branch.index(it.reporter)] for it in self._chosen.values())
+        return {process.pid for processes in above for process in processes}
+
+    def _done(self) -> set[int]:
+        """The processes that the shim started, and that are not waited for any longer."""
+        others = {each.reporter.pid for each in self._chosen.values() if each.is_client}
+        return self._codes.keys() | self._waiting() | others
+
+    def _has_left(self, chosen: _Chosen) -> bool:
+        return chosen.reporter.pid in self._codes or chosen.reporter.pid in self._waiting()
+
+    def _has_foreground(self) -> bool:
+        """Whether any wrapper is waiting for a command that may be a trainer without a handler."""
+        wrappers = {it for each in self._trainers() for it in each.branch if it in self.wrappers}
+        return any(
+            not (child.is_background or child in self.wrappers or child.wait_status is not None)
+            and not child.reads_output_of(wrapper)
+            for wrapper in wrappers
+            for child in wrapper.children()
+        )
 
 
 def _describe(code: int | None) -> str:

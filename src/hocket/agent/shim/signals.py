@@ -3,6 +3,7 @@
 STOP: warn the job, wait, then kill what is left. SAVE: first let its training processes write a
 checkpoint, and say in the outcome how that went. SIGTERM, which a shutdown sends, is like STOP, but
 the job then counts as lost however well it exits, and the shim does not linger.
+HOLD: prepare for SAVE, but signal nothing yet; see `stop`.
 """
 
 import os
@@ -12,7 +13,8 @@ from hocket.site.signal_wait import take_signal
 
 STOP = signal.SIGUSR1
 SAVE = signal.SIGUSR2
-SIGNALS = (signal.SIGCHLD, STOP, SAVE, signal.SIGTERM)
+HOLD = signal.SIGALRM
+SIGNALS = (signal.SIGCHLD, STOP, SAVE, HOLD, signal.SIGTERM)
 
 _taken: set[int] = set()
 
@@ -26,7 +28,7 @@ def await_signal(limit_s: float) -> int | None:
 
 def waiting_orders() -> set[int]:
     """The orders to end the task that have come, and that the main thread has yet to take."""
-    return {number for number in signal.sigpending() if number in (STOP, SAVE, signal.SIGTERM)}
+    return {number for number in signal.sigpending() if number in SIGNALS} - {signal.SIGCHLD}
 
 
 def orders_so_far() -> set[int]:

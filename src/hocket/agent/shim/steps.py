@@ -58,6 +58,8 @@ class Steps:
     def __init__(self, orders: Orders) -> None:
         self.lock = threading.RLock()
         self.news = StepNews()
+        # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
+        self.have_saved = False
         self._orders = orders
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
@@ -71,6 +73,10 @@ class Steps:
         """The running processes of the job's own steps, or else of those from outside."""
         steps = (step for step in self._steps.values() if step.is_own == own)
         return {process.pid for step in steps for process in step.running}
+
+    def own_groups(self) -> list[set[int]]:
+        """The running processes of each of the job's own steps."""
+        return [{it.pid for it in step.running} for step in self._steps.values() if step.is_own]
 
     def has_own_work(self) -> bool:
         """Whether any of the job's own steps still runs, or was cut short by a shutdown."""
@@ -151,7 +157,7 @@ class Steps:
 
     def collected(self, pid: int, code: int) -> None:
         for step in self._steps.values():
-            step.collected(pid, code)
+            step.collected(pid, 0 if self.have_saved and step.is_own else code)
 
     def close(self) -> None:
         """Refuses any further start."""

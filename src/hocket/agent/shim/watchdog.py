@@ -16,7 +16,7 @@ from contextlib import contextmanager, suppress
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import children_of
-from hocket.agent.shim.signals import SAVE, waiting_orders
+from hocket.agent.shim.signals import HOLD, SAVE, orders_so_far, waiting_orders
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
 
 
@@ -36,9 +36,10 @@ def watchdog(orders: Orders, limit_at_s: float, deadline_s: Callable[[], float])
         since_s: dict[str, float] = {}
         while not is_over.wait(WATCHDOG_S):
             now_s, waiting = time.monotonic(), waiting_orders()
+            ordered = waiting | (orders_so_far() - {HOLD})
             undone = {
-                "stop": waiting - {SAVE},
-                "begin to end": deadline_s() == math.inf and (waiting or now_s >= limit_at_s),
+                "stop": waiting - {SAVE, HOLD},
+                "begin to end": deadline_s() == math.inf and (ordered or now_s >= limit_at_s),
                 "kill": now_s >= deadline_s(),
             }
             since_s = {duty: since_s.get(duty, now_s) for duty in undone if undone[duty]}

@@ -4,6 +4,8 @@ An exit code cannot tell a job that saved from one that finished: on their signa
 with 0, and submitit with 255. So a job that was signalled always runs again, and it has succeeded
 only if every task had ended well before the signal reached it.
 
+No trainer is signalled until the wrappers are held on every server: see `agent.shim.stop`.
+
 A stop counts as saved only on evidence that the next attempt can find. Each shim says how its
 trainers left (see `agent.shim.saving`), and the first row that holds for any task applies:
 
@@ -13,6 +15,7 @@ trainers left (see `agent.shim.saving`), and the first row that holds for any ta
     a trainer left with an error                                  failed       it fails
     a trainer, or a script's trap, was there at the save limit    killed       it fails
     its trainers left well, and then `_WITHOUT_EVIDENCE` applies
+        no server had any, but only a script that ran steps       unstarted    it is renewed
         the job has no checkpoint that outlasts the attempt       unconfirmed  it fails
         no task saw that checkpoint change                        failed       it fails
         otherwise                                                 saved        it is renewed
@@ -41,8 +44,14 @@ STOPS_KEPT = 10
 QUEUED_TOLD = 1_000
 
 _WORSE: tuple[StopOutcome, ...] = get_args(StopOutcome)
-_OUTCOMES: dict[str, StopOutcome] = {"in_time": "saved", "failed": "failed", "too_late": "killed"}
+_OUTCOMES: dict[str, StopOutcome] = {
+    "in_time": "saved",
+    "no_trainer": "saved",
+    "failed": "failed",
+    "too_late": "killed",
+}
 _WITHOUT_EVIDENCE: list[tuple[Callable[[Job], bool], StopOutcome, str]] = [
+    (lambda job: not job.had_trainers, "unstarted", ""),
     (lambda job: not job.spec.lasting_checkpoint, "unconfirmed", "it names no --checkpoint"),
     (lambda job: not job.checkpoint_changed, "failed", "its checkpoint path did not change"),
 ]
@@ -58,7 +67,8 @@ def begin(state: State, job: Job, reason: str) -> Job:
     number = job.stops[-1].number + 1 if job.stops else 1
     record = JobStop(number, job.attempt, state.ledger.at_s, reason)
     earlier = (replace(stop, output="") for stop in job.stops)
-    return replace(job, stops=(*earlier, record)[-STOPS_KEPT:], checkpoint_changed=False)
+    stops = (*earlier, record)[-STOPS_KEPT:]
+    return replace(job, stops=stops, checkpoint_changed=False, had_trainers=False)
 
 
 def begin_at_time_limit(state: State, job: Job) -> Job:
@@ -75,19 +85,37 @@ def is_under_way(job: Job) -> bool:
     return bool(job.stops) and job.stops[-1].took_s is None
 
 
-def may_still_save(job: Job) -> bool:
+def may_still_save(job: Job, command_has_ended: bool) -> bool:
     """Whether the job's tasks should get time to save.
 
-    They do not if one of them never started, since the others would wait for it in vain.
+    They do not if one of them never started, since the others would wait for it in vain. They do
+    if one is held though the job has not been stopped: that one has reached its time limit.
     """
+    if job.state != "stopping":
+        return bool(job.held_tasks) and not command_has_ended
     is_pointless = is_under_way(job) and job.stops[-1].outcome == "unstarted"
     asked = job.spec.stoppable and job.stop_cause in ("checkpoint", "time_limit")
     return asked and not is_pointless
 
 
+def awaits_a_hold(job: Job) -> bool:
+    servers = len(job.placement.servers)
+    return servers > 1 and job.held_tasks + job.gone_tasks < servers
+
+
+def count_tasks(state: State, old: Job, held: int, gone: int = 0) -> Job:
+    """Notes that tasks are held or gone, and tells the others if that changes their orders."""
+    job = replace(old, held_tasks=old.held_tasks + held, gone_tasks=old.gone_tasks + gone)
+    is_last = awaits_a_hold(old) != awaits_a_hold(job) and job.spec.stoppable
+    if is_last or (job.held_tasks and not old.held_tasks):
+        state.changes.servers.update(job.placement.servers)
+    return job
+
+
 def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) -> Job:
     """Adds a task's exit to the stop's record, whose outcome is that of the first worst task."""
     job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
+    job = replace(job, had_trainers=job.had_trainers or end.save == "in_time")
     is_own_wish = verdict == "requeued" and not end.save
     outcome = _OF_VERDICTS.get("finished" if is_own_wish else verdict) or _outcome(end)
     if _WORSE.index(outcome) <= _WORSE.index(job.stops[-1].outcome):

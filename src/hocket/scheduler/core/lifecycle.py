@@ -69,13 +69,21 @@ def task_started(state: State, number: int, task: Task) -> None:
         state.put_job(job)
 
 
+def task_held(state: State, number: int, job_id: str) -> None:
+    if task := state.servers[number].task_of(job_id):
+        put_task(state, number, task, replace(task, held=True))
+        job = state.jobs[job_id]
+        state.put_job(checkpoints.count_tasks(state, job, held=1))
+
+
 def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.0) -> None:
     put_task(state, number, task, None)
     job = state.jobs[task.job]
     if job.partly_released:
         state.changes.facts.append(TaskLeft(number))
         job = _stop_billing(state, job, tasks=1)
-    job = replace(job, gone_tasks=job.gone_tasks + 1, loss=loss or job.loss)
+    job = checkpoints.count_tasks(state, job, held=-task.held, gone=1)
+    job = replace(job, loss=loss or job.loss)
     if job.spec.runs_once and task.node_rank == 0:  # the others are told to end
         state.changes.servers.update(job.placement.servers)
     verdict = verdict_on(job, end)

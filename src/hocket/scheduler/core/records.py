@@ -82,6 +82,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     command_finished: bool = False  # it runs once, and has ended well by its own will
     left_steps: bool = False  # but had not seen all its steps end
     stalled_tasks: int = 0  # that have stopped looping
+    held_tasks: int = 0  # that are not gone, and await the order to signal their trainers
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     exit_code: int | None = None  # of the first task to fail, or 0 on success
     failed: tuple[int, float] | None = None  # the rank of the first process to fail, and when
@@ -97,6 +98,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
     checkpoint_changed: bool = False  # during its latest stop, as some task has seen
+    had_trainers: bool = False  # likewise, that left well
     queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
@@ -272,6 +274,7 @@ class Task(Struct, frozen=True, array_like=True, gc=False):
     started: bool = False
     stalled: bool = False  # its agent says that it has stopped looping
     standby: Literal["", "asked", "ready"] = ""  # empty once it may start; see `standby`
+    held: bool = False  # its wrappers are held; see `checkpoints`
 
 
 FORGOTTEN_REPLICA = 1_000_000  # of a power order that stands for any that a restore forgot

@@ -1,0 +1,12 @@
+# A trainer under `timeout` never got its warning
+
+In `trap cleanup TERM; timeout 23h python train.py`, the trainer was killed at the end of its grace without having been
+signalled.
+
+The shim signalled only its own children's process groups. `timeout` makes another, and the shell stayed alive to run its
+trap later, so that `timeout` never became the shim's child.
+
+When a shell's group is warned, so are the groups of its commands, through any nested shells. They are listed just once, so
+that what a trap starts is spared.
+
+Test: `test_a_plain_warning_reaches_the_trainer_and_its_script_does_not_go_on` in `tests/agent/shim/test_wrappers.py`.

@@ -1,0 +1,55 @@
+"""Short scripts by which a shim looks at a job's files. Standard library only, for the shim.
+
+Another process looks, under the job's account: root may not read a shared file system, and a read
+may hang. The job can pause or take over that process, so it is in the job's cgroup and is not
+trusted.
+"""
+
+import os
+import select
+import signal
+from contextlib import ExitStack, suppress
+
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.spawn import become_job
+from hocket.agent.timeouts import SHIM_POLL_S
+
+MOST_ANSWER_BYTES = 1 << 18
+
+
+def ask(job: Orders, command: list[str], limit_s: float) -> str | None:
+    """What the command printed, or none if it did not end in time."""
+    orders: Orders = {
+        **job,
+        "command": command,
+        # Under a launcher, the variables that a submitter chose have other names.
+        "environment": job["environment"] if job["launcher"] else {"PATH": os.defpath},
+        "workdir": "/",
+        "makes_workdir": False,
+    }
+    with suppress(OSError), ExitStack() as stack:
+        stack.callback(os.close, answer := os.memfd_create("hocket-errand"))
+        if (pid := os.fork()) == 0:
+            become_job(orders, {}, (None, answer, answer), None)
+        if _has_ended(pid, limit_s):
+            return os.pread(answer, MOST_ANSWER_BYTES, 0).decode(errors="replace")
+        for target in pid, -pid:
+            with suppress(ProcessLookupError):
+                os.kill(target, signal.SIGKILL)
+        _has_ended(pid, SHIM_POLL_S)
+    return None
+
+
+def read_files(job: Orders, paths: list[str], limit_s: float) -> str:
+    """The beginning of each that is a text file."""
+    script = """PATH=/usr/bin:/bin; exec 2>/dev/null
+for f; do [ -f "$f" ] && head -c 99 "$f" | grep -Iq '' && head -c 131072 "$f"; echo; done"""
+    return ask(job, ["/bin/sh", "-c", script, "hocket", *paths], limit_s) or ""
+
+
+def _has_ended(child: int, within_s: float) -> bool:
+    poll = select.poll()
+    with os.fdopen(os.pidfd_open(child)) as process:
+        poll.register(process, select.POLLIN)
+        poll.poll(1000 * max(0.0, within_s))
+    return os.waitpid(child, os.WNOHANG)[0] == child

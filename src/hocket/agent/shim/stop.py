@@ -1,0 +1,154 @@
+"""The phases of a stop on one server. `saving` says what becomes of each process.
+
+1. **Hold,** if the job has several servers. Its processes agree on the step at which they save, so
+   a trainer may leave as soon as any server's is signalled. So every shim first holds its wrappers,
+   and rings for its agent. The scheduler orders the signal once all have, or are gone. The job
+   trains on meanwhile, for however long that takes. At its time limit a shim holds unasked, which
+   makes the scheduler tell the others. It then waits only briefly, since the limit needs nobody.
+2. **Save.** The trainers are signalled, and have the save limit to leave.
+3. **Wind up.** Services and wrappers are ended, and the checkpoint is looked at.
+
+What is left then is a bystander, which the shim ends as after any job.
+Standard library only, for the shim.
+"""
+
+import math
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+from hocket.agent.shim.batch_folder import asks_for_requeue
+from hocket.agent.shim.checkpoint_path import CheckpointPath
+from hocket.agent.shim.children import Children
+from hocket.agent.shim.errands import read_files
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.outcome import Saved
+from hocket.agent.shim.saving import Save, Scripts, log_end
+from hocket.agent.shim.signals import HOLD, orders_so_far
+from hocket.agent.shim.steps import Steps
+from hocket.agent.timeouts import CHECKPOINT_SCAN_S, HOLD_AT_LIMIT_S, WATCHDOG_S
+
+
+class Waiting(NamedTuple):
+    """The shim's way to wait, under the deadline by which the job must be gone."""
+
+    pause: Callable[[], None]
+    end_within: Callable[[float], None]
+    left_s: Callable[[], float]
+
+
+class Stop:
+    def __init__(self, orders: Orders, children: Children, steps: Steps, waiting: Waiting) -> None:
+        self._orders, self._children, self._steps, self._waiting = orders, children, steps, waiting
+        self.signalled_at = 0  # in its log
+        self._limit_s = orders["save_limit_s"] or 0.0
+        self._checkpoint: CheckpointPath | None = None
+        self._save = Save(
+            orders["warning_signal"],
+            children.running,
+            bool(orders["checkpoint"]),
+            steps.own_groups(),
+            self._read_files,
+        )
+
+    def let_save(self, limit_at_s: float, say_held: Callable[[], None]) -> Saved:
+        """Empty if the job ends by itself before any process can take the signal."""
+        save, number = self._save, self._orders["warning_signal"]
+        self._children.save = save
+        self._steps.signal_outsiders(number)
+        if self._orders["has_peers"]:
+            self._hold(limit_at_s, say_held)
+        self._waiting.end_within(self._limit_s)
+        self.signalled_at = log_end(Path(self._orders["log_folder"]))
+        checkpoint = self._look_at_checkpoint()
+        is_over = self._await_trainers(checkpoint)
+        self._steps.signal_outsiders(signal.SIGKILL)
+        if self._has_ended_first():
+            return {}
+        if not is_over:
+            has_none = f"none of its processes handles {signal.Signals(number).name}"
+            return Saved(save="too_late", fault="" if save.has_trainers else has_none)
+        fault = save.fault()
+        self._steps.have_saved = not fault
+        self._wind_up()
+        if save.wrappers.are_ending:
+            return Saved(save="too_late", fault=fault or "its script's trap did not end")
+        if fault:
+            return Saved(save="failed", fault=fault)
+        has_changed = checkpoint.has_changed(max(self._waiting.left_s(), WATCHDOG_S))
+        how = "in_time" if save.has_trainers else "no_trainer"
+        return Saved(save=how, checkpoint_changed=has_changed)
+
+    def end_survivors(self) -> None:
+        """For a job that gets only its warning, on which its trainers will save and exit with 0."""
+        self._save.end_survivors(self._children.of_the_job())
+
+    def _hold(self, limit_at_s: float, say_held: Callable[[], None]) -> None:
+        """A server whose trainers have yet to start keeps the others waiting for half the limit."""
+        began_s, until_s = time.monotonic(), math.inf
+        while orders_so_far() <= {HOLD} and (now_s := time.monotonic()) < until_s:
+            if now_s >= limit_at_s and until_s == math.inf:
+                self._waiting.end_within(self._limit_s)
+                until_s = now_s + min(self._limit_s / 4, HOLD_AT_LIMIT_S)
+            if not self._advance(may_signal=False) or self._save.is_over:
+                return
+            self._look_at_checkpoint()
+            if self._save.is_held or now_s > began_s + self._limit_s / 2:
+                say_held()
+            self._waiting.pause()
+
+    def _await_trainers(self, checkpoint: CheckpointPath) -> bool:
+        """Whether they have left in time.
+
+        If what is left may be a trainer that is still starting, the checkpoint decides. That is
+        asked only briefly, since such a process might later be in the middle of writing it.
+        """
+        save, half_s, doubt_ends_s = self._save, self._halfway_s(), math.inf
+        while self._advance(True, "any" if time.monotonic() > half_s else "likely"):
+            if save.is_over:
+                return True
+            if save.may_be_over and save.has_trainers:
+                doubt_ends_s = min(doubt_ends_s, time.monotonic() + CHECKPOINT_SCAN_S)
+                left_s = min(doubt_ends_s - time.monotonic(), self._waiting.left_s())
+                if left_s > 0 and checkpoint.has_changed(left_s):
+                    return True
+            self._waiting.pause()
+        return False
+
+    def _wind_up(self) -> None:
+        half_s = self._halfway_s()
+        while self._waiting.left_s() > 0:
+            self._children.reap()
+            if self._save.wind_up(is_patient=time.monotonic() < half_s):
+                return
+            self._waiting.pause()
+
+    def _advance(self, may_signal: bool, scripts: Scripts = "likely") -> bool:
+        """False if there is no more to wait for."""
+        self._children.reap()
+        if self._waiting.left_s() <= 0 or self._has_ended_first():
+            return False
+        self._save.advance(self._children.of_the_job(), may_signal, scripts)
+        self._steps.news.holds_back = not (self._save.has_begun and self._save.is_found)
+        return True
+
+    def _has_ended_first(self) -> bool:
+        children = self._children
+        has_ended = children.failure or not children.workers()
+        return not self._save.has_begun and bool(
+            has_ended or asks_for_requeue(self._orders["batch"])
+        )
+
+    def _look_at_checkpoint(self) -> CheckpointPath:
+        if self._checkpoint is None:
+            limit_s = min(self._limit_s, self._waiting.left_s()) / 4
+            self._checkpoint = CheckpointPath(self._orders, limit_s)
+        return self._checkpoint
+
+    def _read_files(self, paths: list[str]) -> str:
+        return read_files(self._orders, paths, min(CHECKPOINT_SCAN_S, self._waiting.left_s()))
+
+    def _halfway_s(self) -> float:
+        return time.monotonic() + self._waiting.left_s() / 2

@@ -1,0 +1,180 @@
+"""The wrappers around a job's trainers during a stop: holding them, and ending them afterwards.
+
+A wrapper is any process above a trainer that is not a launcher, whatever its language. It is held
+by SIGSTOP. So it cannot go on to its next command, which would take a half-trained model for a
+finished one. Nor can it collect its children, whose own exit codes can then be read from /proc: the
+shell's code for `python train.py | tee log` is tee's.
+
+A trainer may need its wrapper, to read its output or to answer it. So a wrapper that is no shell
+gets turns to run, in which the children that it waits for are paused and so cannot end. A shell
+would take a paused child for an ended one under `set -m`. It gets no turns, and nor does a wrapper
+one of whose children has ended. The output that those would read is dropped instead.
+
+Afterwards each is ended, from the innermost out, and in a way that it cannot survive:
+
+    a shell whose trap on the signal `leaves`   gets the signal, and runs the trap
+    a shell that handles no such signal         gets the signal, and dies
+    any other shell                             gets a signal that no script traps, on which bash
+                                                runs its EXIT trap
+    a wrapper that is no shell                  is killed
+
+Standard library only, for the shim.
+"""
+
+import os
+import signal
+import stat
+import time
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack, suppress
+from itertools import pairwise
+
+from hocket.agent.shim.process_tree import Branch, Process
+from hocket.agent.shim.traps import Trap
+from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, WRAPPER_TURN_S
+
+_UNTRAPPED = signal.SIGVTALRM
+_PIPE_BYTES = 1 << 20
+
+
+class Wrappers:
+    def __init__(self, number: int, trap_of: Callable[[Branch, int], Trap]) -> None:
+        self._warning = number
+        # Bash disregards a SIGINT that came while it waited for a command which exited cleanly.
+        self._number = signal.SIGTERM if number == signal.SIGINT else number
+        self._trap_of = trap_of
+        self._held: dict[int, Branch] = {}  # each with what is above it
+        self._ending: list[Process] = []
+        self._free_since_s: dict[int, float] = {}  # when nothing below it was left to wait for
+
+    def __contains__(self, process: Process) -> bool:
+        return process.pid in self._held
+
+    @property
+    def are_gone(self) -> bool:
+        return not (self.are_ending or any(each[-1].is_alive() for each in self._held.values()))
+
+    @property
+    def are_ending(self) -> bool:
+        """Whether any still runs its traps."""
+        return any(each.is_alive() for each in self._ending)
+
+    def hold(self, branch: Branch) -> bool:
+        """Holds those above the end of the branch. True once they have all paused."""
+        have_paused = True
+        for at, above in enumerate(branch[:-1]):
+            if (now := above.now()) and now.wait_status is None and now.role != "launcher":
+                self._held[now.pid] = branch[: at + 1]
+                now.send(signal.SIGSTOP)
+                have_paused &= now.is_paused
+        return have_paused
+
+    def tend(self, branches: list[Branch]) -> None:
+        """Keeps those of these branches from holding up their trainers, and lets any others go.
+
+        Those others had gone on to another command by the time that they paused.
+        """
+        awaited: dict[int, dict[int, Process]] = {}
+        for branch in branches:
+            for above, below in pairwise(branch):
+                awaited.setdefault(above.pid, {})[below.pid] = below
+        for pid in self._held.keys() - awaited.keys():
+            self._held.pop(pid)[-1].send(signal.SIGCONT)
+        turns: dict[int, dict[Process, list[Process]]] = {}  # by depth
+        for pid, (*outer, wrapper) in self._held.items():
+            wrapper.send(signal.SIGSTOP)  # again, since anyone may have continued it
+            children = list(awaited[pid].values())
+            if wrapper.role != "shell" and all(child.is_alive() for child in children):
+                turns.setdefault(len(outer), {})[wrapper] = children
+            else:
+                _drop_output_for(wrapper, children)
+        for together in turns.values():
+            self._give_turn(together)
+
+    def end(self, needed: Iterable[Branch]) -> None:
+        """Ends those that are not above any of these, or above each other. Call it often."""
+        branches = [*needed, *self._held.values()]
+        above = {it.pid for each in branches if each[-1].is_alive() for it in each[:-1]}
+        ended = {each.pid for each in self._ending}
+        for pid in self._held.keys() - above - ended:
+            branch, now_s = self._held[pid], time.monotonic()
+            is_overdue = now_s > self._free_since_s.setdefault(pid, now_s) + OUTPUT_FLUSH_S
+            if is_overdue or not _has_pipeline(branch[-1]):
+                self._ending.append(branch[-1])
+                branch[-1].send(self._last_signal(branch))
+                branch[-1].send(signal.SIGCONT)
+        for pid in (self._held.keys() & above) - ended:
+            (wrapper := self._held[pid][-1]).send(signal.SIGSTOP)
+            _drop_output_for(wrapper, wrapper.children())
+
+    def end_survivors(self, branches: Iterable[Branch]) -> None:
+        """Ends those above the branches' ends that would go on after the job's plain warning."""
+        above = {it[at].pid: it[: at + 1] for it in branches for at in range(len(it) - 1)}
+        for branch in above.values():
+            is_wrapper = (wrapper := branch[-1]).role != "launcher"
+            if is_wrapper and (number := self._last_signal(branch)) != self._warning:
+                wrapper.send(number)
+
+    def _last_signal(self, branch: Branch) -> int:
+        shell, number = branch[-1].now(), self._number
+        if not shell or shell.role != "shell":
+            return signal.SIGKILL
+        if shell.dies_of(number):
+            return number
+        if shell.catches(number) and self._trap_of(branch, number) == "leaves":
+            return number
+        has_exit_trap = shell.program == "bash" and shell.catches(_UNTRAPPED)
+        return _UNTRAPPED if has_exit_trap else signal.SIGKILL
+
+    def _give_turn(self, awaited: dict[Process, list[Process]]) -> None:
+        paused = [child for children in awaited.values() for child in children if child not in self]
+        for child in paused:
+            child.send(signal.SIGSTOP)
+        _wait_until_paused(paused)
+        running = [wrapper for wrapper, children in awaited.items() if _are_paused(children)]
+        for wrapper in running:
+            wrapper.send(signal.SIGCONT)
+        time.sleep(WRAPPER_TURN_S)
+        for wrapper in running:
+            wrapper.send(signal.SIGSTOP)
+        _wait_until_paused(running)
+        for child in paused:
+            child.send(signal.SIGCONT)
+
+
+def _are_paused(processes: list[Process]) -> bool:
+    return all((now := each.now()) and now.is_paused for each in processes)
+
+
+def _wait_until_paused(processes: list[Process]) -> None:
+    """One that is still in the kernel by then will pause as it comes out."""
+    until_s = time.monotonic() + SHIM_POLL_S
+    while not _are_paused(processes) and time.monotonic() < until_s:
+        time.sleep(WRAPPER_TURN_S / 10)
+
+
+def _has_pipeline(wrapper: Process) -> bool:
+    """Whether a command such as `tee` is still reading, from a pipe that is not the wrapper's."""
+    own = {end.pipe for end in wrapper.pipe_ends()}
+    return any(
+        end.number == 0 and end.pipe not in own
+        for child in wrapper.children()
+        if not child.is_background
+        for end in child.pipe_ends()
+    )
+
+
+def _drop_output_for(wrapper: Process, children: Iterable[Process]) -> None:
+    """Empties the pipes by which it would read its children's output."""
+    if not (readers := [end for end in wrapper.pipe_ends() if end.reads]):
+        return
+    outputs = {end.pipe for each in children for end in each.pipe_ends() if end.number in (1, 2)}
+    for end in readers:
+        with suppress(OSError), ExitStack() as stack:
+            if end.pipe not in outputs:
+                continue
+            stack.callback(os.close, path := os.open(end.path, os.O_PATH))
+            if stat.S_ISFIFO((seen := os.fstat(path)).st_mode) and seen.st_ino == end.pipe:
+                flags = os.O_RDONLY | os.O_NONBLOCK
+                stack.callback(os.close, pipe := os.open(f"/proc/self/fd/{path}", flags))
+                os.read(pipe, _PIPE_BYTES)

@@ -1,0 +1,203 @@
+"""Real trainers that are stopped under wrappers, and beside bystanders."""
+
+import shlex
+import shutil
+import sys
+from pathlib import Path
+from typing import Any
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit, Launch, Peer
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler
+from tests.agent.shim.test_saving import tell_to_save
+from tests.waiting import eventually
+
+TRAINER = """import os, signal, sys, time
+from pathlib import Path
+told = []
+signal.signal(signal.Signals[os.environ["HOCKET_SIGNAL"]], lambda *_: told.append(1))
+os.write(int(os.environ.get("LOG", 1)), b"ready\\n")
+while not (told or Path("agreed").exists()): time.sleep(0.01)
+exec(" ".join(sys.argv[1:]))
+Path("saves").mkdir(exist_ok=True), Path("saves/weights").touch()"""
+TRAIN = f"{sys.executable} train.py"
+LOUD = f"{TRAIN} 'print(\"x\" * 300_000)'"
+PEERS = Peer(0, "127.0.0.1", 29_500), Peer(1, "127.0.0.2", 29_500)
+STAYS = """import signal, time
+signal.signal(signal.SIGTERM, lambda *_: None); open("up", "w"); time.sleep(600)"""
+ASKED = """import multiprocessing as mp, os, signal, time
+def train(pipe):
+    told = []
+    signal.signal(signal.SIGTERM, lambda *_: told.append(1)); print("ready")
+    while not told: time.sleep(0.01)
+    pipe.send("where?"); os.mkdir("saves"); open(pipe.recv(), "w")
+ours, theirs = mp.Pipe()
+(child := mp.Process(target=train, args=[theirs])).start()
+ours.recv(); ours.send("saves/weights"); child.join(); open("published", "w")"""
+
+
+def python(program: str) -> str:
+    return shlex.join([sys.executable, "-c", program])
+
+
+def driver(trainer: str, options: str = "") -> str:
+    run = f"subprocess.run({shlex.split(trainer)}, close_fds=False, {options})"
+    return python(f"import subprocess; {run}; open('published', 'w')")
+
+
+def needs(program: str, script: str) -> Any:
+    return pytest.param(script, marks=pytest.mark.skipif(not shutil.which(program), reason=program))
+
+
+def job_in(folder: Path, script: str, **options: Any) -> Launch:
+    (folder / "train.py").write_text(TRAINER)
+    (folder / "Makefile").write_text(f"all:\n\t{TRAIN}\n\ttouch published\n")
+    (folder / "run.sh").write_text(f"keep() {{\n touch kept\n exit\n}}\ntrap keep TERM\n{TRAIN}\n")
+    usual: dict[str, Any] = {
+        "stoppable": True,
+        "checkpoint": "saves",
+        "save_limit_s": 3600,
+        "grace_s": 1,
+    }
+    return launch(command=("bash", "-c", script), workdir=str(folder), **usual | options)
+
+
+def stop(scheduler: Scheduler, folder: Path, script: str, **options: Any) -> Exit:
+    tell_to_save(scheduler, job_in(folder, script, **options))
+    end = scheduler.exit_of("1")
+    assert not (folder / "published").exists()
+    return end
+
+
+def has_saved(end: Exit) -> bool:
+    return (end.save, end.checkpoint_changed) == ("in_time", True)
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "script",
+    [
+        driver(TRAIN),
+        f"LOG=3 {driver(LOUD, 'capture_output=True')} 3>&1",
+        python(ASKED),
+        f"exec 3>&1; out=$(LOG=3 {LOUD}); touch published",
+        f"trap 'rm -f scratch' INT TERM; {TRAIN} && touch published",
+        f"trap '' TERM; {TRAIN}; touch published",
+        shlex.join(["sh", "-c", f"trap 'rm -f scratch' TERM; {TRAIN}; touch published"]),
+        f"{{ {TRAIN}; touch published; }} 2>&1 | tee log",
+        f"{TRAIN} & tail --pid=$! -f /dev/null; touch published",
+        f"set -m; sleep 600 & {TRAIN}; touch published",
+        f"(trap '' TERM; sleep 600) & {TRAIN}; touch published",
+        needs("busybox", shlex.join(["busybox", "sh", "-c", f"{TRAIN} && touch published"])),
+        needs("make", "make -s"),
+    ],
+    ids=lambda script: script.replace(TRAIN, "train").replace(sys.executable, "python")[:40],
+)
+def test_no_wrapper_goes_on_and_none_spoils_the_save(
+    scheduler: Scheduler, tmp_path: Path, script: str
+) -> None:
+    assert has_saved(stop(scheduler, tmp_path, script))
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "script",
+    [
+        "bash run.sh 2>&1 | tee log",
+        "sh run.sh; touch published",
+        f"trap 'touch kept' EXIT INT TERM; {TRAIN} && touch published",
+    ],
+    ids=["piped", "sh", "cleanup"],
+)
+def test_traps_run(scheduler: Scheduler, tmp_path: Path, script: str) -> None:
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept").exists()
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "script",
+    [driver(f"{TRAIN} 1/0"), f"{TRAIN} 1/0 & until [ -e up ]; do sleep 0.01; done; {TRAIN}; wait"],
+    ids=["driver", "background"],
+)
+def test_no_wrapper_hides_a_trainer_that_crashes(
+    scheduler: Scheduler, tmp_path: Path, script: str
+) -> None:
+    scheduler.desire(job := job_in(tmp_path, script))
+    eventually(lambda: scheduler.log("1"))
+    (tmp_path / "up").touch()
+    eventually(lambda: scheduler.log("1").count("ready") == script.count("train.py"))
+    tell_to_save(scheduler, job)
+    assert scheduler.exit_of("1").fault == "it exited with code 1"
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_service_that_stays_does_not_spoil_the_save(scheduler: Scheduler, tmp_path: Path) -> None:
+    script = f"{python(STAYS)} & until [ -e up ]; do sleep 0.01; done; {TRAIN}; touch published"
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=12))
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "first", ["trap 'rm -f scratch' TERM; ", "trap 'exit 1' TERM; timeout 1h "]
+)
+def test_a_plain_warning_reaches_the_trainer_and_its_script_does_not_go_on(
+    scheduler: Scheduler, tmp_path: Path, first: str
+) -> None:
+    script = f"{first}{TRAIN}; touch published"
+    options = {"grace_s": 60, "stoppable": "timeout" not in first, "checkpoint": None}
+    scheduler.desire(job := job_in(tmp_path, script, **options))
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True))
+    scheduler.exit_of("1")
+    assert (tmp_path / "saves/weights").exists() and not (tmp_path / "published").exists()
+
+
+def test_a_held_task_is_not_signalled_and_a_new_agent_learns_that_it_is_held(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    scheduler.desire(job := job_in(tmp_path, f"echo $$; {TRAIN} && touch published", peers=PEERS))
+    eventually(lambda: "ready" in scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True, save=True, hold=True))
+    eventually(lambda: (task := scheduler.task("1")) and task.held)
+    agent.kill()
+    agent.start(scheduler)
+    eventually(lambda: (task := scheduler.task("1")) and task.held)
+    assert psutil.Process(int(scheduler.log("1").split()[0])).status() == psutil.STATUS_STOPPED
+    assert not (tmp_path / "saves").exists()
+    (tmp_path / "agreed").touch()  # as when its peers are the first to be signalled
+    assert has_saved(scheduler.exit_of("1")) and not (tmp_path / "published").exists()
+
+
+@pytest.mark.usefixtures("agent")
+def test_at_its_time_limit_a_task_holds_unasked(scheduler: Scheduler, tmp_path: Path) -> None:
+    job = job_in(tmp_path, f"{TRAIN} && touch published", peers=PEERS, time_limit_s=0.5)
+    scheduler.desire(job)
+    eventually(lambda: (task := scheduler.task("1")) and (task.held or task.exit))
+    assert not (tmp_path / "saves").exists()
+    scheduler.desire(replace(job, save=True))
+    assert has_saved(end := scheduler.exit_of("1")) and end.cause == "time_limit"
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(("file", "counts"), [("a/b/c/d/e/shard", True), ("train.log", False)])
+def test_a_file_at_any_depth_shows_a_save_but_a_log_does_not(
+    scheduler: Scheduler, tmp_path: Path, file: str, counts: bool
+) -> None:
+    script = f"mkdir -p saves/a/b/c/d/e; {TRAIN} 'Path(\"saves/{file}\").touch(); sys.exit()'"
+    assert stop(scheduler, tmp_path, script).checkpoint_changed == counts
+
+
+def test_the_checkpoint_is_looked_at_through_the_launcher_however_slow_that_is(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """The first look, which may not keep the signal waiting, never ends."""
+    looks = tmp_path / "looks"
+    hang = f'case "$*" in *newest*) echo >>{looks};; esac; case "$*" in *sort*) sleep 600;; esac'
+    launcher = shlex.join(["sh", "-c", f'{hang}; exec "$@"', "launcher"])
+    unstarted.start(scheduler, f"--launcher={launcher}")
+    assert has_saved(stop(scheduler, tmp_path, TRAIN, save_limit_s=24))
+    assert looks.read_text() == "\n\n"

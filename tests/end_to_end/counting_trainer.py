@@ -1,0 +1,61 @@
+"""A trainer of two processes that counts steps, with a handler of its own, as Megatron has.
+
+At the moment that the file `moment` names, it makes `MOMENT-RANK` and waits for a file `go`.
+If there is a file `polite`, it leaves only on its own signal, as with `SaveSignal`.
+"""
+
+import itertools
+import os
+import signal
+import time
+from pathlib import Path
+
+STEPS = 6
+
+
+def main() -> None:
+    rank = os.environ.get("SLURM_PROCID") or os.environ["NODE_RANK"]
+    attempt, told, checkpoint = os.environ["HOCKET_ATTEMPT"], [], Path(f"run/{rank}")
+
+    def stays_at(moment: str) -> bool:
+        if stays := Path("moment").read_text() == moment and not Path("go").exists():
+            Path(f"{moment}-{rank}").touch()
+            time.sleep(0.05)
+        return stays
+
+    def wait_at(moment: str) -> None:
+        while stays_at(moment):
+            pass
+
+    def gather(turn: int, word: str) -> set[str]:
+        Path(f"words/{attempt}.{turn}.{rank}").symlink_to(word)
+        words = [Path(f"words/{attempt}.{turn}.{each}") for each in "01"]
+        while not all(map(Path.is_symlink, words)):
+            time.sleep(0.01)
+        return {str(each.readlink()) for each in words}
+
+    wait_at("starting")
+    signal.signal(signal.SIGTERM, lambda *_: told.append(True))
+    step = min(map(int, gather(0, checkpoint.read_text() if checkpoint.exists() else "0")))
+    for turn in itertools.count(1):
+        stays = step == STEPS // 2 and (stays_at("training") or stays_at("before saving"))
+        words = gather(turn, "told" if told else "stays" if stays else "steps")
+        step = min(STEPS, step + (words == {"steps"}))
+        if "told" in words or step == STEPS:
+            break
+    while "told" in words and stays_at("before saving"):
+        Path(f"saving-{rank}").touch()
+    Path(f"draft-{rank}").write_text(str(step))
+    Path(f"draft-{rank}").replace(checkpoint)
+    Path(f"saved-{attempt}-{rank}").touch()
+    gather(-1, "saved")
+    if "told" not in words:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        wait_at("ending")
+    while "told" in words and not told and Path("polite").exists():
+        time.sleep(0.01)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()
