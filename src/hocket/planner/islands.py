@@ -21,8 +21,8 @@ def islands_of(link_down: Flags, sizes: Ints) -> Flags | None:
     """
     if not link_down.any():
         return None
-    up, down = (~link_down).astype(np.float32).transpose(2, 0, 1)
-    reaches = (up @ down.T > 0) & (down @ up.T > 0)
+    up, down = (~link_down).transpose(2, 0, 1)
+    reaches = (up @ down.T) & (down @ up.T)
     np.fill_diagonal(reaches, True)
     if reaches.all():
         return None

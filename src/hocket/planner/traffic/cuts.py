@@ -74,13 +74,14 @@ def _tilings(matrix: Matrix) -> list[Ints]:
     """Where the matrix is a grid, the orders that go through it in tiles and not row by row."""
     servers, source, destination = matrix.servers, matrix.source, matrix.destination
     divisors = np.flatnonzero(servers % np.arange(1, servers + 1) == 0) + 1
-    strides = [
-        stride
-        for stride in divisors[:-1].tolist()
-        if matrix.share
-        @ ((source // stride == destination // stride) | (source % stride == destination % stride))
-        > _ON_THE_GRID * matrix.share.sum()
-    ]
+
+    def on_grid(stride: int) -> float:
+        """Not as a dot product, whose threads take half a second to meet on a busy machine."""
+        in_row = source // stride == destination // stride
+        return float(matrix.share[in_row | (source % stride == destination % stride)].sum())
+
+    least = _ON_THE_GRID * matrix.share.sum()
+    strides = [stride for stride in divisors[:-1].tolist() if on_grid(stride) > least]
     tiles = [
         (height, row // width, width)
         for height in divisors[1:].tolist()
