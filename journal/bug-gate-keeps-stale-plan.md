@@ -9,8 +9,8 @@ only excuse a plan.
 The plan's loop is bounded by what the gate has seen. When the job's loops less their holds fall, what it
 measured running free is lowered by as much, and once the plan no longer fits, it measures afresh. A host that
 waits for a slower one cannot see that one recover, so the hosts measure again together: every 128 turns if
-they are held for over an eighth of the period. Those that are held for less do so every 2,048, as before. The
-cost is those free loops.
+they are held for over an eighth of the period, or are 4.5% faster than the plan says. Others do so every
+2,048, as before. The cost is those free loops.
 
 `tests/gate/test_budget.py`: `test_a_plan_is_set_aside_once_the_loop_gets_shorter` and
 `test_so_is_one_that_was_made_for_a_slow_host_that_has_recovered`.

@@ -9,6 +9,6 @@ rack's links. It wrote the stretched loop into the plan, and the gate's budget r
 The gate counts the plan's loop only as far as it has seen it: in free loops, or in timed ones less their
 holds. The planner's estimate is as it was, so such a plan may still be made, and `why` then says that the
 job's loops run free. The cost: a job whose gate is in doubt runs free for 16 loops to find out, and one that
-is held for over an eighth of its period does so every 128 turns.
+is held for over an eighth of its period, or is faster than the plan says, does so every 128 turns.
 
 `tests/gate/test_budget.py::test_a_plan_that_overrates_the_loop_is_set_aside`.

@@ -78,7 +78,7 @@ def test_a_plan_is_set_aside_once_the_loop_gets_shorter(
     assert job.is_within_budget(500, [compute_ms] * hosts, burst_ms)
 
 
-@pytest.mark.parametrize("compute_ms", [60, 200])
+@pytest.mark.parametrize("compute_ms", [60, 200, 222])
 def test_so_is_one_that_was_made_for_a_slow_host_that_has_recovered(
     channel: Path, compute_ms: float
 ) -> None:

@@ -37,7 +37,8 @@ SHORTEST_SPELL_TURNS, LONGEST_SPELL_TURNS, SPELL_GROWTH = 16, 1024, 8
 FREE_LOOPS_REMEMBERED = 48
 STALL = 2.0  # a loop that is this many times as long as those around it
 FORGET_EVERY_TURNS = 2048  # what running free cost; the neighbours may have gone quiet since
-MUCH_HELD, MUCH_HELD_FORGETS_EVERY_TURNS = 1 / 8, 128  # the first is a share of the period
+DOUBT_EVERY_TURNS = 128  # the same, on a host that is much held, or faster than the plan says
+MUCH_HELD = 1 / 8  # of the period
 OWN_LOOPS_REMEMBERED = 16
 
 
@@ -119,8 +120,8 @@ def count_loop(
     if job.loop_ms == 0:
         return
     learn_own_loop(job, min(compute_ms + burst_ms, job.period_ms))
-    is_much_held = job.own_ms < (1 - MUCH_HELD) * job.period_ms
-    era_ms = (MUCH_HELD_FORGETS_EVERY_TURNS if is_much_held else FORGET_EVERY_TURNS) * job.period_ms
+    in_doubt = job.own_ms < max((1 - MUCH_HELD) * job.period_ms, (1 - MOST_COST) * job.loop_ms)
+    era_ms = (DOUBT_EVERY_TURNS if in_doubt else FORGET_EVERY_TURNS) * job.period_ms
     if ended_ms // era_ms != (ended_ms - took_ms) // era_ms:
         job.free_loops = 0
     if job.free_loops >= SHORTEST_SPELL_TURNS:
