@@ -25,3 +25,19 @@ assert time_to_save()
 
 def test_a_child_can_be_terminated() -> None:
     subprocess.run([sys.executable, "-c", FORKS], check=True, timeout=DEADLINE_S)
+
+
+TRAINS_IN_A_FORK = """
+import os, signal
+from hocket.gate.saving import SaveSignal
+time_to_save = SaveSignal()
+if os.fork() == 0:
+    assert not time_to_save()
+    signal.raise_signal(signal.SIGTERM)
+    os._exit(0 if time_to_save() else 1)
+assert os.wait()[1] == 0
+"""
+
+
+def test_a_child_that_asks_when_to_save_is_told() -> None:
+    subprocess.run([sys.executable, "-c", TRAINS_IN_A_FORK], check=True, timeout=DEADLINE_S)

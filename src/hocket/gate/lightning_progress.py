@@ -7,14 +7,14 @@ the epoch's start, and dropping the batches that were done. A loader with a stat
 A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
 """
 
-import random
-import sys
 from copy import deepcopy
 from itertools import islice
 from typing import Any
 
 import torch
 from torch.utils._pytree import tree_map_only
+
+from hocket.gate.draws import DataDraws, draw_from_each_global_generator, get_draws, set_draws
 
 _BATCHES_COMPARED = 100
 
@@ -31,22 +31,38 @@ class Progress:
         self._earlier_loaders: list[Any] = []
         self._unmerged: dict[str, Any] = dict(saved["logged"]) if saved else {}
 
+    def before_hooks(self) -> None:
+        """Comes before an epoch's `on_train_epoch_start`, whether that is repeated or not."""
+        if self._is_first_epoch and self._saved:
+            self._draws_before_hooks = self._saved.get("draws_before_hooks", self._draws_at_start)
+            set_draws(self._generators(), self._draws_before_hooks)
+        else:
+            self._draws_before_hooks = get_draws(self._generators())
+
     def begin_epoch(self, usual: Any, fetcher: Any) -> None:
         """Stands in for the epoch loop's `on_run_start`, which is `usual`."""
         is_first, self._is_first_epoch = self._is_first_epoch, False
         saved = self._saved if is_first else None
         if is_first:
             self._prepare()
+        renew_workers(self._loaders())
         if saved:
-            _set_draws(self._generators(), self._draws_at_start)
+            set_draws(self._generators(), self._draws_at_start)
         else:
-            self._draws_at_start = _get_draws(self._generators())
+            self._draws_at_start = get_draws(self._generators())
+        swap = None if self._has_state() else DataDraws().swap
+        if swap:
+            fetcher._start_profiler = fetcher._stop_profiler = swap
         if is_first and not self._has_state():
             iter(fetcher)  # anew, since Lightning's iterator was made before the epoch was set
             for _ in range(self._done):
                 next(fetcher)
             fetcher.fetched -= self._done  # which Lightning is about to add
         usual(self._fit_loop.epoch_loop, fetcher)
+        if swap:
+            start, stop = fetcher._start_profiler, fetcher._stop_profiler
+            fetcher._start_profiler = lambda: (start(), swap())
+            fetcher._stop_profiler = lambda: (swap(), stop())
         if saved:
             self._restore(saved)
 
@@ -78,9 +94,11 @@ class Progress:
     def state(self) -> Any:
         loaders = self._fit_loop._combined_loader._state_dicts()
         state = {
+            "draws_before_hooks": self._draws_before_hooks,
             "draws_at_start": self._draws_at_start,
-            "draws": _get_draws(self._generators()),
+            "draws": get_draws(self._generators()),
             "accumulation": self._trainer.accumulate_grad_batches,  # set as an epoch starts
+            "is_trained": {name: each.requires_grad for name, each in self._parameters().items()},
             "watched": dict(self._trainer.callback_metrics),
             "metrics": {name: each.metric_state for name, each in self._metrics().items()},
             "logged": self._unmerged | self._logged(),
@@ -90,8 +108,10 @@ class Progress:
 
     def _restore(self, saved: Any) -> None:
         trainer, device = self._trainer, self._trainer.strategy.root_device
-        _set_draws(self._generators(), saved["draws"])
+        set_draws(self._generators(), saved["draws"])
         trainer.accumulate_grad_batches = saved["accumulation"]
+        for name, each in self._parameters().items():
+            each.requires_grad_(saved.get("is_trained", {}).get(name, each.requires_grad))
         watched, metrics = tree_map_only(
             torch.Tensor, lambda tensor: tensor.to(device), (saved["watched"], saved["metrics"])
         )
@@ -102,10 +122,6 @@ class Progress:
 
     def _prepare(self) -> None:
         """Refuses a sampler whose order cannot be made again."""
-        validation = self._fit_loop.epoch_loop.val_loop._combined_loader
-        for loader in () if validation is None else validation.flattened:
-            if getattr(loader, "persistent_workers", False):
-                iter(loader)  # or it would draw their seed in the midst of each attempt
         for loader in () if self._has_state() else self._loaders():
             if self._first_batches(loader, False) != self._first_batches(loader, True):
                 name = type(_samplers(loader)[-1]).__name__
@@ -116,13 +132,13 @@ class Progress:
 
     def _first_batches(self, loader: Any, is_disturbed: bool) -> str:
         """It may be disturbed by other draws, such as a model's."""
-        before, first = _get_draws(self._generators()), []
+        before, first = get_draws(self._generators()), []
         for sampler in _samplers(loader)[:1]:
             for batch in islice(sampler, _BATCHES_COMPARED):
                 first.append(repr(batch))
                 if is_disturbed:
-                    _draw_from_each_global_generator()
-        _set_draws(self._generators(), before)
+                    draw_from_each_global_generator()
+        set_draws(self._generators(), before)
         for sampler in _samplers(loader):
             if hasattr(sampler, "set_epoch"):
                 sampler.set_epoch(self._fit_loop.epoch_progress.current.processed)
@@ -146,6 +162,9 @@ class Progress:
             found.append(torch.cuda.default_generators[device.index])
         return found
 
+    def _parameters(self) -> dict[str, Any]:
+        return dict(self._trainer.lightning_module.named_parameters())
+
     def _metrics(self) -> dict[str, Any]:
         """Those of torchmetrics."""
         modules = self._trainer.lightning_module.named_modules()
@@ -156,7 +175,15 @@ class Progress:
             key: (metric.value, int(getattr(metric, "cumulated_batch_size", 0)))
             for key, metric in self._fit_loop.epoch_loop._results.items()
             if metric.is_tensor and metric.meta.on_epoch and not metric.has_reset
+            if metric.meta.fx != "on_train_epoch_start"  # which is called again
         }
+
+
+def renew_workers(loaders: list[Any]) -> None:
+    """Persistent workers keep generators from epoch to epoch, which no checkpoint can hold."""
+    for loader in loaders:
+        if getattr(loader, "persistent_workers", False) and not hasattr(loader, "load_state_dict"):
+            vars(loader).update(persistent_workers=False, _iterator=None)
 
 
 def _samplers(loader: Any) -> list[Any]:
@@ -169,26 +196,3 @@ def _samplers(loader: Any) -> list[Any]:
         wrapped = getattr(getattr(sampler, "dataset", None), "_sampler", None)  # by Lightning
         sampler = getattr(sampler, "sampler", wrapped)
     return found
-
-
-def _get_draws(generators: list[Any]) -> dict[str, Any]:
-    draws = {"python": random.getstate(), "torch": [each.get_state() for each in generators]}
-    if numpy := sys.modules.get("numpy"):
-        kind, keys, *rest = numpy.random.get_state()
-        draws["numpy"] = (kind, keys.tolist(), *rest)
-    return draws
-
-
-def _set_draws(generators: list[Any], draws: dict[str, Any]) -> None:
-    random.setstate(draws["python"])
-    for generator, state in zip(generators, draws["torch"], strict=False):
-        generator.set_state(state.cpu())
-    if "numpy" in draws:
-        sys.modules["numpy"].random.set_state(draws["numpy"])
-
-
-def _draw_from_each_global_generator() -> None:
-    torch.rand(1, device="cpu")
-    random.random()
-    if numpy := sys.modules.get("numpy"):
-        numpy.random.random()

@@ -38,7 +38,7 @@ class SaveSignal:
         if any_of is None and int(os.environ.get("WORLD_SIZE", 1)) > 1:
             raise ValueError("a job of several processes needs `any_of`, so that they can agree")
         self._any_of = any_of or bool
-        self._caught = self._has_agreed = False
+        self._caught = self._has_agreed = self._is_dropped = False
         self._signal = signal.Signals[os.environ.get(SIGNAL_VARIABLE, "SIGTERM")]
         self._earlier_handler = signal.signal(self._signal, self._catch)
         if SIGNAL_VARIABLE in os.environ and os.environ.get("LOCAL_RANK", "0") == "0":
@@ -46,11 +46,15 @@ class SaveSignal:
 
     def __call__(self) -> bool:
         """Whether to save now. Every process must call this at the same steps."""
+        if self._is_dropped and threading.current_thread() is threading.main_thread():
+            self._is_dropped = False  # this fork trains, and so needs the handler after all
+            signal.signal(self._signal, self._catch)
         self._has_agreed = bool(self._any_of(self._caught))
         return self._has_agreed
 
     def close(self) -> None:
         """Removes the handler when training is over. Hocket signals only a process that has one."""
+        self._is_dropped = False
         signal.signal(self._signal, signal.SIG_DFL)
 
     def _await_own_signal(self) -> None:
@@ -81,6 +85,7 @@ def _after_fork() -> None:
 def _in_child() -> None:
     while isinstance(owner := getattr(signal.getsignal(signal.SIGTERM), "__self__", 0), SaveSignal):
         signal.signal(signal.SIGTERM, owner._earlier_handler or signal.SIG_DFL)
+        owner._is_dropped = True
     _after_fork()
 
 

@@ -1,0 +1,130 @@
+"""A stop changes neither what an epoch's start sets up, nor what its data draws."""
+
+import random
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
+from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
+from tests.installed import needs
+
+pytestmark = [needs("lightning"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
+
+SAMPLES, EPOCHS = 5, 3
+
+
+class Augmented:
+    def __len__(self) -> int:
+        return SAMPLES
+
+    def __getitem__(self, at: int) -> float:
+        return at + random.random()
+
+
+class Unsized:
+    def __iter__(self) -> Iterator[float]:
+        return (random.random() for _ in range(SAMPLES))
+
+
+def loaders_of(case: str) -> tuple[Any, Any]:
+    """For training, and for validation."""
+    from torch.utils.data import DataLoader, RandomSampler
+
+    augmented: Any = Augmented()
+    plain: Any = range(SAMPLES)
+    lasting = DataLoader(augmented, num_workers=1, persistent_workers=True)
+    many: Any = range(1000)
+    short = DataLoader(many, sampler=RandomSampler(many, num_samples=3))
+    training = {
+        "persistent workers": [lasting],
+        "cycled": [DataLoader(plain), short],
+        "no length": [Unsized()],
+    }
+    validation = lasting if case == "persistent validation" else DataLoader(plain[:1])
+    return training.get(case, [DataLoader(plain)]), validation
+
+
+def train(path: Path, signals_at: range, case: str) -> list[object]:  # noqa: C901
+    import lightning
+    import torch
+
+    from hocket.gate.lightning_saving import SaveOnSignal
+
+    events: list[object] = []
+
+    class Model(lightning.LightningModule):  # type: ignore[misc]
+        scale, shift = 1.0, 0.0
+        decay: Any
+
+        def __init__(self) -> None:
+            super().__init__()
+            self.weight, self.bias = (torch.nn.Parameter(torch.ones(())) for _ in range(2))
+            self.register_buffer("decay", torch.ones(()))
+
+        def on_train_epoch_start(self) -> None:
+            if case == "epoch start":
+                self.scale = self.current_epoch + random.random()
+                self.decay *= 0.5
+                self.trainer.optimizers[0].param_groups[0]["lr"] *= 0.5
+                if self.current_epoch == 1:
+                    self.bias.requires_grad_(False)
+
+        def training_step(self, batch: Any) -> Any:
+            events.append((str(batch), self.weight.item(), self.bias.item()))
+            if len(events) in signals_at:
+                signal.raise_signal(signal.SIGTERM)
+            noise = torch.rand(()) + random.random() + self.shift
+            return (self.weight * self.scale * self.decay + self.bias - noise).square()
+
+        def validation_step(self, batch: Any) -> None:
+            if not self.trainer.sanity_checking and case == "persistent validation":
+                events.append(batch.item())
+
+        def configure_optimizers(self) -> Any:
+            return torch.optim.Adam(self.parameters(), 0.1)
+
+    class Counter(lightning.Callback):  # type: ignore[misc]
+        count = 0
+
+        def on_train_epoch_start(self, trainer: Any, model: Any) -> None:
+            self.count += 1
+            model.shift = trainer.current_epoch * (case == "epoch start")
+
+        def state_dict(self) -> dict[str, int]:
+            return {"count": self.count}
+
+        def load_state_dict(self, state: dict[str, int]) -> None:
+            self.count = state["count"]
+
+    quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+    while True:
+        lightning.seed_everything(0)
+        callbacks = [counter := Counter(), SaveOnSignal(path)]
+        trainer = lightning.Trainer(callbacks=callbacks, max_epochs=EPOCHS, **quiet)
+        model, (training, validation) = Model(), loaders_of(case)
+        try:
+            trainer.fit(model, training, validation, ckpt_path=path if path.exists() else None)
+            return [*events, model.weight.item(), counter.count]
+        except SystemExit:
+            continue
+        finally:
+            for loader in validation, *training:  # or workers would wait for the garbage collector
+                loader._iterator = None
+
+
+@pytest.mark.parametrize(
+    "case", ["epoch start", "persistent workers", "persistent validation", "cycled", "no length"]
+)
+def test_a_stopped_run_is_that_of_one_never_stopped(tmp_path: Path, case: str) -> None:
+    expected = train(tmp_path / "whole", range(0), case)
+    for first, gap in (2, 5), (4, 3):
+        assert train(tmp_path / str(first), range(first, len(expected), gap), case) == expected
+
+
+def test_each_epoch_s_data_draws_anew(tmp_path: Path) -> None:
+    steps: Any = train(tmp_path / "last", range(0), "no length")[:-2]
+    assert len({batch for batch, *_ in steps}) == SAMPLES * EPOCHS
