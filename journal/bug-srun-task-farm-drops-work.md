@@ -12,3 +12,5 @@ again. Exclusive steps now run only as many at once as the job has CPUs.
 
 **The test.** In `tests/slurm/test_as_slurm.py`: `test_a_farm_waits_for_room_on_its_server`,
 `test_exclusive_steps_keep_to_the_job_s_cpus` and `test_srun_waits_for_room_that_a_step_from_outside_has`.
+A review found that no signal could end the wait for room that a step from outside held. Now any does:
+`test_a_signal_ends_an_srun_that_waits_for_room`.

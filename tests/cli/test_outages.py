@@ -90,3 +90,20 @@ def test_nothing_after_an_acknowledgement_passes_for_a_refusal(
     assert result.code == 75
     assert "job 7 was submitted" in result.err
     assert "changed nothing" not in result.err
+
+
+def test_a_job_that_is_forgotten_during_a_wait_still_counts(
+    offline: Shell, scheduler: Scheduler
+) -> None:
+    newer = SimpleNamespace(job="8", state="running")
+    scheduler.answers[routes.JOBS] = SimpleNamespace(jobs=[newer, SUCCEEDED], more=False)
+    remembered = {"7", "8"}
+
+    def wait(_: Client, job: str, timeout_s: float) -> object:
+        if job not in remembered:
+            raise Refused("not_found", f"there is no job {job}")
+        remembered.discard("7")
+        return SUCCEEDED
+
+    with patch.object(Client, "wait", wait):
+        assert offline.attempt("wait --name nightly").code == 0

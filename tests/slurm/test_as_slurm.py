@@ -85,6 +85,22 @@ def test_srun_waits_for_room_that_a_step_from_outside_has(client: Client) -> Non
     assert output(client, job)[-1] == "ran"
 
 
+def test_a_signal_ends_an_srun_that_waits_for_room(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1
+        echo ready
+        until [ -e full ]; do sleep 0.1; done
+        srun echo ran 2>said &
+        until grep -qs waiting said; do sleep 0.1; done
+        kill $! && wait $! || echo ended
+        """)
+    eventually(lambda: text_of(job))
+    with client.start_step(job, StepSpec(("true",), processes=({},) * MOST_PROCESSES)):
+        Path("full").touch()
+        eventually(lambda: "ended" in text_of(job))
+    assert output(client, job) == ["ready", "ended"]
+
+
 def test_tasks_lines_stay_whole(client: Client) -> None:
     Path("halves").write_text("""
         printf "a$SLURM_PROCID"; touch half$SLURM_PROCID

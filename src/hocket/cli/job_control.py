@@ -159,11 +159,15 @@ def _to_cancel(client: Client, query: JobQuery) -> list[str]:
 
 
 def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str]:
-    """Finished jobs count too, or the exit code would depend on when the wait began."""
+    """Finished jobs count too, or the exit code would depend on when the wait began.
+
+    They come first, since they may be forgotten before the others end.
+    """
     if not _reaches_others(query):
         caller = client.read_through_outage(routes.WHOAMI, Input(), deadline_s)
         query = replace(query, user=caller.name)
-    jobs = [job.job for job in client.all_jobs(query, deadline_s)]
+    found = sorted(client.all_jobs(query, deadline_s), key=lambda job: job.state not in FINISHED)
+    jobs = [job.job for job in found]
     if not (jobs or query.state):
         raise HocketError("no job matches, so none is known to have succeeded")
     if not jobs:

@@ -72,14 +72,19 @@ def _shim_on(node_rank: int) -> "_Shim":
     return _Shim(hosts[node_rank], port)
 
 
+class _Steps(list[Step]):
+    def __init__(self) -> None:
+        self.received: list[StepSignal] = []
+
+
 @contextmanager
-def forward_signals() -> Iterator[list[Step]]:
+def forward_signals() -> Iterator[_Steps]:
     """Passes this process's signals on to the steps that are put in the list, and closes those.
 
     The job's own warning is not passed on, since every shim gives that to its steps by itself.
     Enter it in the main thread before making others, which must inherit its mask of signals.
     """
-    started: list[Step] = []
+    started = _Steps()
     title = name_thread(STEP_CLIENT_TITLE)  # first, or its handlers would pass for a trainer's
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, FORWARDED)
     handlers = {number: signal.signal(number, lambda *_: None) for number in FORWARDED}
@@ -98,9 +103,9 @@ def forward_signals() -> Iterator[list[Step]]:
         name_thread(title)
 
 
-def _forward(started: list[Step], is_over: threading.Event) -> None:
+def _forward(started: _Steps, is_over: threading.Event) -> None:
     shims = 0, int(os.environ.get("HOCKET_SHIM_PID", 0))  # 0 if this is in a PID namespace
-    received: list[StepSignal] = []
+    received = started.received
     sent: dict[Step, int] = {}  # how many of those, since a step may be added after a signal
     while True:
         caught = take_signal(FORWARDED, STEP_FORWARD_S)

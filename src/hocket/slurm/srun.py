@@ -79,7 +79,8 @@ def _run(
         before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
-            step = _start(group[0], _step_spec(options, command, group, has_input, umask))
+            spec = _step_spec(options, command, group, has_input, umask)
+            step = _start(group[0], spec, steps.received)
             tasks_of[step] = group
             steps.append(step)
             return step
@@ -128,7 +129,7 @@ def _as_started(
         raise failure
 
 
-def _start(task: Task, spec: StepSpec) -> Step:
+def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
     """Waits for room on the task's server, where steps from outside may have taken it."""
     tries = itertools.count()
     while True:
@@ -137,6 +138,8 @@ def _start(task: Task, spec: StepSpec) -> Step:
         except Refused as refusal:
             if refusal.code != "retry_later":
                 raise
+            if signals:
+                raise HocketError(f"{signals[0]} ended the wait for room on {task.host}") from None
             if next(tries) == 2:  # a step that has just ended keeps its room for a moment
                 print(f"srun: waiting for room on {task.host}: {refusal}", file=sys.stderr)
         time.sleep(LOOK_AGAIN_S)
