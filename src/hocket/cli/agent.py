@@ -5,7 +5,7 @@ import shlex
 import socket
 from ipaddress import IPv4Address
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
@@ -18,6 +18,9 @@ from hocket.site.files import read_toml
 from hocket.site.identity import Identity
 from hocket.site.node_logs import start_logging
 
+# Typer would look at such a path, and so wait for ever on a disk that hangs.
+_UNTOUCHED: dict[str, Any] = {"parser": Path, "metavar": "PATH"}
+
 
 def agent(
     site: SiteFolder = None,
@@ -25,9 +28,9 @@ def agent(
         int | None,
         typer.Option(min=0, help="This server's number. By default the one with credentials here."),
     ] = None,
-    data: Annotated[Path, typer.Option(help="The folder for jobs' logs and records.")] = Path(
-        "/var/lib/hocket/agent"
-    ),
+    data: Annotated[
+        Path, typer.Option(help="The folder for jobs' logs and records.", **_UNTOUCHED)
+    ] = Path("/var/lib/hocket/agent"),
     runtime: Annotated[
         Path | None,
         typer.Option(help="A folder that is never restored from a copy. For root, /run/hocket."),
@@ -102,7 +105,9 @@ def agent(
     ] = 3,
     audit: Annotated[
         Path | None,
-        typer.Option(help="The file of accepts and rejects. By default in the data folder."),
+        typer.Option(
+            help="The file of accepts and rejects. By default in the data folder.", **_UNTOUCHED
+        ),
     ] = None,
 ) -> None:
     """Run this server's agent. Its jobs outlive it, and the next agent adopts them."""

@@ -26,6 +26,11 @@ def hook(event, arguments):
             else:
                 return
 
+def stat(path, *more, real=os.stat, **named):
+    hook("os.stat", [path])
+    return real(path, *more, **named)
+
+os.stat = stat
 sys.addaudithook(hook)
 from hocket.cli.main import main
 main()
@@ -34,7 +39,7 @@ main()
 
 def breakable(agent: AgentProcess, hangs: bool) -> Path:
     broken = agent.data.with_name("broken")
-    events = ["open", "os.mkdir", *["os.scandir", "os.remove"] * hangs]
+    events = ["open", "os.mkdir", *["os.scandir", "os.stat", "os.remove"] * hangs]
     fields = {"data": str(agent.data), "broken": str(broken), "hangs": hangs, "events": events}
     agent.program = ON_A_BROKEN_DISK.format(**fields)
     return broken

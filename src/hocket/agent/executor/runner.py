@@ -351,7 +351,7 @@ class ProcessRunner:
     async def _retire(self, task: _Task) -> None:
         await task.forgotten.wait()
         if shim := task.shim:
-            await asyncio.to_thread(self._host.disk.claim_log, task.name, shim.submission)
+            await in_own_thread(partial(self._host.disk.claim_log, task.name, shim.submission))
             shim.send(signal.SIGKILL)
             await _readable(shim.process)
             await asyncio.to_thread(shim.close)
