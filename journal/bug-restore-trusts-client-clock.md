@@ -13,3 +13,5 @@ its false date. It is then the same request as a new key's, and only holding eve
 
 `tests/scheduler/test_restored_replicas.py::test_the_clients_own_key_is_refused_after_a_restore_whatever_its_clock`,
 and `tests/scheduler/core/test_restores.py::test_a_key_from_a_fast_clock_does_not_run_again`.
+The case that is left is `test_a_key_dated_by_hand_on_a_fast_clock_does_not_run_again_at_its_false_date`, beside the
+second, which is expected to fail.

@@ -58,6 +58,7 @@ _PROFILE_BOUNDS = {
     "gbps": (0.0, 1_000_000.0),
     "jitter": (0.0, 1.0),
 }
+_LONGEST_PATH = 4096
 _SPLITS_A_MOUNT = re.compile(r'[:,\\"\x00-\x1f]')  # in an option of a container runtime
 _DATED_KEY = re.compile(r"([0-9]{13})\.")
 _KEY_WITH_RESTORE = re.compile(r"[0-9]{13}\.[0-9a-f]{16}\.r([0-9]{1,18})")
@@ -144,6 +145,8 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
             parallelism.parse(self.mesh)
         for pattern in filter(None, (self.output, self.error)):
             file_patterns.check(pattern)
+        if self.image and len(self.workdir or "") > _LONGEST_PATH:  # each change searches it again
+            raise ValueError(f"the working folder's path may have {_LONGEST_PATH} letters at most")
         if self.array is not None:
             parse_array(self.array)
         if self.dependency is not None:

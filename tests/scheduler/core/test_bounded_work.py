@@ -70,6 +70,11 @@ def test_reading_queued_jobs_checks_no_text_again(site: Driver, readings: Counte
     assert not readings
 
 
+def test_the_one_text_that_each_change_checks_again_is_short() -> None:
+    with pytest.raises(ValueError, match="4096"):
+        Submission("key", JobSpec(("train",), image="torch", workdir="/" * 4097))
+
+
 @pytest.mark.parametrize("field", ["mesh", "output", "error", "array", "dependency"])
 def test_a_bad_text_is_refused_where_it_enters(field: str) -> None:
     body = {"key": "key", "spec": {"command": ["train"], field: "%?"}}

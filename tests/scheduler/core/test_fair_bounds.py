@@ -7,7 +7,7 @@ import pytest
 
 from hocket.model.job_control import JobUpdate
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission, commands
+from hocket.scheduler.core import admission, commands, state
 from tests.scheduler.core.driver import Driver
 
 WIDE = "\N{GRINNING FACE}"
@@ -55,3 +55,18 @@ def test_one_user_takes_half_of_the_kept_keys_at_most(
     assert not site.state.jobs
     assert len(site.state.ledger.accounts["mallory"].kept_keys) == 10
     site.submit(JobSpec(("train",)), "my-run")
+
+
+def test_a_jobs_events_are_counted_and_cut_short_when_its_user_holds_a_whole_share(
+    site: Driver, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job = site.submit(JobSpec(("train",), hold=True))
+    before = site.state.active_bytes
+    for number in range(50):
+        site.do(commands.SwitchTiming(job, bool(number % 2)))
+    events = site.state.jobs[job].history
+    taken_bytes = sum(sys.getsizeof(event) + sys.getsizeof(event.what) for event in events[5:])
+    assert site.state.active_bytes - before >= taken_bytes > 3000
+    monkeypatch.setattr(state, "WHOLE_SHARE_BYTES", before)
+    site.do(commands.SwitchTiming(job, True))
+    assert site.state.active_bytes == before

@@ -82,3 +82,13 @@ def test_an_element_that_runs_unknown_to_the_backup_counts_against_the_limit(sit
     assert loaded(snapshot.encode(site.state)).admitted(array) == 1
     site.report(0, boot="again")
     assert list(site.state.by_state["queued"]) == [f"{array}_1"]
+
+
+@pytest.mark.xfail(strict=True, reason="it is the same request as a new key's from a right clock")
+def test_a_key_dated_by_hand_on_a_fast_clock_does_not_run_again_at_its_false_date(
+    site: Driver,
+) -> None:
+    key = dated_key(START_S + 600)  # it made a job just after the backup
+    restore(site)
+    site.now_s = START_S + 630
+    assert site.state_of(site.submit(ONE, key)) == "held"

@@ -62,6 +62,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     finished_s: float | None = None
     finished_uptime_s: float = 0.0
     history: tuple[JobEvent, ...] = ()
+    event_bytes: int = 0  # the part of its size that is for its history
 
     array: Progress | None = None  # if this is the record of an array, which itself never runs
     holds: tuple[Hold, ...] = ()

@@ -20,6 +20,10 @@ from hocket.scheduler.core.packed_specs import LARGEST_JOB_BYTES, pack
 from hocket.scheduler.core.records import PLACED, Job, Ledger, Server
 
 HISTORY_EVENTS = 40
+FREE_EVENTS = 5  # of a job's history; any more count towards its size
+ARRAY_EVENTS = 10  # none of which counts, since an array's size is that of each of its elements
+EVENT_BYTES = 120  # beside its text
+WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only their free events
 
 
 @dataclass
@@ -123,8 +127,7 @@ class State:
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
         if event:
-            history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
-            job = replace(job, history=history)
+            job = self._with_event(job, event)
             self.changes.notes.append(f"Job {job.id} {event}.")
         old = self.jobs.get(job.id)
         job = _stored(job)
@@ -209,6 +212,16 @@ class State:
 
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)
+
+    def _with_event(self, job: Job, event: str) -> Job:
+        history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
+        if job.array:
+            return replace(job, history=history[-ARRAY_EVENTS:])
+        if self.active_bytes_of[job.user] > WHOLE_SHARE_BYTES:
+            history = history[-FREE_EVENTS:]
+        event_bytes = sum(EVENT_BYTES + len(each.what) for each in history[FREE_EVENTS:])
+        size_bytes = job.size_bytes - job.event_bytes + event_bytes
+        return replace(job, history=history, size_bytes=size_bytes, event_bytes=event_bytes)
 
     def _admit(self, job: Job) -> Job:
         self._count_active(job, +1)
