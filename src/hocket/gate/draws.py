@@ -13,22 +13,83 @@ class DataDraws:
     So the data is the same when its batches are loaded again without the model's draws in between.
     """
 
-    def __init__(self) -> None:
-        """Each is seeded from its own global generator, since a script may seed only some."""
-        numpy = sys.modules.get("numpy")
-        torch_seed = int(torch.randint(1 << 62, (), device="cpu"))
-        python_seed, numpy_seed = random.getrandbits(64), numpy and numpy.random.randint(1 << 31)
+    def __init__(self, key: object = None) -> None:
+        """Without a key each is seeded from its own generator, as a script may seed only some."""
+        seeds = _drawn_seeds() if key is None else _seeds_of(key)
         self._aside = get_draws([torch.default_generator])
-        torch.default_generator.manual_seed(torch_seed)
-        random.seed(python_seed)
-        if numpy:
-            numpy.random.seed(numpy_seed)
+        _seed(*seeds)
         self.swap()
 
     def swap(self) -> None:
         """Call it before and after each batch is loaded."""
         aside, self._aside = self._aside, get_draws([torch.default_generator])
         set_draws([torch.default_generator], aside)
+
+
+class SeededBatches:
+    """Stands in for a loader's dataset and its `collate_fn`, and draws anew for each batch.
+
+    What it draws depends on its key and the batch's indices, and not on the batches before it.
+    """
+
+    def __init__(self, dataset: Any, collate: Any) -> None:
+        self._key: object = None
+        self._dataset, self._collate = dataset, collate
+
+    def set_key(self, key: object) -> None:
+        self._key = key
+
+    def __len__(self) -> int:
+        return len(self._dataset)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):  # which unpickling asks for
+            raise AttributeError(name)
+        return getattr(self._dataset, name)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        """A callback may change the dataset by way of its loader."""
+        if name in ("_key", "_dataset", "_collate"):
+            vars(self)[name] = value
+        else:
+            setattr(self._dataset, name, value)
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._dataset[index]
+
+    def __getitems__(self, indices: Any) -> Any:
+        _seed(*_seeds_of((self._key, list(indices))))
+        fetch = getattr(self._dataset, "__getitems__", None)
+        return self._collate(fetch(indices) if fetch else [self._dataset[at] for at in indices])
+
+
+def as_it_is(batch: Any) -> Any:
+    return batch
+
+
+def _drawn_seeds() -> list[int]:
+    numpy = sys.modules.get("numpy")
+    torch_seed = int(torch.randint(1 << 62, (), device="cpu"))
+    return [torch_seed, random.getrandbits(64), numpy.random.randint(1 << 31) if numpy else 0]
+
+
+def _seeds_of(key: object) -> list[int]:
+    source = random.Random(repr(key))
+    return [source.getrandbits(bits) for bits in (62, 64, 32)]
+
+
+def _seed(torch_seed: int, python_seed: int, numpy_seed: int) -> None:
+    torch.default_generator.manual_seed(torch_seed)
+    random.seed(python_seed)
+    if numpy := sys.modules.get("numpy"):
+        numpy.random.seed(numpy_seed)
+
+
+def renew_workers(loaders: list[Any]) -> None:
+    """Persistent workers keep generators from epoch to epoch, which no checkpoint can hold."""
+    for loader in loaders:
+        if getattr(loader, "persistent_workers", False) and not hasattr(loader, "load_state_dict"):
+            vars(loader).update(persistent_workers=False, _iterator=None)
 
 
 def get_draws(generators: list[Any]) -> dict[str, Any]:

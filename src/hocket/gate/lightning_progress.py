@@ -14,7 +14,13 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_map_only
 
-from hocket.gate.draws import DataDraws, draw_from_each_global_generator, get_draws, set_draws
+from hocket.gate.draws import (
+    DataDraws,
+    draw_from_each_global_generator,
+    get_draws,
+    renew_workers,
+    set_draws,
+)
 
 _BATCHES_COMPARED = 100
 
@@ -177,13 +183,6 @@ class Progress:
             if metric.is_tensor and metric.meta.on_epoch and not metric.has_reset
             if metric.meta.fx != "on_train_epoch_start"  # which is called again
         }
-
-
-def renew_workers(loaders: list[Any]) -> None:
-    """Persistent workers keep generators from epoch to epoch, which no checkpoint can hold."""
-    for loader in loaders:
-        if getattr(loader, "persistent_workers", False) and not hasattr(loader, "load_state_dict"):
-            vars(loader).update(persistent_workers=False, _iterator=None)
 
 
 def _samplers(loader: Any) -> list[Any]:

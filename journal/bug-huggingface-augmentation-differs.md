@@ -1,0 +1,14 @@
+# Under the Trainer, a stop changed random augmentation
+
+**How it showed.** A review found that a dataset or collator that draws at random, as for masks, gave other batches
+after a stop in the midst of an epoch. The run ended with other weights.
+
+**The cause.** The Trainer restores the generators only after it has loaded its first batches. It seeds its workers
+anew, and skips batches without the draws that they made.
+
+**The fix.** The data draws from states of its own, seeded from the process's seed and the epoch (`gate/draws.py`). Data
+with indices is seeded again for each batch, so that resuming still loads nothing twice. The costs: persistent workers
+are turned off, generators are swapped twice for each step, and a batch of the very same indices is augmented alike
+within one epoch.
+
+**The test.** `tests/gate/test_huggingface_draws.py::test_a_stop_changes_no_augmentation`.

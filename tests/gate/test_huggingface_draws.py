@@ -1,0 +1,91 @@
+"""Under the Hugging Face Trainer, a stop changes nothing that the data draws at random."""
+
+import pickle
+import random
+import signal
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
+from tests.installed import needs
+
+pytestmark = [needs("transformers"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
+
+SAMPLES, STEPS = 4, 10
+WORKERS = {"dataloader_num_workers": 1}
+
+
+class Augmented:
+    def __len__(self) -> int:
+        return SAMPLES
+
+    def __getitem__(self, at: int) -> dict[str, float]:
+        return {"x": at + random.random(), "labels": 0.0}
+
+
+def train(folder: Path, signals_at: range, is_stream: bool = False, **options: Any) -> list[float]:
+    """What the model is given and draws, in a run that is started again whenever it is stopped."""
+    import torch
+    from transformers import Trainer, TrainingArguments, default_data_collator
+
+    from hocket.gate.huggingface_saving import SaveOnSignal, last_checkpoint
+
+    seen: list[float] = []
+
+    class Model(torch.nn.Module):  # type: ignore[misc]
+        def __init__(self) -> None:
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(1))
+
+        def forward(self, x: Any, labels: Any) -> Any:
+            if self.training:
+                seen.extend([x.item(), labels.item(), torch.rand(()).item()])
+                if len(seen) // 3 in signals_at:
+                    signal.raise_signal(signal.SIGTERM)
+            return {"loss": (self.weight - x).square().mean()}
+
+    class Stream(torch.utils.data.IterableDataset):  # type: ignore[misc]
+        def __iter__(self) -> Any:
+            return (Augmented()[at] for at in range(SAMPLES))
+
+    def collate(rows: Any) -> Any:
+        return default_data_collator(rows) | {"labels": torch.rand(1)}
+
+    options |= {"per_device_train_batch_size": 1, "use_cpu": True, "disable_tqdm": True}
+    for _ in range(STEPS):
+        arguments = TrainingArguments(folder, max_steps=STEPS, eval_strategy="epoch", **options)
+        data, held_out = Stream() if is_stream else Augmented(), [{"x": 0.0, "labels": 0.0}]
+        trainer = Trainer(Model(), arguments, collate, data, held_out, callbacks=[SaveOnSignal()])
+        with suppress(SystemExit):
+            trainer.train(resume_from_checkpoint=last_checkpoint(folder))
+            return seen
+    raise AssertionError("it never ends")
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {**WORKERS, "dataloader_persistent_workers": True},
+        {"is_stream": True},
+        {"is_stream": True, **WORKERS},
+    ],
+    ids=str,
+)
+def test_a_stop_changes_no_augmentation(tmp_path: Path, settings: Any) -> None:
+    expected = train(tmp_path / "whole", range(0), **settings)
+    assert len(set(expected)) == 3 * STEPS
+    assert train(tmp_path / "stopped", range(2, STEPS, 2), **settings) == expected
+
+
+def test_the_dataset_s_stand_in_passes_changes_on_and_can_go_to_a_worker() -> None:
+    from hocket.gate.draws import SeededBatches
+
+    dataset: Any = Augmented()
+    batches = SeededBatches(dataset, list)
+    batches.strength = 2
+    assert dataset.strength == batches.strength == 2
+    assert pickle.loads(pickle.dumps(batches)).__getitems__([1]) == batches.__getitems__([1])
