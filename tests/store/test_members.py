@@ -167,6 +167,22 @@ def test_a_learner_that_is_added_late_is_cleared_up_before_it_can_cost_a_voter(
     asyncio.run(story())
 
 
+def test_another_sites_disk_does_not_replace_the_store(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path / "other", count=1) as other:
+            await other.kill(A)
+            await other.start(A)  # so that its generation is the higher
+            await other.write(99)
+        async with running_members(tmp_path) as members:
+            await members.write(1)
+            await members.kill(A, B, C)
+            members.swap_disk(C, other.disk(A))
+            await members.start(A, B, C)
+            assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
 def test_a_power_cut_keeps_the_write_that_was_acknowledged_last(tmp_path: Path) -> None:
     """No disk need say yet that it was committed."""
 

@@ -43,6 +43,7 @@ class Life(Struct, frozen=True, forbid_unknown_fields=True):
     marked: bool = False  # its generation began with a mark, as all do from format 2 on
     caught_up: bool = True  # false until a learner may ask to vote
     origin: Position | None = None  # as in `Running`
+    authority: str = ""  # a digest of its site's authority for the store; none in format 1
     checksum: int | None = None  # none in format 1
 
     def sealed(self) -> "Life":

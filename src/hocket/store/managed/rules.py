@@ -71,6 +71,7 @@ class Stop(Struct, frozen=True):
     disk: Position | None  # none: it is empty, or damaged
     order: Order | None = None
     damage: str = ""
+    foreign: bool = False  # the disk was written for a site with another authority
 
 
 class BootstrapProposal(Struct, frozen=True):
@@ -86,7 +87,9 @@ class BootstrapProposal(Struct, frozen=True):
 
     @property
     def disks(self) -> dict[int, Position]:
-        return {member: stop.disk for member, stop in self.present.items() if stop.disk}
+        """Another site's count as empty, unless all are so, as when a site has been made anew."""
+        disks = {member: stop.disk for member, stop in self.present.items() if stop.disk}
+        return {m: disk for m, disk in disks.items() if not self.present[m].foreign} or disks
 
     @property
     def generation(self) -> int:

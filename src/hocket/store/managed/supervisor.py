@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import secrets
 import time
@@ -55,6 +56,7 @@ class Supervisor:
         self.note = "it is starting"
         self._site, self._me, self._gateway, self._quota_bytes = site, me, gateway, quota_bytes
         self._replica = site.replicas[me]
+        self._authority = hashlib.sha256(site.store_ca_file.read_bytes().strip()).hexdigest()[:16]
         self._disk = MemberDisk(folder)
         self._peers = Supervisors(gateway.session, site)
         self._gossip = Gossip()
@@ -171,7 +173,9 @@ class Supervisor:
             if self._verdict and self._verdict.stamp == self._stamp:
                 raise self._verdict.damage
             self._verdict = None
-            self._stop_anew(Stop("", 0, await asyncio.to_thread(self._disk.position), order))
+            position, life = await asyncio.to_thread(self._disk.position), self._disk.life()
+            foreign = life is not None and life.authority not in ("", self._authority)
+            self._stop_anew(Stop("", 0, position, order, foreign=foreign))
         except Damaged as damage:
             log.error("The data in %s counts as lost, because %s", self._disk.current(), damage)
             self._stop_anew(Stop("", 0, None, order, str(damage)))
@@ -385,7 +389,7 @@ class Supervisor:
         return self._stamp == self._disk.stamp()
 
     async def _begin(self, life: Life, scratch: Path, members: str) -> None:
-        life = structs.replace(life, quota_bytes=self._quota_bytes)
+        life = structs.replace(life, quota_bytes=self._quota_bytes, authority=self._authority)
         settings = await asyncio.to_thread(
             maintenance.settings, self._site, self._me, life.quota_bytes
         )
