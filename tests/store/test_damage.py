@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from unittest.mock import patch
@@ -50,6 +51,26 @@ def test_a_wrong_bit_is_not_copied_to_the_others(tmp_path: Path) -> None:
 
 def test_a_damaged_log_does_not_count_towards_a_majority(tmp_path: Path) -> None:
     start_from_cold(tmp_path, BEHIND, True, [("log", "one bit wrong"), ("log", "missing")])
+
+
+def test_a_database_that_skips_a_part_of_its_log_is_not_believed(tmp_path: Path) -> None:
+    """It is whole in itself, but wrong about how much of the log it has applied."""
+
+    def raise_index(found: re.Match[bytes]) -> bytes:
+        return found[1] + (int.from_bytes(found[2]) + 8).to_bytes(8)
+
+    async def story() -> None:
+        async with wrecked(tmp_path) as wreck:
+            members = wreck.members
+            earlier, victim = (
+                max(members.disk(n).glob("store/member-*/**/db")) for n in (STALE, AHEAD)
+            )
+            pattern = re.compile(rb"(consistent_index)(\0{6}..)", re.DOTALL)
+            victim.write_bytes(pattern.sub(raise_index, earlier.read_bytes()))
+            await members.start(*members.all)
+            assert await contents(members) == wreck.acknowledged
+
+    asyncio.run(story())
 
 
 @pytest.mark.slow

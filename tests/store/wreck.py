@@ -103,6 +103,8 @@ def disk_of(members: Members, member: int) -> MemberDisk:
 async def wrecked(folder: Path, trust_disks: bool = False) -> AsyncIterator[Wreck]:
     async with running_members(folder, trust_disks=trust_disks) as members:
         await append(members, range(1, ENTRIES // 2))
+        await members.kill(*members.all)  # so that those are in the databases alone, and in no log
+        await members.start(*members.all)
         await members.until_voting(*members.all)
         await members.stop_replica(*members.all)
         members.signal(STALE, signal.SIGKILL)
@@ -118,7 +120,7 @@ async def _until_in_the_databases(members: Members) -> None:
     """etcd writes its database a moment after its log."""
     async with asyncio.timeout(DEADLINE_S):
         for member in AHEAD, BEHIND:
-            (database,) = members.disk(member).glob("store/member-*/etcd/member/snap/db")
+            database = max(members.disk(member).glob("store/member-*/etcd/member/snap/db"))
             while entry(ENTRIES) not in database.read_bytes():  # noqa: ASYNC110
                 await asyncio.sleep(0.05)
 
