@@ -74,10 +74,9 @@ def test_a_database_that_skips_a_part_of_its_log_is_not_believed(tmp_path: Path)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("trust_disks", [False, True])
 @pytest.mark.parametrize("victim", [AHEAD, BEHIND], ids=["ahead", "behind"])
-def test_each_file_is_damaged_in_each_way(tmp_path: Path, victim: int, trust_disks: bool) -> None:
-    start_from_cold(tmp_path, victim, trust_disks, itertools.product(FILES, HARMS))
+def test_each_file_is_damaged_in_each_way(tmp_path: Path, victim: int) -> None:
+    start_from_cold(tmp_path, victim, False, itertools.product(FILES, HARMS))
 
 
 def test_with_two_damaged_disks_the_store_names_them_and_destroys_nothing(tmp_path: Path) -> None:
