@@ -30,6 +30,29 @@ class Unsized:
         return (random.random() for _ in range(SAMPLES))
 
 
+class Resumable:
+    """A loader with a state, whose worker augments."""
+
+    at = 0
+
+    def __len__(self) -> int:
+        return SAMPLES
+
+    def __iter__(self) -> Iterator[Any]:
+        from torch.utils.data import DataLoader
+
+        augmented: Any = Augmented()
+        for batch in list(DataLoader(augmented, sampler=range(self.at, SAMPLES), num_workers=1)):
+            self.at = (self.at + 1) % SAMPLES
+            yield batch
+
+    def state_dict(self) -> dict[str, int]:
+        return {"at": self.at}
+
+    def load_state_dict(self, state: dict[str, int]) -> None:
+        self.at = state["at"]
+
+
 def loaders_of(case: str) -> tuple[Any, Any]:
     """For training, and for validation."""
     from torch.utils.data import DataLoader, RandomSampler
@@ -43,6 +66,7 @@ def loaders_of(case: str) -> tuple[Any, Any]:
         "persistent workers": [lasting],
         "cycled": [DataLoader(plain), short],
         "no length": [Unsized()],
+        "workers with a state": [Resumable()],
     }
     validation = lasting if case == "persistent validation" else DataLoader(plain[:1])
     return training.get(case, [DataLoader(plain)]), validation
@@ -66,6 +90,8 @@ def train(path: Path, signals_at: range, case: str) -> list[object]:  # noqa: C9
             self.register_buffer("decay", torch.ones(()))
 
         def on_train_epoch_start(self) -> None:
+            if case == "earlier epoch" and self.current_epoch == 0:
+                self.scale = 2.0
             if case == "epoch start":
                 self.scale = self.current_epoch + random.random()
                 self.decay *= 0.5
@@ -123,6 +149,14 @@ def test_a_stopped_run_is_that_of_one_never_stopped(tmp_path: Path, case: str) -
     expected = train(tmp_path / "whole", range(0), case)
     for first, gap in (2, 5), (4, 3):
         assert train(tmp_path / str(first), range(first, len(expected), gap), case) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint holds this state")
+@pytest.mark.parametrize("case", ["earlier epoch", "workers with a state"])
+def test_a_stop_keeps_state_that_is_outside_the_checkpoint(tmp_path: Path, case: str) -> None:
+    assert train(tmp_path / "stopped", range(7, 8), case) == train(
+        tmp_path / "whole", range(0), case
+    )
 
 
 def test_each_epoch_s_data_draws_anew(tmp_path: Path) -> None:
