@@ -1,17 +1,17 @@
 # Agents kept a slow site down
 
 In a fault run on a starved machine, up to all 22 servers were still silent a minute after a healing. It was seen
-again with one cluster on one core beside two busy loops: 9 servers were silent after that minute, and agents had left
-a replica as silent 230 times, though no replica had dropped them.
+again twice, with one cluster on one core beside two busy loops: 9 and 14 servers were silent after that minute, and
+agents had left a replica as silent 230 and 263 times, though no replica had dropped them.
 
 An agent left any replica that took 1.5 s to answer a ping. When every answer took that long, no connection lasted,
 each end made its server silent, and the new handshakes made the answers slower still. In the fault run the slow part
 may well be its relay, which shares a process with the load, but a slow replica or network would do the same.
 
 An agent now doubles its patience whenever it leaves a replica as silent, up to 8 s, and keeps it at three times the
-last round trip. It pings on meanwhile, and quick answers bring the patience back down. In the same trial all 22
-servers were up, and agents had left 19 times. That run still missed its deadline, since the starved rig could not ask
-the store's members within their second. The cost is that an agent takes longer to leave a second dead replica just
-after the first.
+last round trip. It pings on meanwhile, and quick answers bring the patience back down. In the same two trials agents
+left 19 and 9 times. Both still missed the deadline, because the starved rig got no answer within its second: once
+from the store's members, with all 22 servers up, and once from a replica. The cost is that an agent takes longer to
+leave a second dead replica just after the first.
 
 `tests/agent/test_connection.py`: `test_it_settles_on_one_replica_when_all_are_slow`.

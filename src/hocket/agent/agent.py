@@ -67,8 +67,7 @@ from hocket.model.steps import encode_problem
 
 MOST_LOG_READS = 64
 MOST_STEP_REQUESTS = 256
-ANSWER_S = REPLICA_SILENT_S - PING_EVERY_S  # for a ping, unless answers have been slow
-PATIENCE_KEPT = 0.8  # at each answer that is quick
+PATIENCE_KEPT = 0.8  # of the time allowed for a ping's answer, at each one that is quick
 
 log = logging.getLogger(__name__)
 
@@ -152,7 +151,7 @@ class Agent:
         self._wasted_s: dict[tuple[str, int], float] = {}
         self._retry_s = FIRST_RETRY_S
         self._patience_s = REPLICA_SILENT_S
-        self._answer_s = ANSWER_S
+        self._answer_s = self._least_answer_s = REPLICA_SILENT_S - PING_EVERY_S
 
     async def run(self) -> NoReturn:
         """Runs until it is cancelled, which leaves the jobs running."""
@@ -250,7 +249,9 @@ class Agent:
             case Pong():
                 self._retry_s = FIRST_RETRY_S
                 round_trip_s = time.monotonic() - message.sent_s
-                patience_s = max(3 * round_trip_s, PATIENCE_KEPT * self._answer_s, ANSWER_S)
+                patience_s = max(
+                    3 * round_trip_s, PATIENCE_KEPT * self._answer_s, self._least_answer_s
+                )
                 self._answer_s = min(patience_s, LONGEST_ANSWER_S)
                 self._clock_error.observe(round_trip_s, time.time(), message.now_s)
                 self._note_contact(message.sent_s)
