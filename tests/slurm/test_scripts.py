@@ -167,6 +167,15 @@ def test_a_notice_reaches_the_tasks_alone_and_ends_nothing(client: Client) -> No
     assert output(client, job) == ["told", "told", "went on"]
 
 
+def test_a_notice_that_is_due_before_the_start_still_comes(client: Client) -> None:
+    job = submit("""
+        #SBATCH --time=0:16 --signal=B:USR1@600
+        trap 'echo told; exit 0' USR1
+        sleep 600 & wait
+        """)
+    assert output(client, job) == ["told"]
+
+
 def test_a_stoppable_script_saves_on_its_signal_and_does_not_go_on(client: Client) -> None:
     Path("train.py").write_text(
         dedent("""

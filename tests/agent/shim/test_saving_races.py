@@ -153,3 +153,20 @@ def test_a_trap_is_not_left_paused_for_a_trainer_that_has_gone(start: Start) -> 
     press_enter(script)
     eventually(lambda: advance(save, script).is_over)
     assert not save.fault()
+
+
+def test_a_script_is_paused_while_its_commands_are_listed(
+    start: Start, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or a trainer that it started just before its signal would be taken for part of its trap."""
+    script, send, states = start("trap 'exit 0' TERM; echo; read go"), Process.send, []
+
+    def note_state(process: Process, number: int) -> None:
+        if number == signal.SIGTERM:
+            states.append(look_at(process.pid).is_paused)
+        send(process, number)
+
+    monkeypatch.setattr(Process, "send", note_state)
+    save = Save(signal.SIGTERM, [script.pid], has_checkpoint_path=False)
+    eventually(lambda: advance(save, script).is_over)
+    assert states == [True]

@@ -135,6 +135,15 @@ def test_no_wrapper_hides_a_trainer_that_crashes(
 
 
 @pytest.mark.usefixtures("agent")
+def test_a_trap_that_only_passes_word_on_is_run_if_no_trainer_appears(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    trainer = "until [ -e told ]; do sleep 0.01; done; touch saves"
+    script = f"trap 'touch told' TERM; sh -c '{trainer}' & echo ready; wait; wait"
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=30))
+
+
+@pytest.mark.usefixtures("agent")
 def test_a_service_that_stays_does_not_spoil_the_save(scheduler: Scheduler, tmp_path: Path) -> None:
     script = f"{python(STAYS)} & until [ -e up ]; do sleep 0.01; done; {TRAIN}; touch published"
     assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=12))

@@ -43,7 +43,7 @@ _SUBMITIT_CODE = 255
 _ERROR = re.compile(r"(\[\w+\]: ?)?[\w.]*(Error|Exception)(:|$)")
 
 # Which scripts may be taken for trainers. A trap that only cleans up is no save, so its script is
-# left alone for as long as a trainer may yet start in it.
+# left alone at first, in case a trainer starts in it.
 Scripts = Literal["likely", "any"]
 
 

@@ -44,6 +44,7 @@ class Stop:
         self._orders, self._children, self._steps, self._waiting = orders, children, steps, waiting
         self.signalled_at = 0  # in its log
         self._limit_s = orders["save_limit_s"] or 0.0
+        self._began_s = time.monotonic()
         self._checkpoint: CheckpointPath | None = None
         self._save = Save(
             orders["warning_signal"],
@@ -87,7 +88,7 @@ class Stop:
 
     def _hold(self, limit_at_s: float, say_held: Callable[[], None]) -> None:
         """A server whose trainers have yet to start keeps the others waiting for half the limit."""
-        began_s, until_s = time.monotonic(), math.inf
+        until_s = math.inf
         while orders_so_far() <= {HOLD} and (now_s := time.monotonic()) < until_s:
             if now_s >= limit_at_s and until_s == math.inf:
                 self._waiting.end_within(self._limit_s)
@@ -95,7 +96,7 @@ class Stop:
             if not self._advance(may_signal=False) or self._save.is_over:
                 return
             self._look_at_checkpoint()
-            if self._save.is_held or now_s > began_s + self._limit_s / 2:
+            if self._save.is_held or now_s > self._began_s + self._limit_s / 2:
                 say_held()
             self._waiting.pause()
 
@@ -105,8 +106,8 @@ class Stop:
         If what is left may be a trainer that is still starting, the checkpoint decides. That is
         asked only briefly, since such a process might later be in the middle of writing it.
         """
-        save, half_s, doubt_ends_s = self._save, self._halfway_s(), math.inf
-        while self._advance(True, "any" if time.monotonic() > half_s else "likely"):
+        save, doubt_ends_s = self._save, math.inf
+        while self._advance(may_signal=True):
             if save.is_over:
                 return True
             if save.may_be_over and save.has_trainers:
@@ -118,18 +119,21 @@ class Stop:
         return False
 
     def _wind_up(self) -> None:
-        half_s = self._halfway_s()
+        half_s = time.monotonic() + self._waiting.left_s() / 2
         while self._waiting.left_s() > 0:
             self._children.reap()
             if self._save.wind_up(is_patient=time.monotonic() < half_s):
                 return
             self._waiting.pause()
 
-    def _advance(self, may_signal: bool, scripts: Scripts = "likely") -> bool:
+    def _advance(self, may_signal: bool) -> bool:
         """False if there is no more to wait for."""
         self._children.reap()
         if self._waiting.left_s() <= 0 or self._has_ended_first():
             return False
+        scripts: Scripts = (
+            "any" if time.monotonic() > self._began_s + self._limit_s / 10 else "likely"
+        )
         self._save.advance(self._children.of_the_job(), may_signal, scripts)
         self._steps.news.holds_back = not (self._save.has_begun and self._save.is_found)
         return True
@@ -148,7 +152,4 @@ class Stop:
         return self._checkpoint
 
     def _read_files(self, paths: list[str]) -> str:
-        return read_files(self._orders, paths, min(CHECKPOINT_SCAN_S, self._waiting.left_s()))
-
-    def _halfway_s(self) -> float:
-        return time.monotonic() + self._waiting.left_s() / 2
+        return read_files(self._orders, paths, min(CHECKPOINT_SCAN_S, self._waiting.left_s() / 4))
