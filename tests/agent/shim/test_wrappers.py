@@ -109,9 +109,11 @@ def test_no_wrapper_goes_on_and_none_spoils_the_save(
     [
         "bash run.sh 2>&1 | tee log",
         "sh run.sh; touch published",
+        "source run.sh; touch published",
+        """echo '. "$(dirname "$0")/run.sh"; touch published' >job; bash $PWD/job""",
         f"trap 'touch kept' EXIT INT TERM; {TRAIN} && touch published",
     ],
-    ids=["piped", "sh", "cleanup"],
+    ids=["piped", "sh", "sourced", "sourced beside", "cleanup"],
 )
 def test_traps_run(scheduler: Scheduler, tmp_path: Path, script: str) -> None:
     assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept").exists()

@@ -33,7 +33,7 @@ from typing import Literal
 
 from hocket.agent.shim.logs import Log
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
-from hocket.agent.shim.traps import Trap, trap_on
+from hocket.agent.shim.traps import Trap, sourced_by, trap_on
 from hocket.agent.shim.wrappers import Wrappers
 
 OUTPUT_LINES = 5
@@ -223,10 +223,9 @@ class Save:
         """A subshell's text is that of the shell of which it is a fork."""
         shell = next((each for each in reversed(branch) if not each.is_fork), branch[-1])
         if (key := (shell.pid, shell.started)) not in self._texts:
-            files = shell.script_files()
-            self._texts[key] = "\n".join(
-                [*shell.arguments(), self._read_files(files) if files else ""]
-            )
+            text = "\n".join([*shell.arguments(), self._read_files(shell.script_files())])
+            sourced = [path for name in sourced_by(text) for path in shell.places_of(name)]
+            self._texts[key] = "\n".join([text, self._read_files(sourced)])
         return trap_on(number, self._texts[key])
 
     def _replaces_a_trainer(self, branch: Branch) -> bool:

@@ -10,17 +10,19 @@ import signal
 from typing import Literal
 
 Trap = Literal[
-    "unseen",  # there is none, or it is in another file
+    "unseen",  # there is none, or it is in a file that was not found
     "leaves",  # it ends the shell
     "notes",  # it sets a variable, on which the script itself acts
     "returns",  # as after cleaning up; or it has only an EXIT trap
 ]
 
+MOST_SOURCED = 8
 MOST_CALLS = 4  # deep, from a trap through the script's functions
 
 _COMMENT = re.compile(r"(^|[ \t])#[^\n'\"]*$|^[ \t]*#.*", re.MULTILINE)
 _WORD = r"""(?:'[^']*+'|"(?:\\.|[^"\\])*+"|\\.|[^\s'"\\;&|])++"""
 _TRAP = re.compile(rf"""\btrap[ \t]+(?:--[ \t]+)?({_WORD})((?:[ \t]+["']?[\w${{}}]+["']?)++)""")
+_SOURCE = re.compile(r"(?:^|[;&|])[ \t]*+(?:source|\.)[ \t]++([^\n;&|#]{1,256})", re.MULTILINE)
 _QUOTED = re.compile(r"""'([^']*)'|"((?:\\.|[^"\\])*)"|\\(.)""")
 _BETWEEN_COMMANDS = re.compile(r"[;\n]|(?<![\]\s])[ \t]*+&&")
 _LEAVES = re.compile(r"(builtin )?exit( [^|&]*)?|exec [a-z/.$\"]\S+.*|kill .*(\$\$|\$BASHPID)\"?")
@@ -43,6 +45,12 @@ def trap_on(number: int, script: str) -> Trap:
     if all(map(_leaves, traps)):
         return "leaves"
     return "notes" if any(_ASSIGNS.match(each) for trap in traps for each in trap) else "returns"
+
+
+def sourced_by(script: str) -> list[str]:
+    """The files that it sources. Of a path that begins with an expansion, only the rest."""
+    words = (re.sub(r"[\"']", "", word).strip() for word in _SOURCE.findall(script))
+    return [re.sub(r".*[$`][^/]*/", "", word) for word in words][:MOST_SOURCED]
 
 
 def _commands(text: str, script: str, calls: int) -> list[str]:
