@@ -45,12 +45,13 @@ def main() -> None:
             break
     while "told" in words and stays_at("before saving"):
         Path(f"saving-{rank}").touch()
+    if "told" not in words:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
     Path(f"draft-{rank}").write_text(str(step))
     Path(f"draft-{rank}").replace(checkpoint)
     Path(f"saved-{attempt}-{rank}").touch()
     gather(-1, "saved")
     if "told" not in words:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
         wait_at("ending")
     while "told" in words and not told and Path("polite").exists():
         time.sleep(0.01)

@@ -41,7 +41,8 @@ WRAPPERS = {
     "leftover": f"(trap '' TERM; exec sleep 600) & {TRAIN} && {PUBLISH}",
 }
 INSTALLED = {"busybox": shutil.which("busybox"), "torchrun": find_spec("torch")}
-FAILURES = "shutdown", "lost server", "shutdown of a rude job"
+RUDE_SHUTDOWN = "shutdown, with trainers that leave on a peer's word"
+FAILURES = "shutdown", "lost server", RUDE_SHUTDOWN
 INTERRUPTIONS = "stop", "limit", "late agent", "shutdown", "lost server"
 MOMENTS = "starting", "training", "saving", "ending"
 LIMIT_S = 5.0
@@ -85,7 +86,7 @@ class Trial:
             spec,
             workdir=str(folder),
             env=spec.env | {"PATH": path + os.pathsep + os.defpath, "SLURM_EXPORT_ENV": "ALL"},
-            grace_s=1.0,
+            grace_s=60.0 if self._interruption == RUDE_SHUTDOWN else 1.0,
             stoppable=True,
             save_limit_s=8.0 if self._interruption in FAILURES else 300.0,
             checkpoint="run",
@@ -110,17 +111,22 @@ class Trial:
             return
         first, second = (self._lab.agents[task.server].process for task in self._status().tasks)
         assert first and second
-        if self._interruption in FAILURES:
-            self._strike(second)
-            return
-        if self._interruption == "late agent":
+        if self._interruption in ("late agent", RUDE_SHUTDOWN):
             first.suspend()
         try:
-            if self._moment != "saving":
+            if self._interruption in FAILURES:
+                self._strike(second)
+            elif self._moment != "saving":
                 self._client.requeue(self._job)
+            if self._interruption == RUDE_SHUTDOWN:
+                until_s = time.monotonic() + 30
+                eventually(lambda: self._published() or time.monotonic() > until_s)
             time.sleep(LATE_S)
         finally:
             first.resume()
+
+    def _published(self) -> str:
+        return file.read_text() if (file := self._folder / "published").exists() else ""
 
     def _strike(self, agent: psutil.Process) -> None:
         """The shim comes first. A lost server's processes all go at once."""
@@ -134,7 +140,7 @@ class Trial:
     def _judge(self, wrapper: str, job: JobDetail) -> None:
         folder, outcomes = self._folder, [stop.outcome for stop in job.stops]
         story = f"{wrapper}: {job.state} ({job.reason}) after {[stop.cost for stop in job.stops]}"
-        published = (folder / "published").read_text() if (folder / "published").exists() else ""
+        published = self._published()
         assert set(published) <= {str(STEPS)}, f"{story}; it published {published}"
         if job.state == "succeeded":
             assert [(folder / "run" / rank).read_text() for rank in "01"] == [str(STEPS)] * 2, story
@@ -199,7 +205,7 @@ def test_a_sample(
 def test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_word(
     small_lab: Lab, tmp_path: Path
 ) -> None:
-    cross(small_lab, tmp_path, ["bash"], "shutdown of a rude job", "training")
+    cross(small_lab, tmp_path, ["bash"], RUDE_SHUTDOWN, "training")
 
 
 @pytest.mark.slow

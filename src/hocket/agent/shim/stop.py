@@ -93,9 +93,9 @@ class Stop:
             if now_s >= limit_at_s and until_s == math.inf:
                 self._waiting.end_within(self._limit_s)
                 until_s = now_s + min(self._limit_s / 4, HOLD_AT_LIMIT_S)
+            self._look_at_checkpoint()  # first, so that all which a chosen trainer writes counts
             if not self._advance(may_signal=False) or self._save.is_over:
                 return
-            self._look_at_checkpoint()
             if self._save.is_held or now_s > self._began_s + self._limit_s / 2:
                 say_held()
             self._waiting.pause()
