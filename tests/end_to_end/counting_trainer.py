@@ -11,29 +11,32 @@ import time
 from pathlib import Path
 
 STEPS = 6
+RANK = os.environ.get("SLURM_PROCID") or os.environ.get("NODE_RANK")
+ATTEMPT = os.environ.get("HOCKET_ATTEMPT")
+
+
+def stays_at(moment: str) -> bool:
+    if stays := Path("moment").read_text() == moment and not Path("go").exists():
+        Path(f"{moment}-{RANK}").touch()
+        time.sleep(0.05)
+    return stays
+
+
+def wait_at(moment: str) -> None:
+    while stays_at(moment):
+        pass
+
+
+def gather(turn: int, word: str) -> set[str]:
+    Path(f"words/{ATTEMPT}.{turn}.{RANK}").symlink_to(word)
+    words = [Path(f"words/{ATTEMPT}.{turn}.{each}") for each in "01"]
+    while not all(map(Path.is_symlink, words)):
+        time.sleep(0.01)
+    return {str(each.readlink()) for each in words}
 
 
 def main() -> None:
-    rank = os.environ.get("SLURM_PROCID") or os.environ["NODE_RANK"]
-    attempt, told, checkpoint = os.environ["HOCKET_ATTEMPT"], [], Path(f"run/{rank}")
-
-    def stays_at(moment: str) -> bool:
-        if stays := Path("moment").read_text() == moment and not Path("go").exists():
-            Path(f"{moment}-{rank}").touch()
-            time.sleep(0.05)
-        return stays
-
-    def wait_at(moment: str) -> None:
-        while stays_at(moment):
-            pass
-
-    def gather(turn: int, word: str) -> set[str]:
-        Path(f"words/{attempt}.{turn}.{rank}").symlink_to(word)
-        words = [Path(f"words/{attempt}.{turn}.{each}") for each in "01"]
-        while not all(map(Path.is_symlink, words)):
-            time.sleep(0.01)
-        return {str(each.readlink()) for each in words}
-
+    told, checkpoint = [], Path(f"run/{RANK}")
     wait_at("starting")
     signal.signal(signal.SIGTERM, lambda *_: told.append(True))
     step = min(map(int, gather(0, checkpoint.read_text() if checkpoint.exists() else "0")))
@@ -44,12 +47,12 @@ def main() -> None:
         if "told" in words or step == STEPS:
             break
     while "told" in words and stays_at("before saving"):
-        Path(f"saving-{rank}").touch()
+        Path(f"saving-{RANK}").touch()
     if "told" not in words:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    Path(f"draft-{rank}").write_text(str(step))
-    Path(f"draft-{rank}").replace(checkpoint)
-    Path(f"saved-{attempt}-{rank}").touch()
+    Path(f"draft-{RANK}").write_text(str(step))
+    Path(f"draft-{RANK}").replace(checkpoint)
+    Path(f"saved-{ATTEMPT}-{RANK}").touch()
     gather(-1, "saved")
     if "told" not in words:
         wait_at("ending")
