@@ -12,4 +12,6 @@ either limit. For one that has lowered both it keeps the slots, and says which p
 subreaper would not have covered a shim that outlived its agent. The cost is that such jobs cannot raise `ulimit -x`
 or `ulimit -R`, and one that runs as root cannot raise any hard limit.
 
-`tests/agent/executor/test_without_cgroups.py`, both tests.
+`tests/agent/executor/test_without_cgroups.py`, all tests. Its last two are from a review. An agent inside such a job
+could start nothing if its tags lay above the job's, and now tags by the other limit. Under an agent with a `ulimit -R` of its
+own, as on many desktops, a neighbour was taken for a job's remains, and is now known by its shim.

@@ -152,7 +152,11 @@ class _Shim:
     def tell(self, teller: str, news: steps.News) -> None:
         """For the first server's shim, which was there before any process of the job."""
         self._has_answered = True
-        self._send("tell", teller, news, steps.Accepted, STEP_RETRY_S)
+        try:
+            self._send("tell", teller, news, steps.Accepted, STEP_RETRY_S)
+        except Refused as refusal:
+            if refusal.code != "not_found":  # as a shim from before an upgrade answers
+                raise
         self._close()
 
     def _send(

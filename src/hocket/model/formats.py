@@ -65,7 +65,9 @@ class Decoder(Generic[Message]):
 
 # The log, snapshots and so backups; and what replicas send each other, which goes into the log.
 STATE = Format(2, "run the release that wrote it, on every replica", earlier=(1,))
-AGENT_PROTOCOL = Format(1, "run the same release on the agents and the replicas")
+AGENT_PROTOCOL = Format(2, "run the same release on the agents and the replicas")
 SUPERVISORS = Format(2, "run the same release on every replica")  # of the store: reports and orders
-AGENT_DISK = Format(1, "let the server's jobs end under the release that wrote it, then delete it")
+AGENT_DISK = Format(
+    2, "let the server's jobs end under the release that wrote it, then delete it", earlier=(1,)
+)
 API = Format(1, "use a client of the same release as the replicas")  # the 1 in /v1

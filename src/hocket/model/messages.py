@@ -134,6 +134,7 @@ class ReadLog(Struct, frozen=True, tag=True):
     rank: int | None = None  # of one of the task's several processes; none: all of them
     user: str = ""  # with the key, whose log it must be, since another site used the same numbers
     key: str = ""  # of the job's submission; empty only to see whether the agent answers
+    submitted_s: float | None = None  # of a job that may have run there, for a log with no mark
 
 
 class AskStep(Struct, frozen=True, tag=True):

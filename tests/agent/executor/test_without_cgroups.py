@@ -75,3 +75,40 @@ def test_slots_are_kept_while_a_process_may_be_the_jobs_and_the_server_says_so(
         process.kill()
     assert scheduler.exit_of("1").cause == "lost"
     eventually(lambda: not problem())
+
+
+def start_under(limits: dict[int, int], agent: AgentProcess, scheduler: Scheduler) -> None:
+    lines = [f"resource.setrlimit({name}, ({value}, {value}))" for name, value in limits.items()]
+    agent.program = "; ".join(["import resource", *lines, agent.program])
+    agent.cgroups = False
+    agent.start(scheduler)
+
+
+@pytest.mark.parametrize("outer_tag", [1 << 61, (1 << 62) - 1])
+def test_an_agent_can_run_inside_another_agent_s_job(
+    unstarted: AgentProcess, scheduler: Scheduler, outer_tag: int
+) -> None:
+    """As a lab does that was itself submitted. Its tags lie above or below the job's."""
+    start_under({LOCKS: outer_tag, REALTIME: (1 << 63) - 1 - outer_tag}, unstarted, scheduler)
+    scheduler.desire(launch("1", "echo $PPID $$; exec sleep 600"))
+    eventually(lambda: (task := scheduler.task("1")) and (task.exit or scheduler.log("1")))
+    assert (task := scheduler.task("1")) and not task.exit
+    shim, process = processes_of(scheduler, "1")
+    shim.kill()
+    assert scheduler.exit_of("1").cause == "lost"
+    assert not is_alive(process)
+
+
+def test_no_neighbour_is_taken_for_a_job_s_remains_under_a_limit_on_real_time(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    """Desktops hand one down. It leaves each task's range open above, over higher tags."""
+    start_under({REALTIME: 200_000}, unstarted, scheduler)
+    script = "echo $PPID $$; exec sleep 600"
+    scheduler.desire(launch("1", script), launch("2", script, slots=(1,)))
+    tasks = {job: processes_of(scheduler, job) for job in "12"}
+    lower, higher = sorted(tasks, key=lambda job: tasks[job][0].rlimit(LOCKS))
+    tasks[higher][0].kill()
+    eventually(lambda: scheduler.status.problem or scheduler.task(higher).exit)  # type: ignore[union-attr]
+    assert scheduler.status and not scheduler.status.problem
+    assert is_alive(tasks[lower][1]) and not is_alive(tasks[higher][1])

@@ -84,6 +84,11 @@ def test_a_job_is_seen_through_either_replica(served: Served) -> None:
     assert clients[0].cluster().goodput.holds == 0
     agents[1].report(TaskStatus(job, 1, Exit("exited", 0)))
     assert clients[1].wait(job).state == "succeeded"
+    with ThreadPoolExecutor() as pool:
+        pool.submit(clients[0].call, routes.LOG, api.LogQuery(), job=job)
+        asked = agents[0].expect(ReadLog)
+        agents[0].send(LogChunk(asked.request, 0, b"", 0))
+    assert asked.submitted_s == status.submitted_s
     (row,) = clients[0].usage().rows
     assert row.lost_accelerator_hours == pytest.approx(row.accelerator_hours * 3 / 8)
 

@@ -32,6 +32,7 @@ from hocket.model.messages import Exit
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
 AUDIT_BYTES = 64 << 20
+CLOCK_SLACK_S = 2.0  # between a replica and this disk
 
 _MARK = "submission-"
 
@@ -87,8 +88,14 @@ class AgentDisk:
             if not any(self.log_folder(task).glob(f"{_MARK}*")):
                 (self.log_folder(task) / _mark_of(submission)).touch(0o600)
 
-    def is_log_of(self, task: TaskId, submission: Submission) -> bool:
-        return (self.log_folder(task) / _mark_of(submission)).exists()
+    def is_log_of(self, task: TaskId, submission: Submission, submitted_s: float | None) -> bool:
+        """Format 1 made no marks. Its log is not an earlier site's if the job is the older."""
+        folder = self.log_folder(task)
+        if marks := {mark.name for mark in folder.glob(f"{_MARK}*")}:
+            return _mark_of(submission) in marks
+        with suppress(OSError):
+            return submitted_s is not None and folder.stat().st_mtime > submitted_s - CLOCK_SLACK_S
+        return False
 
     def try_writing(self) -> None:
         """Tests the disk, and raises the OSError that a launch would meet."""
@@ -147,7 +154,10 @@ class AuditFile:
 
 
 def mark_format(folder: Path) -> None:
-    """Records the format's version in an empty file's name, so that it cannot be half written."""
+    """Records the format's version in an empty file's name, so that it cannot be half written.
+
+    An earlier release refuses the folder from then on, though its own mark is still there.
+    """
     with suppress(FileExistsError):
         (folder / f"format-{AGENT_DISK.version}").touch(0o600, exist_ok=False)
 
@@ -155,8 +165,9 @@ def mark_format(folder: Path) -> None:
 def check_format(folder: Path) -> None:
     """Refuses a folder of another format. Call it first, since unreadable records are deleted."""
     for file in folder.glob("format-*"):
-        found = file.name.removeprefix("format-")
-        AGENT_DISK.check(f"the folder {folder}", int(found) if found.isdecimal() else None)
+        digits = file.name.removeprefix("format-")
+        if (found := int(digits) if digits.isdecimal() else None) not in AGENT_DISK.earlier:
+            AGENT_DISK.check(f"the folder {folder}", found)
 
 
 def _name(task: TaskId) -> str:

@@ -13,11 +13,11 @@ from dataclasses import dataclass
 
 from hocket.agent.core.events import TaskId
 from hocket.agent.executor.orders import Host
-from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims
+from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims, remains
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, LaunchTable, write_entry
 from hocket.agent.shim.orders import Orders, entry_of
-from hocket.agent.shim.tags import kill_tagged, remains_of
+from hocket.agent.shim.tags import kill_tagged
 from hocket.agent.timeouts import INVENTORY_POLL_S, ORPHANS_WAIT_S
 from hocket.model.messages import Exit
 
@@ -143,4 +143,4 @@ def _is_running(entry: LaunchEntry) -> bool:
             return shim.read_record()[1] is None
     if entry.cgroup:
         return not Cgroup(entry.cgroup).is_empty()
-    return remains_of(entry.tag) is not None
+    return remains(entry.tag) is not None

@@ -192,7 +192,8 @@ class ProcessRunner:
         def read() -> LogChunk:
             if writer:
                 disk.claim_log(name, writer)
-            if request.key and not disk.is_log_of(name, Submission(request.user, request.key)):
+            asker = Submission(request.user, request.key)
+            if request.key and not disk.is_log_of(name, asker, request.submitted_s):
                 return LogChunk(request.request, max(0, request.offset), b"", 0, missing=True)
             chunk = Log(folder, request.rank).read(request.offset, limit_bytes)
             return LogChunk(request.request, *chunk, not folder.exists())
@@ -253,9 +254,13 @@ class ProcessRunner:
 
     async def _stop(self, task: _Task, order: int) -> None:
         await self._audited()
-        if task.shim and not task.ended:  # with no shim, it is being killed already
+        if not task.shim or task.ended:  # with no shim, it is being killed already
+            return
+        if order == HOLD and not task.shim.can_hold():
+            self._tell(TaskHeld(task.name))
+        else:
             task.shim.send(order)
-            task.shim.send(signal.SIGCONT)
+        task.shim.send(signal.SIGCONT)
 
     async def _start(self, task: _Task, launch: Launch) -> None:
         log.info("Starting %s of user %s on slots %s.", task.name, launch.user, list(launch.slots))

@@ -85,6 +85,10 @@ class ShimHandle:
     def read_record(self, so_far: bool = False) -> tuple[Orders, Exit | None]:
         return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0), so_far)
 
+    def can_hold(self) -> bool:
+        """One of format 1 would die of that order. It holds its wrappers when told to save."""
+        return "has_peers" in self.read_record()[0]
+
     def descendants(self) -> set[int]:
         found: set[int] = set()
         parents = {self.pid}
@@ -257,6 +261,10 @@ def _shim_tag(pid: int) -> int:
     return int(arguments[-2])
 
 
+def remains(tag: int) -> int | None:
+    return remains_of(tag, _shim_tag)
+
+
 async def end_processes(entry: LaunchEntry, doubt: Callable[[int], None] = lambda _: None) -> None:
     """Kills the processes of a task that has no shim. Returns only once they are all gone.
 
@@ -266,7 +274,7 @@ async def end_processes(entry: LaunchEntry, doubt: Callable[[int], None] = lambd
     pause_s = KILL_AGAIN_S
     while True:
         if await asyncio.to_thread(kill):
-            if entry.cgroup or (pid := await asyncio.to_thread(remains_of, entry.tag)) is None:
+            if entry.cgroup or (pid := await asyncio.to_thread(remains, entry.tag)) is None:
                 return
             if pid:
                 doubt(pid)

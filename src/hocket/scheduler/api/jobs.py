@@ -191,6 +191,8 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     number = placement.servers[node_rank]
     progress = _task_progress(state, job, attempt, number)
     read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes, rank, job.user, job.key)
+    if progress in ("ran", "may have run"):
+        read = replace(read, submitted_s=job.submitted_s)
     if (chunk := await call.replica.read_log(number, read)) is None:
         raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
     if chunk.missing and progress == "ran":

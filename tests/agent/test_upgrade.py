@@ -1,0 +1,101 @@
+"""What an agent finds after an upgrade: the shims, logs and folders of the release before."""
+
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.client import inside
+from hocket.client.errors import Refused
+from hocket.model import steps
+from hocket.model.formats import AGENT_DISK
+from hocket.model.messages import Peer
+from tests.agent.launches import launch
+from tests.agent.rig import AgentProcess, Scheduler
+from tests.waiting import eventually
+
+# Its shims have the orders of format 1, and like those of that time they die if told to hold.
+CANNOT_HOLD = """
+from hocket.agent.executor.orders import Host
+orders_for = Host.orders_for
+Host.orders_for = lambda *given: {
+    name: value for name, value in orders_for(*given).items() if name != "has_peers"
+}
+"""
+
+
+def test_an_earlier_release_s_shim_is_not_told_to_hold(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    agent, program = unstarted, unstarted.program
+    agent.program = CANNOT_HOLD + program
+    agent.start(scheduler)
+    peers = Peer(0, "127.0.0.1", 29_500), Peer(1, "127.0.0.2", 29_500)
+    script = "trap 'exit 7' TERM; echo ready; sleep 600 & wait"
+    scheduler.desire(job := launch("1", script, peers=peers, stoppable=True))
+    eventually(lambda: scheduler.log("1"))
+    agent.kill()
+    agent.program = program
+    agent.start(scheduler)
+    scheduler.desire(replace(job, save=True, hold=True))
+    eventually(lambda: (task := scheduler.task("1")) and (task.held or task.exit))
+    scheduler.desire(replace(job, stop=True))
+    assert scheduler.exit_of("1").code == 7
+
+
+def test_steps_start_under_a_shim_that_takes_no_news(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A running script's next `srun` is of the new release."""
+    verbs = []
+
+    def as_before(_: object, verb: str, *__: object) -> steps.Accepted:
+        verbs.append(verb)
+        if verb == "tell":
+            raise Refused("not_found", "there is no such step")
+        return steps.Accepted()
+
+    monkeypatch.setattr(inside._Shim, "_send", as_before)
+    monkeypatch.setattr(inside, "_teller", inside._teller.__wrapped__)
+    for name in "STEP_KEY", "ATTEMPT", "ADDRESSES", "PORTS":
+        monkeypatch.setenv(f"HOCKET_{name}", "1")
+    inside.start_step(0, steps.StepSpec(("true",))).close()
+    assert "start" in verbs
+
+
+def leave_log(data: Path) -> None:
+    (data / "logs/1.1").mkdir(parents=True)
+    (data / "logs/1.1/0.log").write_text("kept")
+    (data / "format-1").touch()
+
+
+def test_a_log_with_no_mark_is_shown_only_if_it_is_younger_than_the_job(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    submitted_s = time.time()
+    leave_log(unstarted.data)
+    unstarted.start(scheduler)
+    whose = {"user": "alice", "key": "key1"}
+    assert scheduler.log("1", **whose, submitted_s=submitted_s) == "kept"
+    assert scheduler.log("1", **whose, submitted_s=time.time() + 60) == ""
+    assert scheduler.log("1", **whose) == ""
+
+
+def test_a_marked_log_is_no_other_submission_s_however_young(
+    agent: AgentProcess, scheduler: Scheduler
+) -> None:
+    scheduler.desire(launch("1", "echo secret"))
+    scheduler.exit_of("1")
+    assert scheduler.log("1", user="bob", key="key1", submitted_s=0.0) == ""
+
+
+def test_an_earlier_release_s_folders_are_taken_over(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    """That release would misread the new shims, so it must find a mark that it refuses."""
+    for folder in unstarted.data, unstarted.runtime:
+        folder.mkdir(0o700)
+        (folder / "format-1").touch()
+    unstarted.start(scheduler)
+    assert AGENT_DISK.version > 1
+    for folder in unstarted.data, unstarted.runtime:
+        assert (folder / f"format-{AGENT_DISK.version}").exists()
