@@ -7,10 +7,10 @@ Once it was queued, fair share left it out, since its user held too much, and so
 quota did the same: a waiting job of the tenant took the part that the moved job had held.
 
 A job that has a room is always considered, and is exempt from giving way. A job is not moved while its
-tenant's waiting jobs, in any pool, want more than the quota has left. The cost: such jobs stay in a poor
-place for that long. A job that is submitted during the save itself, and goes ahead in the queue, can still
-take the quota.
+tenant's waiting jobs, in any pool, want more than the quota has left, and it claims its part again before
+jobs of its priority that came while it saved. The cost: such jobs stay in a poor place for that long.
 
 `tests/scheduler/queueing/test_features_together.py`:
-`test_a_job_that_is_moved_runs_again_though_its_user_holds_much` and
+`test_a_job_that_is_moved_runs_again_though_its_user_holds_much`,
+`test_nor_does_it_lose_its_quota_to_a_job_that_comes_while_it_saves` and
 `test_a_job_is_not_moved_while_others_wait_for_its_quota`.

@@ -180,6 +180,21 @@ def test_a_job_is_not_moved_while_others_wait_for_its_quota(pool: str) -> None:
     assert site.state.jobs[job].state == "running"
 
 
+@pytest.mark.parametrize("elects", [False, True])
+def test_nor_does_it_lose_its_quota_to_a_job_that_comes_while_it_saves(elects: bool) -> None:
+    site = Site(Cluster.regular(6, 4, oversubscription=16))
+    site.do(FAIR, commands.SetQuota("lab", 32))
+    job, in_the_way = badly_placed(site, "lab")
+    site.run(HOUR_S)
+    site.do(*(commands.Cancel(each, "bob") for each in in_the_way))
+    site.run(HOUR_S, until=lambda: site.state.jobs[job].state == "stopping")
+    submit(site, "alice", 8, DAY_S, tenant="lab")
+    if elects:
+        site.elect()
+    site.run(600)
+    assert (site.state.jobs[job].state, site.state.jobs[job].attempt) == ("running", 2)
+
+
 def test_why_names_the_job_for_which_the_only_idle_server_is_kept() -> None:
     site = Site(Cluster.regular(1, 6))
     site.do(FAIR)
