@@ -26,13 +26,13 @@ from hocket.agent.core.events import Audit, TaskId
 from hocket.agent.executor.shims import Submission, format_record, parse_record
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.workdir import make_work_folder
+from hocket.agent.timeouts import LOG_CLOCK_SLACK_S
 from hocket.model.formats import AGENT_DISK
 from hocket.model.messages import Exit
 
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
 AUDIT_BYTES = 64 << 20
-CLOCK_SLACK_S = 2.0  # between a replica and this disk
 
 _MARK = "submission-"
 
@@ -94,7 +94,8 @@ class AgentDisk:
         if marks := {mark.name for mark in folder.glob(f"{_MARK}*")}:
             return _mark_of(submission) in marks
         with suppress(OSError):
-            return submitted_s is not None and folder.stat().st_mtime > submitted_s - CLOCK_SLACK_S
+            made_s = folder.stat().st_mtime
+            return submitted_s is not None and made_s > submitted_s - LOG_CLOCK_SLACK_S
         return False
 
     def try_writing(self) -> None:
