@@ -42,13 +42,13 @@ def _check_checkpoint(spec: JobSpec) -> None:
     """Checked here and not in the log, whose older entries must make the jobs that they did."""
     if spec.checkpoint and not spec.lasting_checkpoint:
         raise Refused(
-            "malformed",
+            "impossible",
             f"the next attempt would not find the checkpoint {spec.checkpoint}; give the job a "
             "`workdir` or an absolute `checkpoint`, on a shared file system",
         )
     if spec.requeue_at_limit and not spec.checkpoint:
         raise Refused(
-            "malformed",
+            "impossible",
             "--requeue-at-limit needs --checkpoint, or a job that saves nothing would repeat the "
             "same work for ever",
         )
