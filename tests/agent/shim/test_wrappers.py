@@ -167,6 +167,21 @@ def test_a_plain_warning_reaches_the_trainer_and_its_script_does_not_go_on(
     assert (tmp_path / "saves/weights").exists() and not (tmp_path / "published").exists()
 
 
+@pytest.mark.usefixtures("agent")
+def test_a_trainer_under_timeout_is_warned_only_by_timeout(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    trainer = python("""import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [15]); print("ready")
+print(signal.sigwaitinfo([15]).si_pid == os.getppid())""")
+    options = {"grace_s": 60, "stoppable": False, "checkpoint": None}
+    scheduler.desire(job := job_in(tmp_path, f"timeout 1h {trainer}; exit", **options))
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True))
+    scheduler.exit_of("1")
+    assert scheduler.log("1").split() == ["ready", "True"]
+
+
 def test_a_held_task_is_not_signalled_and_a_new_agent_learns_that_it_is_held(
     agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:

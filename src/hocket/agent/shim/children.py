@@ -98,7 +98,9 @@ class Children:
             if -os.getpgid(child) in targets:  # only once, to spare what its traps then start
                 targets |= {-group for group in groups_below_shells(read_process(child))}
         for target in targets - warned - {-os.getpgrp()}:
-            send(target, self._orders["warning_signal"])
+            number = self._orders["warning_signal"]
+            is_relayed = (leader := read_process(abs(target))) and leader.relays_to_group(number)
+            send(abs(target) if is_relayed else target, number)
             send(target, signal.SIGCONT)
             warned.add(target)
 
