@@ -14,3 +14,5 @@ task runner such as `make`.
 
 Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, and
 `test_no_wrapper_hides_a_trainer_that_crashes` there.
+The wrapper with a handler has an expected failure there. Holding it too would lose the work of a parent that saves once
+its workers have left, and /proc does not tell the two apart.

@@ -145,6 +145,18 @@ def test_a_trap_that_only_passes_word_on_is_run_if_no_trainer_appears(
     assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=30))
 
 
+@pytest.mark.xfail(strict=True, reason="a program with a handler is taken for the trainer")
+@pytest.mark.usefixtures("agent")
+def test_a_wrapper_that_passes_the_signal_on_does_not_go_on(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    wrapper = python(f"""import signal, subprocess
+signal.signal(signal.SIGTERM, lambda *_: trainer.terminate())
+trainer = subprocess.Popen({shlex.split(TRAIN)}, stdout=subprocess.PIPE, text=True)
+print(trainer.stdout.readline()); trainer.wait(); open("published", "w")""")
+    stop(scheduler, tmp_path, wrapper)
+
+
 @pytest.mark.usefixtures("agent")
 def test_a_service_that_stays_does_not_spoil_the_save(scheduler: Scheduler, tmp_path: Path) -> None:
     script = f"{python(STAYS)} & until [ -e up ]; do sleep 0.01; done; {TRAIN}; touch published"
