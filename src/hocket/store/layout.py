@@ -45,6 +45,7 @@ class Holder(Struct, frozen=True, order=True):
     restored_s: int
     issued_ms: int
     host: str
+    undisputed: bool = True  # false once an older machine has asked whether it still runs
 
 
 def claim_key(replica: int) -> bytes:

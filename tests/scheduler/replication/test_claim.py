@@ -17,7 +17,9 @@ from hocket.site.authority import issue
 from hocket.site.config import load_site
 from hocket.site.create import create_site, export_site, local_replicas
 from hocket.site.identity import Identity
+from hocket.store.client import Range
 from hocket.store.gateway import StoreFull
+from hocket.store.layout import Holder, claim_key, open_claim
 from tests.scheduler.served import CLUSTER, MemoryStore
 from tests.waiting import DEADLINE_S
 
@@ -84,12 +86,50 @@ def test_newer_credentials_take_a_number_from_a_machine_that_still_runs() -> Non
         store = MemoryStore()
         running = asyncio.create_task(Claim(store, 2, "old", 100).keep())
         assert await is_granted(store, "old", 100), "one machine is no twin of itself"
-        assert not await is_granted(store, "old", 50), "its forerunner had the same host name"
         assert await is_granted(store, "new", 200)
         with pytest.raises(ReplicaMoved, match="replica 2 has moved to new"):
             await running
         assert not await is_granted(store, "old", 100)
         assert await is_granted(store, "old", 300)
+
+    asyncio.run(story())
+
+
+def test_older_credentials_of_one_host_are_refused_while_the_newer_are_in_use(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("hocket.scheduler.replication.claim.CLAIM_S", 0.01)
+
+    async def story() -> None:
+        store = MemoryStore()
+        successor = Claim(store, 2, "head", 100)
+        running = asyncio.create_task(successor.keep())
+        await successor.granted.wait()
+        for _ in range(3):
+            assert not await is_granted(store, "head", 50)
+        assert not running.done()
+        running.cancel()
+
+    asyncio.run(story())
+
+
+def test_a_replica_whose_old_disk_has_older_credentials_comes_back(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("hocket.scheduler.replication.claim.CLAIM_S", 0.01)
+
+    async def story() -> None:
+        store = MemoryStore()
+        assert await is_granted(store, "head", 100)
+        older = Claim(store, 2, "head", 50)
+        running = asyncio.create_task(older.keep())
+        await until(lambda: running.done() or older.granted.is_set(), DEADLINE_S)
+        assert older.granted.is_set()
+        ((claim,),) = (await store.peek(Range(claim_key(2)))).ranges
+        assert open_claim(claim.key, claim.value) == Holder(0, 50, "head"), "so that it may join"
+        assert await is_granted(store, "head", 100)
+        with pytest.raises(ReplicaMoved):
+            await running
 
     asyncio.run(story())
 
