@@ -8,10 +8,12 @@ An agent left any replica that took 1.5 s to answer a ping. When every answer to
 each end made its server silent, and the new handshakes made the answers slower still. In the fault run the slow part
 may well be its relay, which shares a process with the load, but a slow replica or network would do the same.
 
-An agent now doubles its patience whenever it leaves a replica as silent, up to 8 s, and keeps it at three times the
+An agent now doubles its patience whenever it leaves a replica as silent, up to 5 s, and keeps it at three times the
 last round trip. It pings on meanwhile, and quick answers bring the patience back down. In the same two trials agents
 left 19 and 9 times. Both still missed the deadline, because the starved rig got no answer within its second: once
 from the store's members, with all 22 servers up, and once from a replica. The cost is that an agent takes longer to
-leave a second dead replica just after the first.
+leave a second dead replica just after the first. The trials had a limit of 8 s. A review found that an agent could
+then stay with a paused replica until `hocket fence` took its server for dead, so it was lowered.
 
-`tests/agent/test_connection.py`: `test_it_settles_on_one_replica_when_all_are_slow`.
+`tests/agent/test_connection.py`: `test_it_settles_on_one_replica_when_all_are_slow`, and
+`tests/scheduler/agents/test_fences.py`: `test_the_most_patient_agent_leaves_a_paused_replica_before_it_could_be_fenced`.

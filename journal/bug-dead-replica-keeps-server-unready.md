@@ -11,4 +11,5 @@ one that is paused and will still run the command, so they cannot close its orde
 costs only the use of one server, until the replica is started or replaced.
 
 `tests/scheduler/agents/test_fences.py`:
-`test_a_power_order_ends_with_its_command_unless_an_earlier_one_may_still_act`.
+`test_a_power_order_ends_with_its_command_unless_an_earlier_one_may_still_act`. What is left is open:
+`test_a_repaired_server_takes_jobs_though_the_replica_that_switched_it_off_is_dead` is expected to fail.

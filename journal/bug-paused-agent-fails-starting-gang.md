@@ -11,8 +11,11 @@ to once all are ready. Until then silence, unreadiness, a reboot or a fence send
 restart used. After that it waits for an agent that is away, or that has just come back and is checking its health.
 Waiting alone would not do, since a real job gives up on its peers after some minutes; that is now left only for an
 agent that goes away between its own word and the order. A gang's start costs one more report from each server, and
-one more round through the log. `Launch`, `Status`, the stored `Task` and the audit file each have a new field, so an
+one more round through the log. A review found that `srun` gave up on such an agent's server after two minutes, so a
+command that runs once now starts after its other tasks, which costs it another round. Nor does an agent count as ready
+on a report that waited through an outage, or on its predecessor's. `Launch`, `Status`, the stored `Task` and the audit file each have a new field, so an
 older agent cannot start gangs.
 
 `tests/scheduler/core/test_standby.py`, above all `test_half_a_gang_waits_for_an_agent_that_is_away`. The checkers of
-the fault run and of the simulation no longer excuse a failure by silence.
+the fault run and of the simulation no longer excuse a failure by silence. The schedule `gang-on-standby` aims at the
+first phase.

@@ -10,13 +10,15 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 
 from hocket.model import messages, routes
-from hocket.model.messages import Desired, LogChunk, Ping, ReadLog, Status
+from hocket.agent.timeouts import LAST_LOOK_S, LONGEST_ANSWER_S, LONGEST_RETRY_S
+from hocket.model.messages import PING_EVERY_S, Desired, LogChunk, Ping, ReadLog, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents import sessions
 from hocket.scheduler.agents.fencing import Fencing
 from hocket.scheduler.api import site as site_routes
 from hocket.scheduler.core import commands
+from hocket.scheduler.core.watchdog import PATIENCE_S
 from hocket.site.config import Site
 from hocket.site.identity import Identity
 from hocket.site.power import PowerFailed
@@ -134,3 +136,32 @@ def test_a_power_order_ends_with_its_command_unless_an_earlier_one_may_still_act
         asyncio.run(sweep())
     server = site.state.servers[0]
     assert (server.state, len(server.power_orders)) == ("fenced", orders_left)
+
+
+@pytest.mark.xfail(strict=True, reason="a dead replica cannot be told from a paused one")
+def test_a_repaired_server_takes_jobs_though_the_replica_that_switched_it_off_is_dead() -> None:
+    site = Driver()
+    site.run(JobSpec(("train",), 8), 0)
+    site.do(commands.Detached(0, (0,)))
+    dead = site.state.servers[0]
+    site.do(commands.OrderPowerOff(0, dead.incarnation, dead.silent_since_s, 1, 2, 6))
+    site.fence(0)
+    site.report(0, boot="next", replaces=site.state.servers[0].incarnation)
+
+    async def lead_for_a_day() -> None:
+        for now_s in 0, 86_400, 86_401:
+            async with asyncio.TaskGroup() as tasks:
+                fencing._tasks = tasks
+                with patch("hocket.scheduler.agents.fencing.now_s", Mock(return_value=now_s)):
+                    fencing.sweep(site.state, leading=True)
+
+    power, peers = AsyncMock(silent_s=30, timeout_s=60), Mock(me=0, replicas=3)
+    fencing = Fencing(power, peers, Mock(), AsyncMock(side_effect=site.do), Mock())
+    asyncio.run(lead_for_a_day())
+    assert site.state.servers[0].state == "up"
+
+
+def test_the_most_patient_agent_leaves_a_paused_replica_before_it_could_be_fenced() -> None:
+    leaves_s = PING_EVERY_S + LONGEST_ANSWER_S + LAST_LOOK_S + LONGEST_RETRY_S
+    marked_s = timeouts.PEER_SILENT_S - timeouts.HEARTBEAT_S + PATIENCE_S[commands.Detached]
+    assert leaves_s < marked_s + timeouts.RECONNECTING_S

@@ -99,6 +99,17 @@ def test_a_queued_job_avoids_a_server_that_has_become_too_small_for_it(site: Dri
     assert site.state_of(job) == "starting"
 
 
+@pytest.mark.xfail(strict=True, reason="it is started there, and its agent fails it")
+def test_a_queued_job_waits_for_the_repair_of_a_server_that_it_needs(site: Driver) -> None:
+    for server in range(4):
+        restart_agent(site, server, Machine(64, 800))
+    job = site.submit(spec(accelerators=32, memory_gib=600))
+    restart_agent(site, 0, Machine(64, 400))
+    for _ in range(2):  # the planner places a job on what it avoids, if nothing else will do
+        site.place(job, 0, 1, 2, 3)
+    assert site.state_of(job) in ("queued", "held")
+
+
 def test_spare_slots_are_held_and_charged_but_their_accelerators_are_not_given(
     site: Driver,
 ) -> None:
@@ -158,6 +169,13 @@ def test_a_server_far_smaller_than_most_is_unready_and_does_not_shrink_its_pool(
     assert [n for n, each in enumerate(site.state.servers) if each.state != "up"] == [place]
     declare(site, small.cores, small.memory_gib)
     assert site.state.servers[place].state == "up"
+
+
+def test_a_pool_that_mixes_real_sizes_keeps_its_small_servers(site: Driver) -> None:
+    for server, machine in enumerate([Machine(16, 120), *[Machine(256, 1900)] * 3]):
+        restart_agent(site, server, machine)
+    assert all(each.usable for each in site.state.servers)
+    assert reserved(site, memory_gib=60) == 4
 
 
 def test_a_server_that_claims_to_be_huge_makes_no_other_unready(site: Driver) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from hocket.model.messages import NOT_CHECKED_YET, Status
+from hocket.model.messages import NOT_CHECKED_YET, Exit, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
@@ -88,3 +88,37 @@ def test_a_backup_is_no_proof_that_no_task_has_begun(site: Driver) -> None:
     site.place(job := site.submit(PAIR), 0, 1)
     site.do(commands.Restored(int(site.now_s)), commands.AbortGang(job, 1))
     assert (site.state_of(job), site.busy_slots) == ("starting", [8, 8, 0, 0])
+
+
+def test_a_script_starts_only_once_its_other_servers_can_take_steps(site: Driver) -> None:
+    """Or `srun` would give up on one whose agent went away just after it said that it was ready."""
+    site.place(job := site.submit(JobSpec(("script",), 24, process_per="job")), 0, 1, 2)
+    site.ready(job, 0, 1, 2)
+    assert on_standby(site) == [True, False, False]
+    site.report(2, job)
+    fall_silent(site)
+    site.do(commands.AbortGang(job, 1))
+    assert (site.state_of(job), on_standby(site)) == ("starting", [True, False, False])
+    site.report(1, job)
+    assert on_standby(site) == [False, False, False] and 0 in site.state.changes.servers
+
+
+def test_an_agent_that_cannot_register_is_not_ready_on_the_word_of_the_last(site: Driver) -> None:
+    site.place(job := site.submit(PAIR), 0, 1)
+    site.ready(job, 1)
+    fail_to_register(site)
+    site.ready(job, 0)
+    assert on_standby(site) == [True, True]
+
+
+@pytest.mark.xfail(strict=True, reason="an order to start cannot reach all agents or none")
+def test_no_trainer_waits_for_a_peer_whose_agent_left_after_it_was_ready(site: Driver) -> None:
+    """A trainer gives up on its peers after some minutes, and that fails the job."""
+    site.place(job := site.submit(PAIR), 0, 1)
+    site.ready(job, 1, 0)
+    site.report(0, job)
+    fall_silent(site)
+    site.wait(600)
+    site.report(0, job, Exit("exited", 1, "RANK 0 exited with 1"))
+    site.report(1, job, Exit("unstarted"))
+    assert site.state_of(job) != "failed"

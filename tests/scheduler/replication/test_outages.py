@@ -4,19 +4,32 @@ import asyncio
 from unittest.mock import Mock
 
 from msgspec import Raw, msgpack
+from msgspec.structs import replace
 
-from hocket.model.messages import Status
+from hocket.model.messages import Status, TaskStatus
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents.sessions import Sessions
-from hocket.scheduler.core import commands
+from hocket.scheduler.core import commands, standby
 from hocket.scheduler.core.commands import Command, Proposal
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.peers import Forward
 from tests.scheduler.core.driver import FOUR_SERVERS, WHOLE, Driver
 
 ALIVE = Status("boot", "boot", "host0", 9000)
+
+
+def end_outage(site: Driver, *waiting: Command) -> None:
+    async def first_entry() -> list[Raw]:
+        leadership = Leadership(FOUR_SERVERS, Mock(), Mock(state=site.state), Mock(me=0), Mock())
+        leadership._claimed_epoch = site.epoch
+        proposals = [Raw(msgpack.encode(Proposal(1, command))) for command in waiting]
+        leadership.receive(Forward(site.epoch, proposals))
+        leadership._mark_all_servers_silent()
+        return leadership._take_batch()
+
+    site.do(*(msgpack.decode(raw, type=Proposal).command for raw in asyncio.run(first_entry())))
 
 
 def test_an_agent_that_leaves_with_a_report_under_way_is_detached_behind_it() -> None:
@@ -47,14 +60,14 @@ def test_after_an_outage_no_earlier_report_lets_a_job_be_placed() -> None:
     site.do(commands.Detached(0, (0,)))
     start = Start(job, Placement((0,), WHOLE), Plan(), None)
     waiting = commands.Reported(0, 0, ALIVE), commands.Decided(site.state.ledger.generation, start)
-
-    async def first_entry() -> list[Raw]:
-        leadership = Leadership(FOUR_SERVERS, Mock(), Mock(state=site.state), Mock(me=0), Mock())
-        leadership._claimed_epoch = site.epoch
-        proposals = [Raw(msgpack.encode(Proposal(1, command))) for command in waiting]
-        leadership.receive(Forward(site.epoch, proposals))
-        leadership._mark_all_servers_silent()
-        return leadership._take_batch()
-
-    site.do(*(msgpack.decode(raw, type=Proposal).command for raw in asyncio.run(first_entry())))
+    end_outage(site, *waiting)
     assert (site.state_of(job), site.state.silent) == ("queued", {0, 1, 2, 3})
+
+
+def test_after_an_outage_no_earlier_report_lets_a_gang_start() -> None:
+    site = Driver()
+    site.place(job := site.submit(JobSpec(("train",), 16)), 0, 1)
+    site.ready(job, 1)
+    end_outage(site, commands.Reported(0, 0, replace(ALIVE, ready=(TaskStatus(job, 1),))))
+    site.ready(job, 1)
+    assert standby.is_on_standby(site.state, site.state.jobs[job])

@@ -59,6 +59,8 @@ def task_started(state: State, number: int, task: Task) -> None:
     put_task(state, number, task, replace(task, started=True, standby=""))
     job = state.jobs[task.job]
     job = replace(job, started_tasks=job.started_tasks + 1, standing=None)
+    if job.spec.runs_once:  # see `standby.awaits_its_peers`
+        state.changes.servers.add(job.placement.servers[0])
     if state.servers[number].connected_s > job.placed_uptime_s:
         job = replace(job, late_launch_s=state.ledger.uptime_s - job.placed_uptime_s)
     if job.state == "starting" and job.started_tasks == len(job.placement.servers):

@@ -19,7 +19,7 @@ from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
-LEAST_PART = 0.25  # of what most servers of its pool have
+LEAST_PART = 1 / 32  # of what most of its pool have; sound servers may differ sixteenfold
 
 
 def spare_slots(state: State, spec: JobSpec) -> int:

@@ -5,6 +5,9 @@ at first on standby: their agents say whether they could start them, and start n
 ready at the same time, all are told to start. Until then the log itself is proof that none has
 begun, so the attempt can be withdrawn whatever has become of its servers. A restore takes that
 proof away.
+
+An agent may still go away between its word and the order. So a command that runs once is started
+last, when every other server can take its steps. Those wait for it as long as it takes.
 """
 
 from collections.abc import Iterator
@@ -25,6 +28,11 @@ def tasks_of(state: State, job: Job) -> Iterator[tuple[int, Task]]:
 
 def is_on_standby(state: State, job: Job) -> bool:
     return any(task.standby for _, task in tasks_of(state, job))
+
+
+def awaits_its_peers(job: Job, task: Task) -> bool:
+    is_command = job.spec.runs_once and task.node_rank == 0 and not task.started
+    return is_command and job.started_tasks < len(job.placement.servers) - 1
 
 
 def as_reported(server: Server, status: Status | None) -> tuple[Task, ...]:
