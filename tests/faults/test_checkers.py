@@ -114,6 +114,8 @@ CRASHES: list[Line] = [
 NOT_IN_INVENTORY = shown(100.5, "failed", reason="its agent came back without it")
 NEVER_RAN = [line for line in GOOD if isinstance(line, Started | Looped | Exited)] + [RUNNING, END]
 ON_ONE_SERVER = [*NEVER_RAN, accept(1.9, server=2)]
+ORDERS = [accept(1.9), accept(1.9, server=2)]
+ON_STANDBY = [accept(1.9, standby=True), accept(1.9, server=2, standby=True)]
 REFUSAL = replace(accept(1.8), verdict="reject", why=HANDED_BACK.detail)
 ALL_SAVED: list[Line] = [SIGNALLED, Signalled("b", 4.6), Saved("a", 4.9), Saved("b", 4.9)]
 CALM = [Window("calm", 2.0, 5.0), shown(4.0, "running", version=2, turns=TURNS)]
@@ -167,6 +169,9 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P2", "its user allowed 1", NEVER_RAN, [replace(FIRST, attempt=2), REFUSAL, *CRASHES]),
     ("P2", "its user allowed 1", ON_ONE_SERVER, [replace(FIRST, attempt=2), *CRASHES]),
     ("P2", "allowed 1", ON_ONE_SERVER, [replace(FIRST, attempt=2), REFUSAL, *CRASHES[2:]]),
+    ("P2", "allowed 1", [*NEVER_RAN, *ORDERS], [AGAIN, CUT_OFF, ORDERS[0], ON_STANDBY[1]]),
+    ("P2", "allowed 1", ORDERS, [AGAIN, CUT_OFF, *ON_STANDBY]),
+    ("P2", "allowed 1", [*NEVER_RAN, *ORDERS], [AGAIN]),
     ("P2", "its user allowed 1", [], [RELEASED]),
     ("P2", "its user allowed 1", [], [replace(RELEASE, sent_s=9.0, answered_s=9.1), RELEASED]),
     ("P2", "its user allowed 1", NEVER_RAN, [RELEASED, FULL_DISK]),
@@ -181,6 +186,7 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P3", "slot 0", [], [replace(OTHER, occupied=(0,))]),
     ("P4", "epoch 1 after 2", [], [replace(accept(3.0, epoch=1), incarnation="next boot")]),
     ("P4", "no such order", [accept(1.9)], [replace(accept(1.9), verdict="reject")]),
+    ("P4", "no such order", ORDERS, ON_STANDBY),
     ("P4", "never accepted", [], [replace(accept(4.6, version=2), verdict="reject"), loop(4.7, 2)]),
     ("P5", "version 1 of job 1", [], [replace(loop(4.6), turns=replace(TURNS, shift_ms=250.0))]),
     ("P5", "version 1 of job 1", [], [accept(3.0, turns=None)]),
@@ -283,6 +289,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
     ("P2", ON_ONE_SERVER, [replace(FIRST, attempt=2), REFUSAL, *CRASHES]),
+    ("P2", [*NEVER_RAN, *ORDERS], [AGAIN, CUT_OFF, *ON_STANDBY]),
     ("P2", [], [RELEASE, RELEASED]),
     ("saves", [SUBMIT], [STOPPABLE, SIGNALLED, Saved("a", 4.9), shown_stop("saved")]),
     ("saves", [SUBMIT], [UNSAVING, SIGNALLED, shown_stop("failed")]),

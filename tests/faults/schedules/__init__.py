@@ -54,6 +54,8 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "slow-leader-clock": partial(leaders.wrong_leader_clock, by_s=-2 * 3600),
     "fast-leader-clock": partial(leaders.wrong_leader_clock, by_s=30 * 86_400),
     "cold-start": stores.cold_start,
+    "gang-on-standby": agents.gang_on_standby,
+    "gang-waits": agents.gang_waits,
     "outage-while-starting": agents.outage_while_starting,
     "full-store": stores.full_store,
     "rolling-restart": operators.rolling_restart,

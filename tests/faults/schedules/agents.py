@@ -162,6 +162,50 @@ def half_a_gang(scene: Scene) -> None:
     scene.until_finished(job)
 
 
+def gang_on_standby(scene: Scene) -> None:
+    """A gang's last server never says that it is ready: it is cut off, rebooted or fenced."""
+    rig, faults = scene.rig, scene.faults
+    for how in "cut off", "rebooted", "fenced":
+        key = new_key()
+
+        def asks_the_last(passage: Passage, key: str = key) -> bool:
+            launches = passage.message.launches if isinstance(passage.message, Desired) else ()
+            return any((it.key, it.attempt, it.node_rank) == (key, 1, 2) for it in launches)
+
+        faults.hold(asks_the_last)
+        job = scene.submit(replace(RESIDENT_GANG, life_s=1.0), key)
+        server, _, _, order = scene.held("the standby order for the last task", asks_the_last)
+        assert isinstance(order, Desired)
+        scene.depose()
+        if how != "cut off":
+            faults.cut_power([server])
+        if how == "fenced":
+            faults.fence(server)
+        elif how == "rebooted":
+            faults.release()
+            faults.restart(rig.lab.agents[server])
+        else:
+            scene.wait(BEYOND_EVERY_LEASE_S)
+        if any(started.attempt == 1 for started in scene.starts(key, RESIDENT_GANG.servers)):
+            raise Missed("an attempt that is withdrawn")
+        faults.release()
+        faults.restart(*rig.lab.nodes)
+        faults.replay(order)
+        scene.until_finished(job)
+
+
+def gang_waits(scene: Scene) -> None:
+    """A gang has started in part, and its last agent is away for longer than any timeout."""
+    with scene.faults.window("no excuse"):
+        job, server = _start_all_but_one(scene, restarts=0)
+    expect("silence", lambda: scene.rig.clients.operator.servers()[server].state == "silent")
+    scene.wait(BEYOND_EVERY_LEASE_S)
+    scene.faults.kill_agent(server)
+    scene.faults.release()
+    scene.faults.restart(scene.rig.lab.agents[server])
+    scene.until_finished(job)
+
+
 def outage_while_starting(scene: Scene) -> None:
     """A gang's last server is silent for a few seconds before and after a long outage."""
     rig, faults = scene.rig, scene.faults

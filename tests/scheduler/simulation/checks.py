@@ -46,6 +46,7 @@ class Checks:
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
         self._withdrawn: set[tuple[str, int]] = set()  # attempts, of which no task may ever start
+        self._unheard: set[tuple[str, int]] = set()  # attempts that have a reason to be withdrawn
         self._completed: set[tuple[str, int, int]] = set()  # tasks that did all their work
         self._started: dict[tuple[str, int, int], str] = {}
         self._placements: dict[tuple[str, int], object] = {}
@@ -93,6 +94,7 @@ class Checks:
             if is_withdrawn := job.stop_cause == "withdrawal" and job.state in ("queued", "held"):
                 run = _run_key(job.key, job_id), attempt
                 assert run not in self._placements, "P2: an attempt that had begun was withdrawn"
+                assert (job_id, attempt) in self._unheard, "P7: a sound job was withdrawn"
                 self._withdrawn.add((job_id, attempt))
             excused = job.cancelled or saving or is_withdrawn or (job_id, attempt) in self._harmed
             assert excused or not unwell, f"P7: a sound job was stopped: {job.reason}"
@@ -108,6 +110,8 @@ class Checks:
                 rebooted = self.agents.get(number) != server.incarnation
                 if rebooted and attempt not in self._alive[number] and not task.standby:
                     self._harmed.add(attempt)
+                if task.standby and (rebooted or server.replica is None):
+                    self._unheard.add(attempt)
 
     def started(self, server: int, launch: Launch) -> None:
         self.counts["tasks"] += 1
