@@ -9,8 +9,8 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
-from hocket.model import messages, routes
 from hocket.agent.timeouts import LAST_LOOK_S, LONGEST_ANSWER_S, LONGEST_RETRY_S
+from hocket.model import messages, routes
 from hocket.model.messages import PING_EVERY_S, Desired, LogChunk, Ping, ReadLog, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
