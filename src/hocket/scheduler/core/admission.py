@@ -57,7 +57,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     account = ledger.accounts.get(user) or Account()
     spec = _under_tenant(state, user, spec)
-    size_bytes = _size_bytes(spec)
+    size_bytes = _size_bytes(spec, state.changes.of_format_1)
     _check_key(state, account, key)
     pools.check_fit(state, spec)
     resources.check_image(state, spec)
@@ -75,7 +75,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
-    if _credible_date_s(state, key) is None:
+    if (key_date_s(key) if state.changes.of_format_1 else _credible_date_s(state, key)) is None:
         account.kept_keys.add(key)
     job_id = str(ledger.next_job)
     ledger.next_job += 1
@@ -166,7 +166,7 @@ def check_room(state: State, user: str, size_bytes: int) -> None:
 def _check_key(state: State, account: Account, key: str) -> None:
     if key in account.kept_keys:
         raise Refused("key_expired", f"the key {key} made a job that finished long ago")
-    forgotten_keys.check(state.ledger, key)
+    forgotten_keys.check(state, key)
     if (date_s := key_date_s(key)) is not None and date_s <= account.forgotten_until_s:
         raise Refused("key_expired", f"the key {key} is too old to tell whether it made a job")
     if _credible_date_s(state, key) is None:
@@ -203,14 +203,20 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
         )
 
 
-def _size_bytes(spec: JobSpec) -> int:
+def _size_bytes(spec: JobSpec, of_format_1: bool = False) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
     strings += tuple(
         filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))
     )
     others = spec.name, spec.exclude, spec.image, spec.mesh, spec.checkpoint, spec.array
     size_bytes = JOB_BYTES + STRING_BYTES * len(strings)
-    size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
+    if of_format_1:
+        size_bytes += sum(len(text.encode()) for text in strings)
+        size_bytes += sum(
+            map(len, filter(None, (spec.exclude, spec.image, spec.mesh, spec.checkpoint)))
+        )
+    else:
+        size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
     if spec.array or spec.dependency:
         size_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
         size_bytes += len(spec.dependency or "")  # which may name one job many times

@@ -55,6 +55,13 @@ _WITHOUT_EVIDENCE: list[tuple[Callable[[Job], bool], StopOutcome, str]] = [
     (lambda job: not job.spec.lasting_checkpoint, "unconfirmed", "it names no --checkpoint"),
     (lambda job: not job.checkpoint_changed, "failed", "its checkpoint path did not change"),
 ]
+_IN_FORMAT_1: list[tuple[Callable[[Job], bool], StopOutcome, str]] = [
+    (
+        lambda job: bool(job.spec.checkpoint) and not job.checkpoint_changed,
+        "failed",
+        "its checkpoint path did not change",
+    ),
+]
 _OF_VERDICTS: dict[Verdict, StopOutcome] = {
     "finished": "finished",
     "lost": "lost",
@@ -138,7 +145,7 @@ def conclude(state: State, job: Job) -> Job:
 
     The time needed to load the checkpoint is not counted against the job's time limit.
     """
-    for holds, instead, fault in _WITHOUT_EVIDENCE:
+    for holds, instead, fault in _IN_FORMAT_1 if state.changes.of_format_1 else _WITHOUT_EVIDENCE:
         if job.stops[-1].outcome == "saved" and holds(job):
             job = _amend(job, outcome=instead, fault=fault)
     outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - job.stopped_uptime_s

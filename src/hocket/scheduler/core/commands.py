@@ -315,6 +315,10 @@ class Entry(Struct, frozen=True, array_like=True):
         return self.at_s if self.counted_s is None else self.counted_s
 
 
+class EntryOfFormat1(Entry, frozen=True):
+    """It is applied by the rules of its time: see `format_1`."""
+
+
 Result = Acknowledgement | Done | Problem | None
 
 

@@ -25,35 +25,35 @@ def judge(state: State, job: Job, task: Task, end: Exit, verdict: Verdict) -> Jo
     if verdict == "finished" and job.spec.runs_once and task.node_rank == 0:
         job = replace(job, command_finished=True, left_steps=end.left_steps)
     number = job.placement.servers[task.node_rank]
-    failure = _failure(task, state.server_name(number), end)
+    failure = in_words(task, state.server_name(number), end)
     if end.cut_short == "step_lost" and end.cause == "exited":
         number = job.placement.servers[min(end.lost_peer, len(job.placement.servers) - 1)]
         failure = f"its step on {state.server_name(number)} was lost"
     if verdict in _AGAINST_ITS_WILL:
         end = replace(end, code=None, rank=None)
     job = replace(job, suspect=None) if verdict == "lost" else job
-    if end.cause == "time_limit" and _ends_for_time_limit(job):
-        return _stop_at_time_limit(state, replace(job, exit_code=end.code, failed=None), failure)
+    if end.cause == "time_limit" and ends_for_time_limit(job):
+        return stop_at_time_limit(state, replace(job, exit_code=end.code, failed=None), failure)
     is_failing = job.stop_cause == "failure" or not (job.stop_cause or end.code == 0)
     if end.out_of_memory_gib is not None and is_failing and verdict not in _AGAINST_ITS_WILL:
-        return _stop_for_memory(state, job, end, state.server_name(number))
+        return stop_for_memory(state, job, end, state.server_name(number))
     if job.stop_cause == "withdrawal" and end.cause != "unstarted":
         return stop(state, job, "failure", f"{job.reason}, and task {task.node_rank} may have run")
     if job.stop_cause == "failure":
-        return _blame_anew(state, job, number, end, verdict, failure)
+        return blame_anew(state, job, number, end, verdict, failure)
     if job.stop_cause or verdict == "finished":
         return job
-    return _stop_running(state, job, number, end, verdict, failure)
+    return stop_running(state, job, number, end, verdict, failure)
 
 
-def _stop_running(
+def stop_running(
     state: State, job: Job, number: int, end: Exit, verdict: Verdict, failure: str
 ) -> Job:
     """For the first task that has not finished, of a job that was not being stopped."""
     if verdict == "unstarted" and len(job.placement.servers) == 1:
         return stop(state, job, "withdrawal", failure)
     if end.save and verdict != "lost" and job.time_left_s and not job.restored:
-        return _stop_at_time_limit(state, job, "it reached its time limit")  # on another server
+        return stop_at_time_limit(state, job, "it reached its time limit")  # on another server
     if end.save and verdict != "lost":
         return stop_to_save(state, job, "it was told to save after the backup that was restored")
     if verdict in _AGAINST_ITS_WILL:
@@ -68,7 +68,7 @@ def _stop_running(
     return stop(state, backoff.avoiding(job, number), "failure", failure)
 
 
-def _blame_anew(
+def blame_anew(
     state: State, job: Job, number: int, end: Exit, verdict: Verdict, failure: str
 ) -> Job:
     """For a job that is failing already, if this task's end is the better reason."""
@@ -121,7 +121,7 @@ def _blames_a_healthy_peer(state: State, job: Job, lost: int) -> bool:
     return blamed != lost and state.servers[blamed].replica is not None
 
 
-def _stop_for_memory(state: State, job: Job, end: Exit, server_name: str) -> Job:
+def stop_for_memory(state: State, job: Job, end: Exit, server_name: str) -> Job:
     """Lack of memory is no fault of the server, and counts as earlier than any peer's failure.
 
     A task that only ran steps ends well even so, and it is the job's command that fails.
@@ -135,7 +135,7 @@ def _stop_for_memory(state: State, job: Job, end: Exit, server_name: str) -> Job
     return stop(state, replace(job, suspect=None), "failure", reason)
 
 
-def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
+def stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
     if not job.spec.requeue_at_limit or checkpoints.is_under_way(job):
         return stop(state, job, "time_limit", reason)
     job = stop(state, checkpoints.begin_at_time_limit(state, job), "time_limit", reason)
@@ -143,7 +143,7 @@ def _stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
     return replace(job, stopped_uptime_s=min(job.stopped_uptime_s, due_s))
 
 
-def _failure(task: Task, server_name: str, end: Exit) -> str:
+def in_words(task: Task, server_name: str, end: Exit) -> str:
     if end.cause == "exited" and end.cut_short == "step_refused":
         return "it could not start a step, since it was ending on one of its servers"
     if end.cause == "exited" and end.cut_short == "told" and not end.code:
@@ -162,7 +162,7 @@ def _failure(task: Task, server_name: str, end: Exit) -> str:
     return f"{what} ({end.detail})" if end.detail else what
 
 
-def _ends_for_time_limit(job: Job) -> bool:
+def ends_for_time_limit(job: Job) -> bool:
     """Whether a task that reached the time limit makes that the cause of the job's stop.
 
     It replaces a failure only after the limit, since the other tasks crash when one ends there.

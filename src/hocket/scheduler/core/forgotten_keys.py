@@ -20,8 +20,9 @@ AHEAD_S = 1.0  # a key that is dated just now is at most so far ahead of the lea
 BEHIND_S = 60.0  # or so far behind it
 
 
-def check(ledger: Ledger, key: str) -> None:
-    if (restored_s := key_restored_s(key)) is not None:
+def check(state: State, key: str) -> None:
+    ledger = state.ledger
+    if (restored_s := key_restored_s(key)) is not None and not state.changes.of_format_1:
         is_older = restored_s != ledger.restored_s
     else:
         is_older = (date_s := key_date_s(key)) is not None and date_s <= ledger.restored_s + AHEAD_S

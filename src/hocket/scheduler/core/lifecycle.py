@@ -14,7 +14,16 @@ from hocket.model.batch import Batch
 from hocket.model.messages import NOT_CHECKED_YET, Exit
 from hocket.model.plan import Plan
 from hocket.model.planning import JobGone, TaskLeft, TaskLingers
-from hocket.scheduler.core import backoff, bad_servers, checkpoints, elements, exits, holds, standby
+from hocket.scheduler.core import (
+    backoff,
+    bad_servers,
+    checkpoints,
+    elements,
+    exits,
+    format_1,
+    holds,
+    standby,
+)
 from hocket.scheduler.core.commands import (
     AbortGang,
     PartialRelease,
@@ -88,8 +97,11 @@ def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.
     job = replace(job, loss=loss or job.loss)
     if job.spec.runs_once and task.node_rank == 0:  # the others are told to end
         state.changes.servers.update(job.placement.servers)
-    verdict = verdict_on(job, end)
-    job = exits.judge(state, exits.note_lost_output(state, job, task, end), task, end, verdict)
+    if state.changes.of_format_1:
+        job, verdict = format_1.judge(state, job, task, end), format_1.verdict_on(end)
+    else:
+        verdict = verdict_on(job, end)
+        job = exits.judge(state, exits.note_lost_output(state, job, task, end), task, end, verdict)
     if checkpoints.is_under_way(job):
         job = checkpoints.task_left(state, job, number, end, verdict)
     if job.gone_tasks < len(job.placement.servers):
@@ -108,7 +120,8 @@ def task_lost(state: State, number: int, task: Task, end: Exit) -> None:
 
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
-    if job and job.attempt == command.attempt and (reason := launch_obstacle(state, job)):
+    obstacle = format_1.launch_obstacle if state.changes.of_format_1 else launch_obstacle
+    if job and job.attempt == command.attempt and (reason := obstacle(state, job)):
         if standby.is_on_standby(state, job):
             _withdraw(state, job, reason)
         else:
@@ -192,7 +205,8 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
     """Slurm's requeue. The script has saved what it needs to, and gets only its grace period."""
     if not batch.requeue:
         raise Refused("conflict", f"job {job.id} was submitted with --no-requeue")
-    if not (job.is_placed and may_stop(job, "requeue")):
+    was_refused = state.changes.of_format_1 and job.stop_cause == "checkpoint"
+    if was_refused or not (job.is_placed and may_stop(job, "requeue")):
         raise Refused(
             "conflict", f"job {job.id} {words.in_state(job.state)}, and so cannot be requeued"
         )

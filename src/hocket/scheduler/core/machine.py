@@ -24,7 +24,7 @@ from hocket.scheduler.core import (
     updates,
     validator,
 )
-from hocket.scheduler.core.commands import Command, Entry, Refused, Result
+from hocket.scheduler.core.commands import Command, Entry, EntryOfFormat1, Refused, Result
 from hocket.scheduler.core.state import Changes, State
 
 DATE_SLACK_S = 1.0  # so that a date that was promised does not waver from one entry to the next
@@ -32,10 +32,11 @@ ANSWERS_KEPT = 10_000  # for each role
 
 
 def _once(state: State, once: commands.Once) -> Result:
-    owner = f"{once.role} {once.by}"
+    owner = f"{once.role} {once.by}".rstrip()  # format 1 named nobody
     answers = state.ledger.answers.get(owner, {})
-    if once.call in answers:
-        return Done(f"An earlier try did this: {answers[once.call]}")
+    for known in answers, state.ledger.answers.get(once.role, {}):
+        if once.call in known:
+            return Done(f"An earlier try did this: {known[once.call]}")
     result = _HANDLERS[type(once.command)](state, once.command)
     if isinstance(result, Done):
         state.ledger.answers[owner] = answers
@@ -98,8 +99,10 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
 
 def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
-    changes = state.changes = Changes()
+    changes = state.changes = Changes(of_format_1=isinstance(entry, EntryOfFormat1))
     if entry.epoch != ledger.epoch:
+        if state.servers:  # format 1 judged no sizes
+            changes.resized.update(pool.name for pool in ledger.cluster.pools)
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s

@@ -30,12 +30,14 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
         return f"its agent has reported this: {server.problem}"
     # Those that are fenced count too, or each fence would make room for the next.
     fenced = (n for n, other in enumerate(state.servers) if other.state == "fenced")
-    others = ((n, state.servers[n]) for n in chain(state.silent, fenced) if n != number)
+    is_old = state.changes.of_format_1
+    counted = state.silent if is_old else chain(state.silent, fenced)
+    others = ((n, state.servers[n]) for n in counted if n != number)
     together = (
         other
         for n, other in others
         if abs(other.silent_since_s - server.silent_since_s) < AT_ONCE_S
-        and (other.drained is None or _is_counted(state, n))
+        and (other.drained is None or (not is_old and _is_counted(state, n)))
     )
     if any(islice(together, most_at_once - 1, None)):
         return f"more than {most_at_once} fell silent at once, so the network may be at fault"

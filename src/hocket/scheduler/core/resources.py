@@ -51,7 +51,7 @@ def count_again(state: State, job: Job, placement: Placement) -> bool:
     nothing more to try, so that the same placement is never refused twice.
     """
     spec, cluster = job.spec, state.ledger.cluster
-    if not (spec.cores or spec.memory_gib):
+    if not (spec.cores or spec.memory_gib) or state.changes.of_format_1:
         return False
     size = ServerSize.of(pool := cluster.pool(spec.pool))
 
@@ -104,7 +104,7 @@ def judge_sizes(state: State) -> None:
 def _undersized(state: State, pool: Pool) -> set[tuple[int, float]]:
     """Of the sizes in the pool. Neither a minority nor a pool's settings can raise the standard."""
     by_size = state.counters.of_pool[pool.name].by_size
-    if len(by_size) < 2:
+    if len(by_size) < 2 or state.changes.of_format_1:
         return set()
     usual = ServerSize(0, int(_median(by_size, 0)), _median(by_size, 1))
     usual = usual.capped(

@@ -31,7 +31,7 @@ def begin_again(state: State, command: Restored) -> None:
     beyond = max(1000 * command.at_s, ledger.next_job)
     ledger.next_job = ledger.first_version = beyond
     ledger.restored_s, ledger.restored_uptime_s = command.at_s, ledger.uptime_s
-    ledger.keys_in_doubt = True
+    ledger.keys_in_doubt = not state.changes.of_format_1
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):

@@ -38,6 +38,7 @@ class Changes:
     # By user and recipe, whose failed save came or went: the job that knows, if there is just one.
     saves: dict[tuple[str, str], str] = field(default_factory=dict)
     resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
+    of_format_1: bool = False  # then the rules of that time apply: see `format_1`
     side_effects: int = 0  # about how many jobs it changed that no command named
 
 
@@ -122,7 +123,8 @@ class State:
 
     def admitted(self, array: str) -> int:
         """How many elements count against an array's limit, orphans among them."""
-        return self.arrays[array].admitted + len(self.orphaned_elements.get(array, ()))
+        orphans = () if self.changes.of_format_1 else self.orphaned_elements.get(array, ())
+        return self.arrays[array].admitted + len(orphans)
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
@@ -215,6 +217,8 @@ class State:
 
     def _with_event(self, job: Job, event: str) -> Job:
         history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
+        if self.changes.of_format_1:
+            return replace(job, history=history)
         if job.array:
             return replace(job, history=history[-ARRAY_EVENTS:])
         if self.active_bytes_of[job.user] > WHOLE_SHARE_BYTES:

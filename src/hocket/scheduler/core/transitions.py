@@ -103,12 +103,14 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
     Nor is one whose limit came before it had started its work, twice in a row.
     """
     never_starts = [stop.outcome for stop in job.stops[-2:]] == ["unstarted"] * 2
+    never_starts &= not state.changes.of_format_1
     return job.spec.requeue_at_limit and job.stops[-1].outcome not in UNSAVED and not never_starts
 
 
 def _had_little_time(state: State, job: Job) -> bool:
     """Earlier attempts had used most of its limit, so this one may have had no time to start."""
-    return job.spec.requeue_at_limit and job.limit_used_s > (job.time_left_s or 0.0)
+    had_little = job.limit_used_s > (job.time_left_s or 0.0)
+    return job.spec.requeue_at_limit and had_little and not state.changes.of_format_1
 
 
 def _may_have_run_again(state: State, job: Job) -> bool:

@@ -104,13 +104,14 @@ def _start(state: State, job: Job, start: Start) -> None:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = checkpoints.resume(state, job)
     attempt = job.attempt + 1
+    has_phases = len(placement.servers) > 1 and not state.changes.of_format_1
     peers = []
     for node_rank, number in enumerate(placement.servers):
         server = state.servers[number]
         port = server.first_port + min(placement.slots)
         peers.append(Peer(number, server.address, port, ledger.cluster.rack_of[number]))
         task = Task(job.id, attempt, node_rank, placement.slots)
-        tasks = (*server.tasks, replace(task, standby="asked") if placement.servers[1:] else task)
+        tasks = (*server.tasks, replace(task, standby="asked") if has_phases else task)
         state.put_server(number, replace(server, tasks=tasks))
     placed = replace(
         job,
@@ -168,7 +169,8 @@ def _objection_to_stop(state: State, job: Job) -> str | None:
     ledger = state.ledger
     if failed := ledger.failed_save(job):
         return f"job {failed}, of the same recipe, failed to save"
-    if not ledger.planner_may_stop(job):
+    was_allowed = state.changes.of_format_1 and ledger.stops and job.is_stoppable
+    if not (was_allowed or ledger.planner_may_stop(job)):
         return "its user or the site does not allow that"
     if job.gone_tasks:
         return "it is ending by itself"

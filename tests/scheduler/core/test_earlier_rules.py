@@ -1,0 +1,44 @@
+"""A log of format 1 does what it did when it was written, and the present rules go on from it."""
+
+import lzma
+
+import pytest
+from msgspec import msgpack
+
+from hocket.model.api import Done
+from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import State
+from hocket.scheduler.replication.log import decode_entry
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.invariants import loaded
+from tests.scheduler.stored_backup import FOLDER
+from tests.scheduler.stored_logs import Meddler, digest, gist, shrink_bounds
+
+LOGS = msgpack.decode(
+    lzma.decompress((FOLDER / "format-1.logs.xz").read_bytes()),
+    type=list[tuple[list[bytes], list[int]]],
+)
+
+
+@pytest.mark.parametrize("number", range(len(LOGS)))
+def test_each_entry_of_format_1_does_what_it_did(
+    site: Driver, monkeypatch: pytest.MonkeyPatch, number: int
+) -> None:
+    """If this fails, a rule has changed that must ask `Changes.of_format_1`."""
+    shrink_bounds(monkeypatch)
+    (entries, digests), state = LOGS[number], State()
+    for left, data in enumerate(entries, -len(entries)):
+        apply(state, entry := decode_entry(data))
+        assert -left > len(digests) or digest(state) == digests[left], (entry, gist(state))
+    site.state, site.now_s, site.epoch = loaded(snapshot.encode(state)), entry.uptime_s, 2
+    meddler = Meddler(site, number)
+    for _ in range(50):
+        site.do(meddler.command())
+
+
+def test_an_answer_of_format_1_is_known_to_a_retry(site: Driver) -> None:
+    site.state.ledger.answers["operator"] = {b"call": "It is drained."}
+    answer = site.do(commands.Once("operator", b"call", commands.Drain(0, "fan"), "admin"))
+    assert answer == Done("An earlier try did this: It is drained.")
+    assert site.state.servers[0].drained is None
