@@ -11,8 +11,11 @@ from hocket.client.errors import Refused
 from hocket.model import steps
 from hocket.model.formats import AGENT_DISK
 from hocket.model.messages import Peer
+from hocket.site.authority import shared_credentials
+from hocket.site.create import local_replicas
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
+from tests.agent.shim.test_step_port import ask
 from tests.waiting import eventually
 
 # Its shims have the orders of format 1, and like those of that time they die if told to hold.
@@ -60,6 +63,21 @@ def test_steps_start_under_a_shim_that_takes_no_news(monkeypatch: pytest.MonkeyP
         monkeypatch.setenv(f"HOCKET_{name}", "1")
     inside.start_step(0, steps.StepSpec(("true",))).close()
     assert "start" in verbs
+
+
+@pytest.mark.xfail(strict=True, reason="a new shim's port turns away an earlier release's library")
+@pytest.mark.usefixtures("agent")
+def test_an_earlier_release_s_srun_can_reach_a_new_shim(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """It has the key, but does not ask for the name that is made from it."""
+    port = local_replicas(1)[0].api_port
+    peers = tuple(Peer(each, f"127.0.0.{each + 1}", port - steps.PORT_OFFSET) for each in (0, 1))
+    script = "echo ready; exec sleep 600"
+    scheduler.desire(launch("1", script, peers=peers, process_per="job", step_secret=bytes(32)))
+    eventually(lambda: scheduler.log("1"))
+    (key := tmp_path / "key").write_text(shared_credentials(bytes(32)))
+    assert ask(port, key, "127.0.0.1")
 
 
 def leave_log(data: Path) -> None:
