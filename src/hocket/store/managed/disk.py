@@ -31,6 +31,7 @@ LOG = "etcd.log"
 MOST_LOG_BYTES = 2**24
 _LIFE = "life.json"
 _FORGOTTEN = "holds-forgotten-writes"  # while a life has this file, it is never deleted
+_CRASHES = "panic: ", "fatal error: ", "runtime: ", "runtime/cgo: "
 _WAL = f"{DATA}/member/wal"
 
 
@@ -169,19 +170,25 @@ class MemberDisk:
 
 def _life_in(folder: Path) -> Life | None:
     try:
-        life = msgspec.json.decode((folder / _LIFE).read_bytes(), type=Life)
-    except (OSError, ValueError):
+        with wal.reading():
+            life = msgspec.json.decode((folder / _LIFE).read_bytes(), type=Life)
+    except (Damaged, ValueError):
         return None
     return life if life.checksum is None or life == life.sealed() else None
 
 
 def last_words(folder: Path) -> str:
-    """What etcd said last, but for the trace that follows a panic."""
     try:
-        lines = (folder / LOG).read_text(errors="replace").splitlines()
-        return next((line for line in lines if line.startswith("panic: ")), lines[-1])[:600]
-    except (OSError, IndexError):
+        return gist((folder / LOG).read_text(errors="replace"))
+    except OSError:
         return "nothing"
+
+
+def gist(said: str) -> str:
+    """What etcd or one of its tools said last, but for the trace that follows a crash."""
+    lines = said.strip().splitlines() or ["nothing"]
+    crashes = (line for line in lines if line.startswith(_CRASHES))
+    return next(crashes, lines[-1])[:600]
 
 
 def sync(path: Path) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Self
 
 from hocket.model.errors import HocketError
-from hocket.store.managed.disk import DATA, LOG
+from hocket.store.managed.disk import DATA, LOG, gist
 from hocket.store.programs import ENVIRONMENT, find_programs
 
 
@@ -104,9 +104,10 @@ async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:
     finally:
         if tool.returncode is None:
             tool.kill()
+    if tool.returncode and tool.returncode < 0:
+        raise HocketError(f"{program.name} was ended by a signal")
     if tool.returncode:
-        last_line = complaint.decode(errors="replace").strip().rpartition("\n")[2]
-        raise HocketError(f"{program.name} failed: {last_line}")
+        raise HocketError(f"{program.name} failed: {gist(complaint.decode(errors='replace'))}")
     return printed
 
 

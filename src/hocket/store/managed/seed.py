@@ -22,6 +22,7 @@ from hocket.store.managed.disk import DATA, DATABASE, SEED, Life, last_words
 from hocket.store.managed.disk_watch import LEAST_ROOM_BYTES, lacks_room
 from hocket.store.managed.process import Etcd, run_tool
 from hocket.store.programs import find_programs
+from hocket.store.timeouts import DYING_S
 
 T = TypeVar("T")
 Values = dict[bytes, bytes]
@@ -37,7 +38,11 @@ _LONE = {
 }
 _DEADLINE = "300s"
 _KEYS_A_READ = 512
-_NO_FAULT_OF_THE_DATA = "read-only file", "by a signal"
+_NO_FAULT_OF_THE_DATA = (
+    *("read-only file", "by a signal", "timed out", "deadline exceeded"),
+    *("out of memory", "allocate memory", "too many open files", "temporarily unavailable"),
+    "failed to create new os thread",
+)
 
 
 async def seed_from_nothing(scratch: Path, generation: int) -> None:
@@ -82,13 +87,17 @@ async def check_learner(scratch: Path, member: Path, life: Life, etcd: Etcd) -> 
 
 @contextlib.contextmanager
 def _blaming_the_data(scratch: Path) -> Iterator[None]:
-    """Turns a failure into `Damaged`, unless it is known to have another cause."""
+    """Turns a failure into `Damaged`, unless a slow or starved machine may be its cause.
+
+    A damaged disk counts as empty. If it was sound, and another was rolled back, writes are lost.
+    """
     try:
         yield
     except HocketError as error:
         is_full = lacks_room(str(error)) or shutil.disk_usage(scratch).free < LEAST_ROOM_BYTES
         is_plain = isinstance(error, Damaged | FormatMismatch)
-        if not is_plain and (is_full or any(w in str(error) for w in _NO_FAULT_OF_THE_DATA)):
+        is_excused = is_full or any(words in str(error).lower() for words in _NO_FAULT_OF_THE_DATA)
+        if is_excused and not is_plain:
             raise
         raise Damaged(str(error)) from None
 
@@ -131,17 +140,27 @@ async def _with_lone_etcd(
     lone = Etcd.start(folder, _LONE | {"force-new-cluster": from_member})
     working = asyncio.create_task(work(folder))
     try:
-        while not working.done():
-            if not lone.is_alive():
-                words = last_words(folder) if lone.has_failed() else "it was ended by a signal"
-                raise HocketError(f"etcd could not read {source}: {words}")
+        while lone.is_alive() and not working.done():
             await asyncio.wait([working], timeout=0.1)
+        if not working.done() or await _died_under(working, lone):
+            words = last_words(folder) if lone.has_failed() else "it was ended by a signal"
+            raise HocketError(f"etcd could not read {source}: {words}")
         result = working.result()
     finally:
         working.cancel()
         await lone.stop()
     await asyncio.to_thread(shutil.rmtree, folder)
     return result
+
+
+async def _died_under(working: asyncio.Task[T], lone: Etcd) -> bool:
+    """Whether the work failed because etcd ended, which drops its connections a moment before."""
+    if isinstance(working.exception(), Damaged | FormatMismatch | None):
+        return False
+    deadline_s = time.monotonic() + DYING_S
+    while lone.is_alive() and time.monotonic() < deadline_s:  # noqa: ASYNC110
+        await asyncio.sleep(0.02)
+    return not lone.is_alive()
 
 
 def _copy_member(member: Path, target: Path) -> list[wal.Guards]:

@@ -10,6 +10,7 @@ zeros, and no later write follows it. Any other frame that does not check out is
 
 import contextlib
 import enum
+import errno
 import itertools
 import re
 import secrets
@@ -53,6 +54,8 @@ def reading() -> Iterator[None]:
     try:
         yield
     except OSError as error:
+        if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):  # no fault of the disk
+            raise
         raise Damaged(f"it cannot be read: {error}") from None
 
 
@@ -181,7 +184,9 @@ def _is_in_place(record: _Record, count: int) -> bool:
 
 def _check_tail(path: Path, last: _Record) -> None:
     size = path.stat().st_size
-    if size < FILE_BYTES or size == last.end:  # a full file is followed by another at once
+    if size == last.end and _was_trimmed_by_etcd(path, last):
+        return
+    if size < FILE_BYTES or size == last.end:
         raise Damaged(f"its log is cut short, at the end of {path.name}")
     with path.open("rb") as file:
         file.seek(last.end)
@@ -191,6 +196,18 @@ def _check_tail(path: Path, last: _Record) -> None:
     later = b"".join(found[1] for found in _FRAME_START.finditer(tail))
     if _TWO_WRITES.search(later) or not _is_torn(tail, last):
         raise Damaged(f"its log is damaged at byte {last.end} of {path.name}")
+
+
+def _was_trimmed_by_etcd(path: Path, last: _Record) -> bool:
+    """Whether the last file may end with its last frame, and no more of the log be missing.
+
+    etcd trims a seed's log for a moment when it opens it. It also trims a full file, and then
+    renames a spare to be the next. The spares are called 0.tmp and 1.tmp in turn.
+    """
+    if last.end >= FILE_BYTES:
+        is_even = path.name.partition("-")[0].endswith(tuple("02468ace"))
+        return path.with_name("0.tmp" if is_even else "1.tmp").exists()
+    return last.kind == _Kind.SNAPSHOT and _numbers(last.data, 1, 2)[1] == 1
 
 
 def _is_torn(tail: bytes, last: _Record) -> bool:
