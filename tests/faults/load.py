@@ -39,6 +39,7 @@ class Load:
     def __init__(self, clients: Clients, seed: int, jobs_per_s: float, gangs: int) -> None:
         self.clients = clients
         self.gangs = gangs  # kept in the cluster at once
+        self.restored_s: int | None = None  # once it is known, keys name it, as a client's do
         self.jobs: dict[str, Job] = {}
         self.unfinished: dict[str, Job] = {}
         self._unsettled: dict[str, Order] = {}  # submitted, and never acknowledged
@@ -70,10 +71,13 @@ class Load:
         self._ask_for_all(self.jobs, began_s + ENDING_S)
         return Window("ending", began_s, time.monotonic())
 
+    def new_key(self) -> str:
+        return new_key(self.restored_s)
+
     def submit(
         self, order: Order, key: str = "", replica: int | None = None, *, steady: bool = False
     ) -> Call:
-        call = self.clients.submit(key or new_key(), order, replica)
+        call = self.clients.submit(key or self.new_key(), order, replica)
         if call.outcome == "done":
             self._track(call, order, steady)
         elif call.key not in self.jobs:
@@ -163,7 +167,7 @@ class Load:
 
         A refused key is never sent again, and some unknown ones are not, to see if they run.
         """
-        draws, key = self._draws, new_key()
+        draws, key = self._draws, self.new_key()
         for _ in range(TRIES):
             replica = self._any_replica() if draws.random() < 0.3 else None
             call = self.submit(order, key, replica, steady=True)

@@ -67,7 +67,7 @@ def restore_twice(scene: Scene) -> None:
     with faults.window("forgettable"):
         back_up(scene)
         restore_backup(scene)
-        held = {job.job for job in expect("a job that is held", lambda: _held(scene))}
+        held = {job.job for job in expect("a job that is held", lambda: _held_from_backup(scene))}
         jobs = [job for job in list(scene.load.jobs.values()) if job.job in held][:8]
         for job in jobs:
             expect("a release", partial(release, job))
@@ -92,6 +92,17 @@ def back_up(scene: Scene) -> None:
 def restore_backup(scene: Scene) -> None:
     scene.faults.note("old disk", replicas=scene.rig.replicas, detail="a restore")
     scene.operate(lambda operator: operator.restore(scene.rig.records / "backup", frozenset()))
+    _learn_of_restore(scene)
+
+
+def _learn_of_restore(scene: Scene) -> None:
+    """The jobs that the load submits until then are held or refused, for their keys."""
+
+    def later() -> int:
+        restored_s = scene.rig.clients.operator.cluster().restored_s
+        return restored_s if restored_s > (scene.load.restored_s or 0) else 0
+
+    scene.load.restored_s = expect("a leader that knows of the restore", later)
 
 
 def recover(scene: Scene, behind: bool) -> None:
@@ -124,12 +135,13 @@ def recover(scene: Scene, behind: bool) -> None:
         scene.operate(order, survivor)
     except HocketError as error:
         raise Missed(f"a recovery, since {error}") from None
+    _learn_of_restore(scene)
     _go_on_from_the_past(scene, last.key)
 
 
 def _go_on_from_the_past(scene: Scene, key: str) -> None:
     """The key of a job that has run is sent again, and the jobs that are held are cancelled."""
-    expect("a job that is held", lambda: _held(scene))
+    expect("a job that is held", lambda: _held_from_backup(scene))
     scene.load.submit(BRIEF, key)
     scene.wait(8)
     cancel_held(scene)
@@ -142,6 +154,12 @@ def cancel_held(scene: Scene) -> None:
 
 def _held(scene: Scene) -> list[api.JobSummary]:
     return scene.rig.clients.operator.jobs(api.JobQuery(state="held", limit=1000)).jobs
+
+
+def _held_from_backup(scene: Scene) -> list[api.JobSummary]:
+    """And not just for their keys. The numbers of later jobs begin at the time of the restore."""
+    first_new = 1000 * (scene.load.restored_s or 0)
+    return [job for job in _held(scene) if int(job.job.partition("_")[0]) < first_new]
 
 
 def twin(scene: Scene) -> None:

@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 
 from hocket.model.api import FINISHED, JobState
 from hocket.model.messages import Desired, Launch
-from hocket.model.spec import new_key
 from hocket.store.operator import Operator, operate
 from tests.faults.checkers.deadlines import TOLERATING_S
 from tests.faults.history import read_starts
@@ -38,7 +37,7 @@ class Scene:
     helpers: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(8))
 
     def submit(self, order: Order, key: str = "") -> Job:
-        key = key or new_key()
+        key = key or self.load.new_key()
         expect("an acknowledgement", lambda: self.load.submit(order, key).outcome == "done")
         return self.load.jobs[key]
 

@@ -3,7 +3,7 @@
 import pytest
 
 from hocket.model.api import NewServer
-from hocket.model.spec import JobSpec
+from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.presence import desired
 from tests.scheduler.core.driver import START_S, Driver, dated_key
@@ -45,7 +45,7 @@ def test_a_key_from_a_fast_clock_does_not_run_again(
     restore(site)
     site.wait(later_s)
     assert site.state_of(site.submit(ONE, key)) == "held"
-    assert site.state_of(site.submit(ONE, dated_key(site.now_s))) == "queued"
+    assert site.state_of(site.submit(ONE, new_key(RESTORED_S))) == "queued"
 
 
 def test_an_operator_ends_the_doubt_about_keys_until_the_next_restore(site: Driver) -> None:
@@ -84,7 +84,6 @@ def test_an_element_that_runs_unknown_to_the_backup_counts_against_the_limit(sit
     assert list(site.state.by_state["queued"]) == [f"{array}_1"]
 
 
-@pytest.mark.xfail(strict=True, reason="it is the same request as a new key's from a right clock")
 def test_a_key_dated_by_hand_on_a_fast_clock_does_not_run_again_at_its_false_date(
     site: Driver,
 ) -> None:

@@ -4,10 +4,10 @@
     names another restore than the last, or none  is refused
     names the last restore                        is new, since the key was made after that
     names nothing, and is dated before it         is refused
-    names nothing, and is dated just now          is new
     is any other                                  is held, until an operator trusts such keys again
 
-The client's own keys name a restore, so no clock has any part in judging them.
+The client's own keys name a restore, so no clock has any part in judging them. A later date proves
+nothing, since the clock that gave it may have been fast.
 """
 
 from hocket.model.api import Done
@@ -16,8 +16,7 @@ from hocket.scheduler.core.commands import Refused, TrustKeys
 from hocket.scheduler.core.records import Ledger
 from hocket.scheduler.core.state import State
 
-AHEAD_S = 1.0  # a key that is dated just now is at most so far ahead of the leader's clock
-BEHIND_S = 60.0  # or so far behind it
+ROUNDING_S = 1.0  # of the time of a restore
 
 
 def check(state: State, key: str) -> None:
@@ -25,7 +24,9 @@ def check(state: State, key: str) -> None:
     if (restored_s := key_restored_s(key)) is not None and not state.changes.of_format_1:
         is_older = restored_s != ledger.restored_s
     else:
-        is_older = (date_s := key_date_s(key)) is not None and date_s <= ledger.restored_s + AHEAD_S
+        is_older = (
+            date_s := key_date_s(key)
+        ) is not None and date_s <= ledger.restored_s + ROUNDING_S
     if is_older:
         why = "is from before the store was restored, so it may have made a job"
         raise Refused("key_expired", f"the key {key} {why}")
@@ -33,10 +34,7 @@ def check(state: State, key: str) -> None:
 
 def may_repeat(ledger: Ledger, key: str) -> bool:
     """Whether a key that has passed `check` may all the same be older than the last restore."""
-    if not ledger.keys_in_doubt or key_restored_s(key) is not None:
-        return False
-    date_s = key_date_s(key)
-    return date_s is None or not -AHEAD_S <= ledger.at_s - date_s <= BEHIND_S
+    return ledger.keys_in_doubt and key_restored_s(key) is None
 
 
 def why_one_may_run(state: State) -> str | None:
