@@ -12,4 +12,5 @@ which may be to rejoin. That is one more local call in each round. If another me
 and that round, the old cost remains: the store stops and compares its disks, and loses nothing.
 
 `tests/store/test_members.py`: `test_a_learner_that_is_added_late_is_cleared_up_before_it_can_cost_a_voter`;
-`tests/store/test_model.py`: `test_what_late_requests_leave_is_cleared_up`.
+`tests/store/test_model.py`: `test_what_late_requests_leave_is_cleared_up`. What remains is shown by
+`tests/store/test_rules.py`: `test_a_late_learner_costs_no_voter_while_another_replica_rejoins`, which is expected to fail.

@@ -10,3 +10,4 @@ entries still grow the log, by four small ones a second, so filling the store wo
 lives through one snapshot.
 
 `tests/scheduler/replication/test_compaction.py`: `test_no_change_is_taken_while_a_snapshot_is_overdue`.
+`test_the_log_stops_growing_while_a_snapshot_is_overdue` shows what remains, and is expected to fail.

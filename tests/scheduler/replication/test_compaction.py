@@ -74,6 +74,16 @@ def test_no_change_is_taken_while_a_snapshot_is_overdue(monkeypatch: pytest.Monk
         assert any(job.key == "key" for job in world.checks.truth.jobs.values())
 
 
+@pytest.mark.xfail(strict=True, reason="the leader's heartbeats are entries of the log")
+def test_the_log_stops_growing_while_a_snapshot_is_overdue(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(leadership, "OVERDUE_LOG_BYTES", 200_000)
+    with closing(World(0)) as world:
+        world.timeline.run_until(42.0)  # no snapshot is due, as if none were ever finished
+        position = world.checks.truth.ledger.position
+        world.timeline.run_until(50.0)
+        assert world.checks.truth.ledger.position == position
+
+
 def test_a_deposed_writer_can_neither_add_to_its_draft_nor_harm_the_next() -> None:
     async def story() -> None:
         log, none = Log(MemoryStore()), Manifest()

@@ -14,6 +14,7 @@ import os
 import shutil
 import tempfile
 import zlib
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -43,7 +44,7 @@ class Life(Struct, frozen=True, forbid_unknown_fields=True):
     quota_bytes: int = QUOTA_BYTES  # its etcd's, whatever the replica that adopts it was told
     marked: bool = False  # its generation began with a mark, as all do from format 2 on
     caught_up: bool = True  # false until a learner may ask to vote
-    origin: Position | None = None  # as in `Running`
+    origins: tuple[Position, ...] = ()  # as in `Running`
     authority: str = ""  # a digest of its site's authority for the store; none in format 1
     checksum: int | None = None  # none in format 1
 
@@ -87,10 +88,11 @@ class MemberDisk:
         current = self.current()
         return current is not None and any((current / DATABASE).parent.glob("*.snap.db"))
 
-    def keep_if_committed_past(self, origin: Position) -> None:
-        """Sets the present life aside, if it proves that a seed of this position lacked writes."""
+    def keep_if_committed_past(self, origins: Iterable[Position]) -> None:
+        """Sets the present life aside, if it proves that one of these seeds lacked writes."""
         current, life = self.current(), self.life()
-        if not (current and life and life.generation == origin.generation):
+        origin = next((one for one in origins if life and one.generation == life.generation), None)
+        if not (current and origin):
             return
         with contextlib.suppress(Damaged):
             if wal.commit_index(current / _WAL) > origin.index:

@@ -45,6 +45,8 @@ from msgspec import Struct
 
 from hocket.store.timeouts import LEADERLESS_S, STUCK_S
 
+MOST_ORIGINS = 64
+
 Standing = Literal["behind", "caught up", "voter"]  # the first two are learners
 
 
@@ -72,6 +74,7 @@ class Stop(Struct, frozen=True):
     order: Order | None = None
     damage: str = ""
     foreign: bool = False  # the disk was written for a site with another authority
+    origins: tuple[Position, ...] = ()  # of the disk's generation
 
 
 class BootstrapProposal(Struct, frozen=True):
@@ -110,10 +113,15 @@ class BootstrapProposal(Struct, frozen=True):
         return member if member is not None and self.disks[member].index else None
 
     @property
-    def origin(self) -> Position | None:
-        """The position of its seed, if that is taken on trust to have every acknowledged write."""
+    def origins(self) -> tuple[Position, ...]:
+        """The positions of its seed and of those before, each taken to have every acknowledged
+        write. A seed for which every disk was compared is left out: no other can prove it wrong.
+        """
         kinds = {stop.order.kind for stop in self.present.values() if stop.order}
-        return None if self.furthest is None or kinds - {"vouch"} else self.disks[self.furthest]
+        if self.furthest is None or kinds - {"vouch"}:
+            return ()
+        own = [self.disks[self.furthest]] if len(self.disks) < len(self.stops) else []
+        return (*self.present[self.furthest].origins, *own)[-MOST_ORIGINS:]
 
     @property
     def is_whole_if_intact(self) -> bool:
@@ -142,7 +150,7 @@ class Running(Struct, frozen=True, tag=True):
     proposal: str | None = None  # the one that it was bootstrapped from, whose seed it offers
     standing: Standing = "voter"
     led: bool = False  # it is a voter that answers, and knows of a leader
-    origin: Position | None = None  # of its generation's proposal
+    origins: tuple[Position, ...] = ()  # of its generation's proposal
 
 
 Status = Stopped | Busy | Running

@@ -175,7 +175,8 @@ class Supervisor:
             self._verdict = None
             position, life = await asyncio.to_thread(self._disk.position), self._disk.life()
             foreign = life is not None and life.authority not in ("", self._authority)
-            self._stop_anew(Stop("", 0, position, order, foreign=foreign))
+            origins = life.origins if life else ()
+            self._stop_anew(Stop("", 0, position, order, foreign=foreign, origins=origins))
         except Damaged as damage:
             log.error("The data in %s counts as lost, because %s", self._disk.current(), damage)
             self._stop_anew(Stop("", 0, None, order, str(damage)))
@@ -310,8 +311,8 @@ class Supervisor:
         marked = await membership.check_entry(self._me, generation)
         self._say("it is joining as a new learner, because its disk may be out of date")
         self._become(Busy())
-        if origin := rules.leading(view)[through].origin:
-            await asyncio.to_thread(self._disk.keep_if_committed_past, origin)
+        origins = rules.leading(view)[through].origins
+        await asyncio.to_thread(self._disk.keep_if_committed_past, origins)
         peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
         members = await membership.replace(self._me, peer_url, has_had_its_turn)
@@ -322,7 +323,7 @@ class Supervisor:
             joined_at=health.raft_index,
             marked=marked,
             caught_up=False,
-            origin=origin,
+            origins=origins,
         )
         await self._begin(life, scratch, members)
 
@@ -347,7 +348,7 @@ class Supervisor:
                 self._replica.store_peer_url,
                 proposal.name,
                 marked=True,
-                origin=proposal.origin,
+                origins=proposal.origins,
             )
             token = {"initial-cluster-token": proposal.name}
             try:
@@ -357,6 +358,9 @@ class Supervisor:
             except HocketError as error:
                 await self._stay_away(str(error))
                 raise
+            mine = proposal.present[self._me].disk  # so that no log is read again in vain
+            passed = [origin for origin in life.origins if not mine or origin.index < mine.index]
+            await asyncio.to_thread(self._disk.keep_if_committed_past, passed)
             await self._begin(life, scratch, members)
         finally:
             if not self._etcd:  # a promise is good for one try, but an order may serve another disk
@@ -411,7 +415,7 @@ class Supervisor:
         self._etcd, self._life, self._leaderless_s = etcd, life, 0.0
         self._pulse = maintenance.Pulse(self._gateway, self._replica.store_url)
         self._stalled = False
-        self._become(Running(life.generation, life.proposal, standing, origin=life.origin))
+        self._become(Running(life.generation, life.proposal, standing, origins=life.origins))
 
     def _become(self, status: rules.Status) -> None:
         if status != self.status:
