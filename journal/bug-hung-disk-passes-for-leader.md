@@ -12,3 +12,5 @@ a transaction before they believe in a leader. A hang is thus seen only after 10
 
 `tests/store/test_failed_disks.py`: `test_a_member_whose_disk_has_hung_passes_for_no_voter_and_blocks_nobody` and
 `test_the_watch_tells_of_each_fault_while_it_lasts`.
+A review added `test_a_disk_that_has_proved_only_slow_gets_longer`: a trial write that does finish earns the next twice
+its time, so that members with slow disks do not drop out in turn as each writes a seed.

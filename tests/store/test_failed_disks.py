@@ -6,6 +6,7 @@ import os
 import signal
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -135,3 +136,27 @@ def test_the_watch_tells_of_each_fault_while_it_lasts(tmp_path: Path) -> None:
         eventually(lambda: "is full" in watch.fault(True))
     eventually(lambda: not watch.fault(True))
     assert not list(tmp_path.iterdir())
+
+
+def test_a_disk_that_has_proved_only_slow_gets_longer(tmp_path: Path) -> None:
+    """Otherwise each member in turn would count as missing while it wrote a large seed."""
+    watch, clock = disk_watch.DiskWatch(tmp_path), SimpleNamespace(monotonic=lambda: 0.0)
+    released = threading.Semaphore(0)
+
+    def fault_at(now_s: float) -> str:
+        clock.monotonic = lambda: now_s
+        return watch.fault(False)
+
+    def finish_the_probe() -> None:
+        released.release()
+        assert watch._probe
+        watch._probe.join()
+
+    with patch.object(disk_watch, "time", clock), patch("os.fsync", lambda _: released.acquire()):
+        assert not fault_at(0) and fault_at(15)
+        finish_the_probe()
+        assert not fault_at(100) and not fault_at(115) and fault_at(140)
+        finish_the_probe()
+        watch.note_success()
+        assert not fault_at(200) and fault_at(215)
+        finish_the_probe()

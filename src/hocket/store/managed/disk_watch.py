@@ -2,7 +2,8 @@
 
 Otherwise the others would wait for its promise, or choose it for their seed, for ever. A voter that
 applies the log is its own proof. For any other, a small file is written now and then, by a thread
-that may never come back. And a member that fails at its work stays away for a while, longer each
+that may never come back. If it comes back late the disk is only slow, as while a seed is written,
+and gets longer next time. And a member that fails at its work stays away for a while, longer each
 time, since the others wait for it whenever it is back.
 """
 
@@ -31,6 +32,7 @@ class DiskWatch:
         self._folder = folder
         self._probe: threading.Thread | None = None
         self._probed_s = -math.inf  # when the last probe began
+        self._slowest_s = 0.0  # of the probes that finished since the member last voted
         self._refusal = ""  # that the last probe met
         self._room_bytes = math.inf
         self._failure = ""
@@ -44,7 +46,8 @@ class DiskWatch:
         if not probing and now_s - self._probed_s > DISK_PROBE_S:
             self._probe, self._probed_s = threading.Thread(target=self._write, daemon=True), now_s
             self._probe.start()
-        if probing and now_s - self._probed_s > HUNG_S:
+        patience_s = min(max(HUNG_S, 2 * self._slowest_s), LONGEST_ABSENCE_S)
+        if probing and now_s - self._probed_s > patience_s:
             return "its disk does not finish writes"
         if now_s - self._ending_since_s > HUNG_S:
             return "its etcd cannot be ended, as when a disk has hung"
@@ -65,6 +68,7 @@ class DiskWatch:
 
     def note_success(self) -> None:
         self._refusal, self._away_until_s, self._absence_s = "", 0.0, FIRST_ABSENCE_S
+        self._slowest_s = 0.0
 
     @contextlib.contextmanager
     def ending_etcd(self) -> Iterator[None]:
@@ -83,6 +87,7 @@ class DiskWatch:
                 file.write(b"probe")
                 os.fsync(file.fileno())
             self._refusal = ""
+            self._slowest_s = max(self._slowest_s, time.monotonic() - self._probed_s)
         except FileNotFoundError:
             pass  # the disk is being swapped
         except OSError as error:
