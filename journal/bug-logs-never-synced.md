@@ -13,3 +13,9 @@ promised 64 MiB is the least and not the most.
 `tests/agent/shim/test_lost_output.py`: `test_logs_are_on_the_disk_before_their_copying_ends`,
 `test_what_a_full_disk_did_not_take_shows_as_a_gap_and_costs_nothing_earlier` and
 `test_a_log_keeps_at_least_what_is_promised`.
+
+A review found that a log which a power cut had cut short in mid-run, or which came from an old disk, still had no
+notice. A shim now seals the log's folder with an empty file once it is synced, and `hocket logs` says that the end of a
+log without that may be missing. It costs one more sync, and a new field in a log's chunk and page. The tests are
+`test_a_log_from_an_old_disk_is_not_taken_for_whole`, in that file, and
+`test_the_log_of_a_lost_task_says_that_its_end_may_be_missing` in `tests/slurm/test_outcomes.py`.

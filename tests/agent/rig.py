@@ -116,9 +116,12 @@ class Scheduler:
         return eventually(lambda: task.exit if (task := self.task(job)) else None)
 
     def log(self, job: str, **whose: Any) -> str:
+        return self.chunk(job, **whose).data.decode()
+
+    def chunk(self, job: str, **whose: Any) -> LogChunk:
         request = next(self._requests)
         self.send(ReadLog(request, job, 1, 0, MAX_LOG_CHUNK_BYTES, **whose))
-        return eventually(lambda: self._chunks.get(request)).data.decode()
+        return eventually(lambda: self._chunks.get(request))
 
     def ask_step(self, ask: AskStep) -> bytes:
         request = next(self._requests)

@@ -122,3 +122,16 @@ def test_output_is_passed_on_while_another_task_cannot_start(client: Client) -> 
     finally:
         os.kill(shim, signal.SIGCONT)
     assert output(client, job) == ["0", "1"]
+
+
+def test_the_log_of_a_lost_task_says_that_its_end_may_be_missing(client: Client) -> None:
+    Path("run.sh").write_text("echo $PPID; [ -e whole ] || exec sleep 600")
+    job = printed("hocket submit -- sh run.sh")
+    shim = eventually(lambda: b"".join(page.data for page in client.read_log(job)))
+    os.kill(int(shim), signal.SIGKILL)
+    client.wait(job, DEADLINE_S)
+    for command in "logs", "logs --follow":
+        assert "may be missing" in printed(f"hocket {command} {job} 2>&1 || true")
+    Path("whole").touch()
+    client.wait(job := printed("hocket submit -- sh run.sh"), DEADLINE_S)
+    assert "missing" not in printed(f"hocket logs {job} 2>&1")

@@ -29,6 +29,8 @@ def print_log(pages: Iterable[LogPage], as_json: bool, offset: int = 0) -> None:
             note(f"The server has dropped {page.offset - offset:,} bytes of output here.")
         if page.missing:
             note(f"Whatever else attempt {page.attempt} printed is missing, or out of reach.")
+        elif page.may_be_short:
+            note(f"The log of attempt {page.attempt} was never closed, so its end may be missing.")
         attempt, offset, data = page.attempt, page.next_offset, page.data
         if as_json and data:
             part = {"attempt": attempt, "offset": page.offset, "text": decoder.decode(data)}

@@ -278,6 +278,7 @@ class LogChunk(Struct, frozen=True, tag=True):
     data: Annotated[bytes, Meta(max_length=MAX_LOG_CHUNK_BYTES)]
     size_bytes: Natural  # the offset of the log's end
     missing: bool = False  # the server has no such log, not even an empty one
+    unsealed: bool = False  # nothing shows that the log has its end
 
 
 class StepReply(Struct, frozen=True, tag=True):

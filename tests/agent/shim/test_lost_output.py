@@ -3,6 +3,8 @@
 import errno
 import fcntl
 import os
+import shutil
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -11,12 +13,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.shim import logs
+from hocket.agent.shim import logs, output_files
 from hocket.agent.shim.logs import Log, copy_to_logs
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
 from hocket.model.messages import Exit, Launch
 from tests.agent.launches import launch
-from tests.agent.rig import Scheduler
+from tests.agent.rig import AgentProcess, Scheduler
 from tests.agent.shim.test_steps import run
 from tests.waiting import eventually
 
@@ -68,6 +70,54 @@ def test_a_stop_ends_that_wait_and_the_loss_is_reported(
     scheduler.desire(replace(print_and_leave(scheduler, tmp_path), stop=True))
     end = scheduler.exit_of("1")
     assert end.short_log and "had not been written" in end.lost_output
+
+
+@pytest.mark.usefixtures("stalled")
+def test_that_wait_has_an_end_though_the_job_has_no_limit(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    impatient = "import hocket.agent.timeouts as timeouts; timeouts.OUTPUT_WAIT_S = 0.1"
+    unstarted.program = f"{impatient}; {unstarted.program}"
+    unstarted.start(scheduler)
+    print_and_leave(scheduler, tmp_path)
+    end = scheduler.exit_of("1")
+    assert end.is_success and "had not been written" in end.lost_output
+
+
+@pytest.mark.parametrize("code", [0, 1])
+def test_the_copier_of_an_output_file_syncs_it_and_says_if_it_could_not(
+    tmp_path: Path, code: int
+) -> None:
+    """A function stands in for `sync`, and notes what the file held by then."""
+    spy = f'sync() {{ [ -d "$2" ] || cat "$2" > synced; return {code}; }}; '
+    command = ["/bin/sh", "-c", spy + output_files._COPY, "hocket", tmp_path / "out"]
+    copied = subprocess.run(command, input=b"result", cwd=tmp_path, capture_output=True)
+    assert (copied.returncode, copied.stdout) == (code, b"result")
+    assert (tmp_path / "synced").read_text() == "result"
+
+
+@pytest.mark.usefixtures("agent")
+def test_an_output_file_that_is_a_device_or_has_been_moved_is_no_loss(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    moves = "echo result; until [ -s out ]; do sleep 0.01; done; mv out kept"
+    scheduler.desire(launch("1", moves, workdir=str(tmp_path), output="out", error="/dev/null"))
+    assert scheduler.exit_of("1") == Exit("exited", 0)
+
+
+def test_a_log_from_an_old_disk_is_not_taken_for_whole(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = "echo early; until [ -e go ]; do sleep 0.01; done; echo late"
+    scheduler.desire(launch("1", script, workdir=str(tmp_path)))
+    eventually(lambda: scheduler.log("1"))
+    shutil.copytree(folder := agent.data / "logs/1.1", tmp_path / "old")
+    (tmp_path / "go").touch()
+    scheduler.exit_of("1")
+    assert not scheduler.chunk("1").unsealed
+    folder.rename(tmp_path / "new")
+    (tmp_path / "old").rename(folder)
+    assert (scheduler.log("1"), scheduler.chunk("1").unsealed) == ("early\n", True)
 
 
 @pytest.mark.usefixtures("agent")

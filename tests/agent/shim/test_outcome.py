@@ -5,6 +5,7 @@ import signal
 import socket
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -79,8 +80,8 @@ def test_a_job_that_has_ended_well_has_succeeded_whatever_befalls_its_shim_then(
     shim.send_signal(fault)
     (tmp_path / "go").touch()
     end = scheduler.exit_of("1")
-    assert replace(end, lost_output="", short_log=False) == Exit("exited", 0)
-    assert end.short_log == (fault == signal.SIGKILL)
+    assert replace(end, lost_output="") == Exit("exited", 0)
+    assert bool(end.lost_output) == scheduler.chunk("1").unsealed == (fault == signal.SIGKILL)
 
 
 def test_a_server_of_steps_can_be_closed_just_as_it_accepts_a_request(tmp_path: Path) -> None:
@@ -128,3 +129,23 @@ def test_a_kill_for_memory_is_put_down_to_the_limit_only_if_that_was_reached(
     (tmp_path / "memory.memsw.failcnt").write_text(f"{times_at_limit}\n")
     assert cgroup.has_run_out_of_memory()
     assert cgroup.has_reached_memory_limit() == bool(times_at_limit)
+
+
+@pytest.mark.parametrize("fault", ["both are killed", "a power cut"])
+def test_a_job_that_has_ended_well_has_succeeded_though_its_shim_and_agent_both_die(
+    agent: AgentProcess, scheduler: Scheduler, tmp_path: Path, fault: str
+) -> None:
+    script = "trap '' TERM; sleep 600 & echo $PPID $!"
+    scheduler.desire(launch("1", script, workdir=str(tmp_path), grace_s=600))
+    shim, leftover = processes(scheduler)
+    eventually(lambda: any(b"so_far" in it.read_bytes() for it in agent.data.glob("held/*")))
+    if fault == "a power cut":
+        agent.lose_power()
+    else:
+        agent.kill()
+        shim.kill()
+    agent.start(scheduler)
+    end = scheduler.exit_of("1")
+    assert end.is_success and "its shim died" in end.lost_output
+    with suppress(psutil.NoSuchProcess):
+        assert leftover.status() == psutil.STATUS_ZOMBIE

@@ -113,6 +113,12 @@ class AgentDisk:
                 with suppress(OSError):
                     path.unlink()
 
+    def success_of(self, tag: int) -> Exit | None:
+        """What a shim had recorded if its job ended well, and it died before that was all gone."""
+        with suppress(OSError, ValueError):
+            return parse_record(self.record_file(tag).read_bytes(), so_far=True)[1]
+        return None
+
     def logged_tasks(self) -> list[TaskId]:
         names = (path.name.rpartition(".") for path in (self.folder / "logs").glob("?*.*"))
         return [TaskId(job, int(attempt)) for job, _, attempt in names if attempt.isdecimal()]

@@ -10,8 +10,10 @@ import logging
 from collections.abc import Collection
 from contextlib import closing, suppress
 from dataclasses import dataclass
+from functools import partial
 
 from hocket.agent.core.events import TaskId
+from hocket.agent.executor.disk_calls import in_own_thread
 from hocket.agent.executor.orders import Host
 from hocket.agent.executor.shims import ShimHandle, end_processes, find_shims, remains
 from hocket.agent.shim.cgroups import Cgroup
@@ -31,6 +33,7 @@ class FoundTask:
     entry: LaunchEntry
     shim: ShimHandle | None = None
     exit: Exit | None = None
+    success: Exit | None = None  # its exit once its processes are gone, if it has no shim
 
 
 async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
@@ -42,6 +45,8 @@ async def take_inventory(host: Host) -> dict[TaskId, FoundTask]:
         if known.entry.tag == found.entry.tag:
             known.exit = known.exit or found.exit
     orphaned = [found for found in tasks.values() if not (found.shim or found.exit)]
+    for found in orphaned:
+        found.success = await in_own_thread(partial(host.disk.success_of, found.entry.tag))
     with suppress(TimeoutError):
         async with asyncio.timeout(ORPHANS_WAIT_S):
             await asyncio.gather(*map(_end_orphans, orphaned))
@@ -93,7 +98,7 @@ def _sightings(host: Host, records: list[tuple[int, Orders, Exit | None]]) -> li
 async def _end_orphans(found: FoundTask) -> None:
     """Kills what is left of a task whose shim is gone, whether or not the log knows the task."""
     await end_processes(found.entry)
-    found.exit = VANISHED
+    found.exit = found.success or VANISHED
 
 
 def unaccounted_for(host: Host, adopted: Collection[int]) -> str:

@@ -44,7 +44,7 @@ from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, m
 from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
-from hocket.agent.shim.logs import Log
+from hocket.agent.shim.logs import SEAL, Log
 from hocket.agent.shim.orders import HELD, Orders
 from hocket.agent.shim.signals import HOLD, SAVE, STOP
 from hocket.agent.shim.tags import remove_channel, remove_channels
@@ -77,6 +77,7 @@ class _Task:
     loops: LoopReader = field(default_factory=LoopReader)
     kept: socket.socket | None = None  # for its shim, until it has one
     ended: bool = False
+    success: Exit | None = None  # as a shim that died before this agent had recorded it
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -112,7 +113,12 @@ class ProcessRunner:
         for name, found in inventory.items():
             channel = Channel(found.shim.channel, found.shim.plans) if found.shim else None
             self._tasks[name] = _Task(
-                name, found.entry, found.shim, channel, ended=bool(found.exit)
+                name,
+                found.entry,
+                found.shim,
+                channel,
+                ended=bool(found.exit),
+                success=found.success,
             )
         survivors = await asyncio.gather(
             *(self._survivor(name, found.exit) for name, found in inventory.items())
@@ -195,8 +201,9 @@ class ProcessRunner:
             asker = Submission(request.user, request.key)
             if request.key and not disk.is_log_of(name, asker, request.submitted_s):
                 return LogChunk(request.request, max(0, request.offset), b"", 0, missing=True)
+            is_sealed = (folder / SEAL).exists()
             chunk = Log(folder, request.rank).read(request.offset, limit_bytes)
-            return LogChunk(request.request, *chunk, not folder.exists())
+            return LogChunk(request.request, *chunk, not folder.exists(), not is_sealed)
 
         return await asyncio.wrap_future(self._log_readers.submit(read))
 
@@ -341,7 +348,7 @@ class ProcessRunner:
         if exit is None:
             await end_processes(task.entry, partial(self._readiness.doubt, task.name))
             self._readiness.doubt(task.name, None)
-            exit = task.shim.read_record(so_far=True)[1] if task.shim else None
+            exit = task.shim.read_record(so_far=True)[1] if task.shim else task.success
         await self._end(task, exit or SHIM_DIED)
 
     async def _end(self, task: _Task, exit: Exit) -> None:

@@ -120,7 +120,7 @@ def parse_record(record: bytes, so_far: bool = False) -> tuple[Orders, Exit | No
     Raises ValueError if it is damaged, but skips an unfinished line.
     """
     orders, *lines, _ = record.split(b"\n")
-    outcome = json.loads(lines[-1]) if lines else {}
+    outcome = min(map(json.loads, lines), key=lambda each: SO_FAR in each, default={})
     if SO_FAR in outcome:
         outcome = outcome[SO_FAR] if so_far else {}
     return json.loads(orders), make_exit(**outcome) if outcome else None

@@ -3,7 +3,8 @@
 The oldest segment is dropped when a new one begins. Offsets count all that was ever printed, even
 what a full disk did not take, so a reader can follow a log and tell when it has missed a part. A
 task has one log of all its processes, and if they are several, a shorter one of each. They are
-synced before its exit is reported. Standard library only, for the shim.
+synced before its exit is reported, and only then is their folder sealed with an empty file. So a
+log that a crash or an old disk has cut short has no seal. Standard library only, for the shim.
 """
 
 import os
@@ -18,6 +19,7 @@ SEGMENT_BYTES = 16 << 20
 PROCESS_SEGMENT_BYTES = 2 << 20
 SEGMENTS = 5  # the last may be nearly empty
 MOST_SEGMENTS = 64  # short ones, since each gap begins another
+SEAL = "sealed"
 
 
 class Log:
@@ -127,6 +129,10 @@ def copy_to_logs(pipes: Mapping[int, int], folder: Path) -> LostOutput:
                     open_pipes.unregister(ready.fd)
     logs = [whole, *(log for some in own.values() for log in some)]
     have_ends = [log.sync() for log in logs]
+    if all(have_ends):
+        with suppress(OSError):
+            (folder / SEAL).touch(0o600)
+            _sync(folder / SEAL)
     if not (fault := next((log.fault for log in logs if log.fault), "")):
         return LostOutput()
     why = f"its log could not be kept in full ({fault})"

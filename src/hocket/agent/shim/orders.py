@@ -61,6 +61,7 @@ class Orders(TypedDict):
     time_limit_s: float | None
     warning_signal: int
     grace_s: float
+    output_wait_s: float  # for its output files, once it has ended well
     save_limit_s: float | None  # none: the job is not stoppable
     has_peers: bool  # the job has tasks on other servers
     checkpoint: str | None  # an absolute path that a save must change

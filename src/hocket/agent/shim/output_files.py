@@ -3,8 +3,8 @@
 A `tee` stands between the process and the shim. It runs as the job does: under its account, in
 its cgroup, and through the site's launcher. So root neither opens nor writes a path that a user
 chose, and a shared disk that hangs holds up only the job. It ignores the job's warning signal, and
-ends when the job's output does. It may still hold output then, so the shim kills it last, and
-reports it if it did not end well.
+ends when the job's output does, and its shell then syncs the file. That may take a while, so the
+shim kills them last, and reports it if they did not end well.
 """
 
 import os
@@ -19,7 +19,9 @@ from hocket.agent.shim.outcome import LostOutput
 
 _WARNINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
 _OPEN = 'PATH=/usr/bin:/bin; mkdir -p -- "${{1%/*}}/" && : {redirection} "$1"'
-_COPY = 'PATH=/usr/bin:/bin; exec tee -a -- "$1" 2>&1'
+_COPY = """PATH=/usr/bin:/bin; tee -a -- "$1" 2>&1 || exit
+[ -f "$1" ] && command -v sync >/dev/null || exit 0
+sync -- "${1%/*}/" 2>/dev/null; sync -- "$1" 2>&1 || [ ! -f "$1" ]"""
 _WRITE_FAILED = 1  # tee's code, which has then gone on copying to the log
 
 

@@ -202,7 +202,10 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     complete = gone and end >= chunk.size_bytes
     missing = chunk.missing and progress in ("running", "may have run")
     missing |= complete and (attempt, node_rank) in job.short_logs
-    return api.LogPage(attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing)
+    may_be_short = complete and chunk.unsealed and progress != "never ran"
+    return api.LogPage(
+        attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing, may_be_short
+    )
 
 
 def _log_of(job: Job, query: api.LogQuery, servers: int) -> tuple[int, int | None]:

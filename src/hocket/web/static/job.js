@@ -120,7 +120,8 @@ async function logCard(job, nodeRank) {
     const page = await get(`jobs/${job.job}/log`, { node_rank: nodeRank, offset: -LOG_BYTES });
     const text = logText(page);
     return card("Log", servers, text ? h("div.log", h("pre", text))
-      : empty(page.missing ? "The server has no log of it." : "Nothing is logged."));
+      : empty(page.missing ? "The server has no log of it." : "Nothing is logged."),
+    ...(page.may_be_short || (text && page.missing) ? [empty("Its end may be missing.")] : []));
   } catch (problem) {
     return card("Log", servers, empty(`The log cannot be read: ${problem.message}.`));
   }
