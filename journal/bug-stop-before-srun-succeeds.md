@@ -12,3 +12,7 @@ stop is shown as `unstarted`, and the job runs again. The script's work since it
 exit has a new field, `cut_short`.
 
 `tests/slurm/test_outcomes.py`: `test_a_script_that_is_stopped_before_its_srun_goes_no_further_and_runs_again`.
+
+A review found that a refused step also hid a sound save, as when a script's trap calls `srun`, so that two time limits
+failed the job. A refusal now counts only if the checkpoint did not change. The test is
+`test_a_step_that_is_refused_beside_a_sound_save_does_not_spoil_it`, in `tests/scheduler/core/test_verdicts.py`.

@@ -135,3 +135,15 @@ def test_the_log_of_a_lost_task_says_that_its_end_may_be_missing(client: Client)
     Path("whole").touch()
     client.wait(job := printed("hocket submit -- sh run.sh"), DEADLINE_S)
     assert "missing" not in printed(f"hocket logs {job} 2>&1")
+
+
+def test_a_monitor_that_a_script_leaves_running_is_warned_on_every_server_at_its_end(
+    client: Client,
+) -> None:
+    """Or it would run on for the whole grace, where a time limit or a shutdown could meet it."""
+    script = """
+        #SBATCH -N2
+        srun sh -c 'trap "echo warned; exit 0" TERM; touch up$SLURM_PROCID; sleep 600 & wait' &
+        until [ -e up0 -a -e up1 ]; do sleep 0.05; done
+        """
+    assert output(client, submit(script, "--grace 30m job.sh")).count("warned") == 2

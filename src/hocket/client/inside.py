@@ -82,6 +82,7 @@ def forward_signals() -> Iterator[_Steps]:
     """Passes this process's signals on to the steps that are put in the list, and closes those.
 
     The job's own warning is not passed on, since every shim gives that to its steps by itself.
+    The exception is for steps that a finished job has left running on its other servers.
     Enter it in the main thread before making others, which must inherit its mask of signals.
     """
     started = _Steps()
@@ -116,10 +117,21 @@ def _forward(started: _Steps, is_over: threading.Event) -> None:
             is_from_shim = caught.code <= 0 and caught.pid in shims
             if not (is_from_shim and name == os.environ.get("HOCKET_SIGNAL")):
                 received.append(name)
+            else:
+                _in_thread(partial(_warn_if_finished, list(started), name))
         for step in list(started) if received else ():
             for name in received[sent.get(step, 0) :]:
                 _in_thread(partial(step.signal, name))
             sent[step] = len(received)
+
+
+def _warn_if_finished(started: list[Step], warning: StepSignal) -> None:
+    """The other servers hear that the job has finished only once this process is gone."""
+    with suppress(Refused, OutcomeUnknown):
+        elsewhere = [step for step in started if step.node_rank]
+        if elsewhere and _shim_on(0).tell("warned", steps.News("warned")).has_finished:
+            for step in elsewhere:
+                _in_thread(partial(step.signal, warning))
 
 
 def _in_thread(action: Callable[[], None]) -> threading.Thread:
@@ -149,15 +161,17 @@ class _Shim:
             self._close()
         return answer
 
-    def tell(self, teller: str, news: steps.News) -> None:
+    def tell(self, teller: str, news: steps.News) -> steps.Heard:
         """For the first server's shim, which was there before any process of the job."""
         self._has_answered = True
+        heard = steps.Heard()
         try:
-            self._send("tell", teller, news, steps.Accepted, STEP_RETRY_S)
+            heard = self._send("tell", teller, news, steps.Heard, STEP_RETRY_S)
         except Refused as refusal:
             if refusal.code != "not_found":  # as a shim from before an upgrade answers
                 raise
         self._close()
+        return heard
 
     def _send(
         self,

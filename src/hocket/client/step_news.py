@@ -4,6 +4,7 @@
     over      once it has seen each of them end, or has ended it
     refused   a step could not start, because the job is ending
     lost      a step's server has gone, or cannot be reached
+    warned    it has had the job's warning, and asks whether that is because the job has finished
 
 So whether the job has succeeded does not rest on its script's care with exit codes. A process that
 is killed leaves its steps open, and then a server that is found lost counts as having had work.

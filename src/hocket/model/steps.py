@@ -116,8 +116,12 @@ class Accepted(Struct, frozen=True):
 class News(Struct, frozen=True):
     """What the job itself tells the shim on its first server. See `client.step_news`."""
 
-    what: Literal["open", "over", "refused", "lost"]
+    what: Literal["open", "over", "refused", "lost", "warned"]
     node_rank: Position = 0  # of the step that was refused or lost
+
+
+class Heard(Struct, frozen=True):
+    has_finished: bool = False  # in answer to `warned`: the job's command has ended well
 
 
 class ShimRequest(Struct, frozen=True):

@@ -7,7 +7,7 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import psutil
 import pytest
@@ -15,7 +15,9 @@ from msgspec.structs import replace
 
 from hocket.agent.shim import step_server
 from hocket.agent.shim.cgroups import Cgroup
+from hocket.agent.shim.orders import Json, Orders
 from hocket.agent.shim.signals import SAVE
+from hocket.agent.shim.steps import Refusal, Steps
 from hocket.agent.timeouts import STEP_TEND_S
 from hocket.model.api import Problem
 from hocket.model.batch import Batch
@@ -149,3 +151,15 @@ def test_a_job_that_has_ended_well_has_succeeded_though_its_shim_and_agent_both_
     assert end.is_success and "its shim died" in end.lost_output
     with suppress(psutil.NoSuchProcess):
         assert leftover.status() == psutil.STATUS_ZOMBIE
+
+
+@pytest.mark.parametrize("terminal", [None, {"rows": 24, "columns": 80}])
+def test_a_lost_step_does_not_end_a_shell_that_has_a_person_at_it(terminal: Json | None) -> None:
+    """Such as an `srun` that was suspended for two minutes, and is then brought back."""
+    whose = {"job": "1", "key": "k"}
+    steps = Steps(cast(Orders, whose | {"interactive": {"terminal": terminal}}))
+    with suppress(Refusal):
+        for what in "open", "lost":
+            steps.answer(whose | {"verb": "tell", "step": "a", "body": {"what": what}}, is_own=True)
+    assert steps.news.has_lost_a_step == (terminal is None)
+    assert steps.news.circumstances()["left_steps"]

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core import commands, presence
 from hocket.scheduler.core.verdicts import VERDICTS
 from tests.scheduler.core.driver import OK, Driver
 
@@ -112,3 +112,24 @@ def test_a_job_that_a_stop_left_no_time_to_start_gets_one_whole_limit(site: Driv
         leave(site, job, UNREADY, OK)
         seen.append(site.state_of(job))
     assert seen == ["queued", "failed"]
+
+
+def test_a_step_that_is_refused_beside_a_sound_save_does_not_spoil_it(site: Driver) -> None:
+    """As when a script's trap, or a loop that it has in the background, calls `srun`."""
+    job = site.submit(replace(STOPPABLE, checkpoint="/shared/run"))
+    saved = Exit("time_limit", save="in_time", checkpoint_changed=True)
+    for _ in range(2):
+        site.place(job, 0, 1)
+        site.wait(1001)
+        leave(site, job, replace(saved, cut_short="step_refused"), saved)
+        assert (site.state.jobs[job].stops[-1].outcome, site.state_of(job)) == ("saved", "queued")
+
+
+def test_what_a_finished_script_has_left_running_is_not_told_to_save(site: Driver) -> None:
+    job = site.run(STOPPABLE, 0, 1)
+    site.do(commands.Requeue(job, "alice"))
+    leave(site, job, LEFT_STEPS)
+    [launch] = presence.desired(site.state, 1).launches
+    assert launch.stop and not launch.save
+    site.report(1, job, TOLD, attempt=1)
+    assert site.state_of(job) == "succeeded"

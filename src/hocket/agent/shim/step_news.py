@@ -17,7 +17,10 @@ _MOST_NODE_RANK = 1 << 20
 
 
 class StepNews:
-    def __init__(self) -> None:
+    def __init__(self, is_attended: bool) -> None:
+        """`is_attended`: a person is at its terminal, who sees that a step is lost, and decides."""
+        self._is_attended = is_attended
+        self.has_finished = False  # its command has ended well, by its own will
         self.holds_back = True  # until the job has been signalled
         self._lock = threading.Lock()
         self._open: set[str] = set()
@@ -36,6 +39,8 @@ class StepNews:
         with self._lock:
             if what == "over":
                 self._open.discard(teller)
+                return False
+            if what == "lost" and self._is_attended:
                 return False
             if what == "open" and not is_ending:
                 if len(self._open) < MOST_OPEN:

@@ -57,7 +57,7 @@ class _Waiting(NamedTuple):
 class Steps:
     def __init__(self, orders: Orders) -> None:
         self.lock = threading.RLock()
-        self.news = StepNews()
+        self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
         self._orders = orders
@@ -188,6 +188,8 @@ class Steps:
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
 
     def _hear(self, teller: str, body: Json) -> Json:
+        if body["what"] == "warned":
+            return {"has_finished": self.news.has_finished}
         is_bad = self.news.hear(str(teller)[:MOST_NAME_LETTERS], body, self._is_closed)
         if is_bad and self.news.holds_back:
             raise Refusal("retry_later", "the job has yet to be signalled")

@@ -98,6 +98,8 @@ def may_still_save(job: Job, command_has_ended: bool) -> bool:
     They do not if one of them never started, since the others would wait for it in vain. They do
     if one is held though the job has not been stopped: that one has reached its time limit.
     """
+    if job.command_finished:
+        return False
     if job.state != "stopping":
         return bool(job.held_tasks) and not command_has_ended
     is_pointless = is_under_way(job) and job.stops[-1].outcome == "unstarted"

@@ -47,7 +47,7 @@ VERDICTS: list[tuple[Callable[[Job, Exit], bool], Verdict]] = [
     (_only_waited, "finished"),
     (lambda _, end: end.cause == "lost" or end.cut_short == "step_lost", "lost"),
     (lambda _, end: end.cause == "unstarted", "unstarted"),
-    (lambda _, end: end.cut_short == "step_refused", "refused"),
+    (lambda _, end: end.cut_short == "step_refused" and not end.checkpoint_changed, "refused"),
     (lambda _, end: end.save is not None, "signalled"),
     (lambda _, end: end.cause == "time_limit", "out of time"),
     (lambda _, end: (end.cause, end.code) != ("exited", 0), "failed"),
