@@ -90,7 +90,7 @@ def test_the_copier_of_an_output_file_syncs_it_and_says_if_it_could_not(
 ) -> None:
     """A function stands in for `sync`, and notes what the file held by then."""
     spy = f'sync() {{ [ -d "$2" ] || cat "$2" > synced; return {code}; }}; '
-    command = ["/bin/sh", "-c", spy + output_files._COPY, "hocket", tmp_path / "out"]
+    command = ["/bin/sh", "-c", spy + output_files._COPY, "hocket", f"{tmp_path}/out"]
     copied = subprocess.run(command, input=b"result", cwd=tmp_path, capture_output=True)
     assert (copied.returncode, copied.stdout) == (code, b"result")
     assert (tmp_path / "synced").read_text() == "result"

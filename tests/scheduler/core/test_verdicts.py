@@ -133,3 +133,17 @@ def test_what_a_finished_script_has_left_running_is_not_told_to_save(site: Drive
     assert launch.stop and not launch.save
     site.report(1, job, TOLD, attempt=1)
     assert site.state_of(job) == "succeeded"
+
+
+def test_a_script_that_ends_because_its_step_has_saved_runs_again(site: Driver) -> None:
+    job = site.run(STOPPABLE, 0, 1)
+    site.do(commands.Requeue(job, "alice"))
+    leave(site, job, OK, replace(OK, save="in_time"))
+    assert site.state_of(job) == "queued"
+
+
+def test_a_requeue_that_is_part_of_a_save_is_only_a_stop(site: Driver) -> None:
+    job = site.run(STOPPABLE, 0, 1)
+    site.do(commands.Requeue(job, "alice"))
+    leave(site, job, replace(OK, save="in_time", requeue=True))
+    assert site.state.jobs[job].stop_cause == "checkpoint"

@@ -30,6 +30,7 @@ from hocket.agent.shim.orders import (
     RECORD,
     TABLE,
     TMPFS,
+    Json,
     Orders,
     owner_of,
 )
@@ -120,7 +121,7 @@ def parse_record(record: bytes, so_far: bool = False) -> tuple[Orders, Exit | No
     Raises ValueError if it is damaged, but skips an unfinished line.
     """
     orders, *lines, _ = record.split(b"\n")
-    outcome = min(map(json.loads, lines), key=lambda each: SO_FAR in each, default={})
+    outcome: Json = min(map(json.loads, lines), key=lambda each: SO_FAR in each, default={})
     if SO_FAR in outcome:
         outcome = outcome[SO_FAR] if so_far else {}
     return json.loads(orders), make_exit(**outcome) if outcome else None
