@@ -10,6 +10,7 @@ from unittest.mock import patch
 import pytest
 
 from hocket.model.errors import HocketError
+from hocket.store.gateway import Gateway, NoAnswer
 from hocket.store.managed import backups, disk, seed, supervisor
 from hocket.store.managed.peers import Supervisors
 from hocket.store.operator import operate
@@ -138,5 +139,27 @@ def test_a_seed_may_take_longer_than_any_limit_to_make_and_to_pass_on(tmp_path: 
             ):
                 await operator.vouch()
             assert await contents(members) == wreck.acknowledged
+
+    asyncio.run(story())
+
+
+def test_a_store_that_needs_a_second_for_each_answer_is_joined_saved_and_restored(
+    tmp_path: Path,
+) -> None:
+    call = Gateway.call
+
+    async def slowly(gateway: Gateway, endpoint: str, path: str, *rest: Any) -> Any:
+        if path == "kv/txn" and rest[-1] < 1.0:
+            raise NoAnswer("it took longer")
+        return await call(gateway, endpoint, path, *rest)
+
+    async def story() -> None:
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            with patch.object(Gateway, "call", slowly):
+                await operator.back_up(tmp_path / "backup")
+                await members.kill(C)
+                await members.start(C)
+                await members.until_voting(A, B, C)
+                await operator.restore(tmp_path / "backup", frozenset())
 
     asyncio.run(story())

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -25,7 +26,10 @@ def test_a_backup_is_restored_over_a_log_that_the_replica_cannot_read(
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
             await operator.back_up(tmp_path / "backup")
-            assert await Log(members.store).append((0, 0), 1, entry)
+            async with asyncio.timeout(DEADLINE_S):
+                while not await head(Log(members.store)):
+                    with suppress(OutcomeUnknown):
+                        await Log(members.store).append((0, 0), 1, entry)
             await members.stop_replica(0)
             disk = members.disk(0)
             settings = ReplicaSettings(members.site, 0, disk, "best-fit", True, lambda _: None)
@@ -34,15 +38,16 @@ def test_a_backup_is_restored_over_a_log_that_the_replica_cannot_read(
                 while "hocket store restore BACKUP" not in caplog.text:  # noqa: ASYNC110
                     await asyncio.sleep(0.05)
                 await operator.restore(tmp_path / "backup", frozenset())
-                while not await has_a_leader(Log(members.new_client())):  # noqa: ASYNC110
+                log = Log(members.new_client())
+                while await head(log) <= 1:  # noqa: ASYNC110 (until a leader has written)
                     await asyncio.sleep(0.05)
                 os.kill(os.getpid(), signal.SIGTERM)
 
     uvloop.run(story())
 
 
-async def has_a_leader(log: Log) -> bool:
+async def head(log: Log) -> int:
     try:
-        return await log.head() > 1
+        return await log.head()
     except OutcomeUnknown:
-        return False
+        return 0

@@ -67,11 +67,13 @@ class TxnResult(Struct, frozen=True):
 
 
 class Store:
-    def __init__(self, gateway: Gateway, endpoints: Sequence[str]) -> None:
+    def __init__(
+        self, gateway: Gateway, endpoints: Sequence[str], deadline_s: float = SHORTEST_DEADLINE_S
+    ) -> None:
         self.restored_s: int | None = None  # when; 0 if never; unknown until a request succeeds
         self._gateway = gateway
         self._endpoints = list(endpoints)  # the one in use comes first
-        self._deadline_s = SHORTEST_DEADLINE_S
+        self._deadline_s = deadline_s
 
     async def transact(self, guards: Sequence[Guard], operations: Sequence[Operation]) -> TxnResult:
         """Carry out `operations` if every guard holds. It is never sent a second time."""

@@ -34,7 +34,7 @@ from hocket.store.managed.rules import (
 )
 from hocket.store.managed.seed import check_backup
 from hocket.store.programs import find_programs
-from hocket.store.timeouts import BOOTSTRAPPING_S, HUNG_S, MOST_CLOCK_ERROR_S
+from hocket.store.timeouts import BOOTSTRAPPING_S, HUNG_S, MOST_CLOCK_ERROR_S, ONE_OFF_DEADLINE_S
 
 log = logging.getLogger(__name__)
 
@@ -262,7 +262,7 @@ class Operator:
                 yield endpoint
 
     async def _applies(self, endpoint: str, tries: int = _TRIES) -> bool:
-        store = Store(self._gateway, [endpoint])
+        store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S)
         for _ in range(tries):
             with contextlib.suppress(OutcomeUnknown, StoreReplaced):
                 await store.transact([], [])
@@ -278,7 +278,7 @@ class Operator:
         while time.monotonic() < deadline_s:
             for endpoint in self._site.store_urls:
                 with contextlib.suppress(OutcomeUnknown, StoreReplaced):
-                    store = Store(self._gateway, [endpoint])
+                    store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S)
                     await store.transact([], [])
                     if (store.restored_s or 0) >= restored_since_s:
                         return

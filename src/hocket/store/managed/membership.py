@@ -17,7 +17,7 @@ from hocket.store.client import Range, Store
 from hocket.store.gateway import Gateway, Nothing, OutcomeUnknown
 from hocket.store.layout import MARK_KEY, Holder, claim_key, open_claim
 from hocket.store.managed import joining
-from hocket.store.timeouts import MEMBERSHIP_S
+from hocket.store.timeouts import MEMBERSHIP_S, ONE_OFF_DEADLINE_S
 
 MOST_STEPS = 16
 
@@ -82,7 +82,7 @@ class Membership:
 
     async def check_entry(self, me: int, generation: int) -> bool:
         """Raises if another machine runs this replica. Says whether the generation is marked."""
-        store, key = Store(self._gateway, [self._endpoint]), claim_key(me)
+        store, key = Store(self._gateway, [self._endpoint], ONE_OFF_DEADLINE_S), claim_key(me)
         claims, marks = (await store.peek(Range(key), Range(MARK_KEY))).ranges
         issued = issued_ms(self._site.credentials_file(Identity.replica(me)))
         mine = Holder(store.restored_s or 0, issued, self._replicas[me].host)
