@@ -18,7 +18,8 @@ class Job:
 
     def __init__(self, hosts: int, jitter: float = 0.0) -> None:
         self._hosts, self._jitter, self._random = [Host() for _ in range(hosts)], jitter, Random(0)
-        self.turns_taken = 0
+        self.turns_taken = 0  # by any host
+        self.turns_taken_by_all = 0
 
     def lost_ms(self, loops: int, computes_ms: Sequence[float], burst_ms: float) -> float:
         """Beyond what these loops would take running free."""
@@ -33,7 +34,9 @@ class Job:
             for host in hosts:
                 host.now_ms = ended_ms
                 host.gate.end_burst()
-            self.turns_taken += any(h.gate.last_loop and h.gate.last_loop.took_turn for h in hosts)
+            took = [host.gate.last_loop and host.gate.last_loop.took_turn for host in hosts]
+            self.turns_taken += any(took)
+            self.turns_taken_by_all += all(took)
         return max(host.now_ms for host in hosts) - began_ms - free_ms
 
     def is_within_budget(self, loops: int, computes_ms: Sequence[float], burst_ms: float) -> bool:
@@ -95,3 +98,24 @@ def test_a_sound_plan_is_followed(channel: Path, computes_ms: list[float]) -> No
     job = Job(len(computes_ms), jitter=0.015)
     job.lost_ms(3000, computes_ms, 80)
     assert job.turns_taken > 2900
+
+
+@pytest.mark.parametrize("computes_ms", [[250, 100], [250, 200, 100], [250, 250, 140, 90]])
+@pytest.mark.parametrize("jitter", [0.005, 0.03])
+def test_by_fast_hosts_too(channel: Path, computes_ms: list[float], jitter: float) -> None:
+    """They wait in their bursts until they are on the grid, and then in their holds instead."""
+    publish(channel, pack_timing(Timing(2, 340, 20, 40, 330, 80)))
+    job = Job(len(computes_ms), jitter)
+    job.lost_ms(2000, computes_ms, 80)
+    assert job.turns_taken_by_all > 1600  # they measure running free for 16 turns in 128
+
+
+@pytest.mark.parametrize("compute_ms", [240, 236])
+def test_a_plan_on_trust_is_set_aside_when_a_slightly_slow_host_recovers(
+    channel: Path, compute_ms: float
+) -> None:
+    """The plan's padding and its error are each within bounds, but not the two together."""
+    publish(channel, pack_timing(Timing(2, 344, 20, 40, 330, 80)))
+    job = Job(2, jitter=0.005)
+    job.lost_ms(300, [250, compute_ms], 80)
+    assert job.is_within_budget(1000, [compute_ms] * 2, 80)

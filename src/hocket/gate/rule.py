@@ -30,6 +30,7 @@ LATEST = 0.7  # of the period; a job that is later waits for the next turn, whic
 FORESEEN_SLIP = 0.8  # of the slip, which also has room for jitter that cannot be foreseen
 MOST_HOLD_LOOPS = 3.0  # of the job's own
 
+MOST_LOSS = 0.05  # as promised
 MOST_COST = 0.045  # the share of its time that a job may lose to a plan on trust
 MOST_COST_OVER_FREE = 0.02  # less, since the cost of running free is known only roughly
 OVERDRAFT_PERIODS, MOST_CREDIT_PERIODS = 3.0, 6.0
@@ -37,7 +38,7 @@ SHORTEST_SPELL_TURNS, LONGEST_SPELL_TURNS, SPELL_GROWTH = 16, 1024, 8
 FREE_LOOPS_REMEMBERED = 48
 STALL = 2.0  # a loop that is this many times as long as those around it
 FORGET_EVERY_TURNS = 2048  # what running free cost; the neighbours may have gone quiet since
-DOUBT_EVERY_TURNS = 128  # the same, on a host that is much held, or faster than the plan says
+DOUBT_EVERY_TURNS = 128  # the same, on a host that `is_in_doubt`
 MUCH_HELD = 1 / 8  # of the period
 OWN_LOOPS_REMEMBERED = 16
 
@@ -119,9 +120,9 @@ def count_loop(
         return
     if job.loop_ms == 0:
         return
-    learn_own_loop(job, min(compute_ms + burst_ms, job.period_ms))
-    in_doubt = job.own_ms < max((1 - MUCH_HELD) * job.period_ms, (1 - MOST_COST) * job.loop_ms)
-    era_ms = (DOUBT_EVERY_TURNS if in_doubt else FORGET_EVERY_TURNS) * job.period_ms
+    if job.timed_loops > 0 or not job.given_up:  # else it may have waited for a host a turn behind
+        learn_own_loop(job, min(compute_ms + burst_ms, job.period_ms))
+    era_ms = (DOUBT_EVERY_TURNS if is_in_doubt(job) else FORGET_EVERY_TURNS) * job.period_ms
     if ended_ms // era_ms != (ended_ms - took_ms) // era_ms:
         job.free_loops = 0
     if job.free_loops >= SHORTEST_SPELL_TURNS:
@@ -132,6 +133,12 @@ def count_loop(
         job.spell_turns = 0
     elif job.credit_periods < -OVERDRAFT_PERIODS:
         begin_free_spell(job, ended_ms)
+
+
+def is_in_doubt(job: Pacing) -> bool:
+    """Whether a slower host may be all that excuses the plan. This one cannot see it recover."""
+    most_held = MOST_LOSS if job.period_ms <= trusted_loop_ms(job.loop_ms) else MUCH_HELD
+    return job.own_ms < max((1 - most_held) * job.period_ms, (1 - MOST_COST) * job.loop_ms)
 
 
 def learn_own_loop(job: Pacing, own_ms: float) -> None:
