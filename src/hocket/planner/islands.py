@@ -4,14 +4,15 @@ Two racks reach each other if each has a working way up to a spine that has a wa
 That is not transitive: two racks that have lost different spines may both reach a third. An
 *island* is a set of racks that all reach each other. Islands may overlap.
 
-Listing them all could take very long, so a few are grown greedily, from the largest racks.
+They are found by starting from all racks, and splitting each set that holds a rack together with
+some that it cannot reach. There can be exponentially many, so only the largest are kept.
 """
 
 import numpy as np
 
 from hocket.planner.compiled import Flags, Ints
 
-MOST_ISLANDS = 16
+MOST_ISLANDS = 64
 
 
 def islands_of(link_down: Flags, sizes: Ints) -> Flags | None:
@@ -26,14 +27,19 @@ def islands_of(link_down: Flags, sizes: Ints) -> Flags | None:
     np.fill_diagonal(reaches, True)
     if reaches.all():
         return None
-    order = np.lexsort((-sizes, -(reaches @ sizes))).tolist()
-    islands, is_covered = list[Flags](), reaches.sum(axis=1) == 1
-    for seed in order:
-        if not is_covered[seed] and len(islands) < MOST_ISLANDS:
-            island = reaches[seed].copy()
-            for rack in order:
-                if island[rack]:
-                    island &= reaches[rack]
-            islands.append(island)
-            is_covered |= island
-    return np.array(islands, np.bool_).reshape(-1, len(sizes))
+    islands = np.ones((1, len(sizes)), np.bool_)
+    for reached in np.unique(reaches, axis=0):
+        islands = _split(islands, (reaches == reached).all(axis=1), reached)
+        islands = islands[np.argsort(-(islands @ sizes), kind="stable")[:MOST_ISLANDS]]
+    return islands
+
+
+def _split(islands: Flags, racks: Flags, reached: Flags) -> Flags:
+    """So that none has both these racks and any that they do not reach, or lies within another."""
+    is_torn = islands[:, racks].any(axis=1) & islands[:, ~reached].any(axis=1)
+    torn = islands[is_torn]
+    parts = np.concatenate([islands[~is_torn], torn & reached, torn & ~racks])
+    bits = np.packbits(parts[parts.sum(axis=1) > 1], axis=1)
+    is_within = ~(bits[:, None] & ~bits).any(axis=2)
+    is_covered = (is_within & ~is_within.T) | np.tril(is_within, -1)
+    return np.unpackbits(bits[~is_covered.any(axis=1)], axis=1, count=len(racks)).astype(np.bool_)

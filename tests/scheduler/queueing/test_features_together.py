@@ -1,5 +1,6 @@
 """Where pools, quotas, fair share, exclusions, priorities and stops meet, jobs still start."""
 
+from itertools import product
 from typing import Any
 
 import pytest
@@ -195,6 +196,23 @@ def test_nor_does_it_lose_its_quota_to_a_job_that_comes_while_it_saves(elects: b
     assert (site.state.jobs[job].state, site.state.jobs[job].attempt) == ("running", 2)
 
 
+def test_nor_if_the_leader_changes_just_as_it_has_saved() -> None:
+    site = Site(Cluster.regular(6, 4, oversubscription=16))
+    site.do(FAIR, commands.SetQuota("lab", 32))
+    job, in_the_way = badly_placed(site, "lab")
+    site.run(HOUR_S)
+    site.do(*(commands.Cancel(each, "bob") for each in in_the_way))
+    site.run(HOUR_S, until=lambda: site.state.jobs[job].state == "stopping")
+    submit(site, "alice", 8, DAY_S, tenant="lab")
+    site.now_s += 60
+    for server in servers_of(site, job):
+        site._report(server)
+    assert site.state.jobs[job].state == "queued"
+    site.elect()
+    site.run(600)
+    assert (site.state.jobs[job].state, site.state.jobs[job].attempt) == ("running", 2)
+
+
 def test_why_names_the_job_for_which_the_only_idle_server_is_kept() -> None:
     site = Site(Cluster.regular(1, 6))
     site.do(FAIR)
@@ -292,3 +310,26 @@ def test_nor_does_it_wait_for_a_better_place_than_those() -> None:
     submit(site, "bob", 48, DAY_S)
     site.run(60)
     assert choosy in site.started_s
+
+
+def test_a_job_starts_on_any_racks_that_all_reach_each_other() -> None:
+    """Each rack reaches only its neighbours in a ring."""
+    for pair in range(4):
+        site = Site(Cluster.regular(4, 1, spines=4, hash_known=False))
+        take_down(site, *((rack, (rack + n) % 4) for rack in range(4) for n in (2, 3)))
+        job = submit(site, "alice", 16, 60, exclude=all_but(site, pair, (pair + 1) % 4))
+        site.run(600)
+        assert job in site.started_s
+
+
+@pytest.mark.xfail(strict=True, reason="only 64 sets of racks are kept, and here there are 128")
+def test_however_many_such_sets_there_are() -> None:
+    """Seven pairs of racks, in each of which one has lost the four spines that the other has."""
+    site = Site(Cluster.regular(14, 1, spines=8, hash_known=False))
+    for pair in range(7):
+        halves = ((((pair + 1) & spine).bit_count() % 2, spine) for spine in range(8))
+        take_down(site, *((2 * pair + half, spine) for half, spine in halves))
+    for servers in product(*((2 * pair, 2 * pair + 1) for pair in range(7))):
+        job = submit(site, "alice", 56, 1, exclude=all_but(site, *servers))
+        site.run(30)
+        assert job in site.started_s

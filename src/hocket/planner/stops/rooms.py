@@ -31,7 +31,6 @@ class Leaving(NamedTuple):
 class _Room:
     servers: tuple[int, ...]
     logged: bool
-    is_move: bool  # its job was stopped to come here
     span_s: tuple[float, float] | None = None  # from its stops until its jobs must have left
 
 
@@ -51,10 +50,6 @@ class Rooms:
     def __len__(self) -> int:
         return len(self._rooms)
 
-    def moves(self) -> list[str]:
-        """The jobs that were themselves stopped, to go to their rooms."""
-        return [name for name, room in self._rooms.items() if room.is_move]
-
     def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 
@@ -65,10 +60,9 @@ class Rooms:
         return Counter(server for at in leaving for server in at.servers for _ in at.slots)
 
     def keep(self, name: str, servers: tuple[int, ...], logged: bool = False) -> None:
-        is_move = name in self.leaving or (name in self._rooms and self._rooms[name].is_move)
         self._drop(name)
         if servers and self._slots.kept.isdisjoint(servers):
-            self._rooms[name] = _Room(servers, logged, is_move)
+            self._rooms[name] = _Room(servers, logged)
             for server in servers:
                 self._slots.set_kept(server, True)
 
