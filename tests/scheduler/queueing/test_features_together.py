@@ -1,6 +1,7 @@
 """Where pools, quotas, fair share, exclusions, priorities and stops meet, jobs still start."""
 
 from itertools import product
+from random import Random
 from typing import Any
 
 import pytest
@@ -105,6 +106,38 @@ def test_such_a_job_still_goes_before_a_lower_priority(stoppable: bool) -> None:
     )
     site.run(600)
     assert choosy in site.started_s
+
+
+@pytest.mark.parametrize("time_limit_s", [HOUR_S, None])
+@pytest.mark.parametrize("accelerators", [8, 4])
+def test_a_stream_of_lower_priorities_does_not_starve_it(
+    time_limit_s: float | None, accelerators: int
+) -> None:
+    """Its four servers never come free at the same moment."""
+    site, random = Site(Cluster.regular(2, 5)), Random(0)
+    Referee(site)
+    for _ in range(400 // accelerators):
+        submit(site, "bob", accelerators, random.uniform(1500, 3000), time_limit_s=time_limit_s)
+    site.run(600)
+    choosy = submit(site, "olga", 32, 60, priority=1, exclude=all_but(site, 0, 1, 2, 3))
+    site.run(HOUR_S)
+    assert choosy in site.started_s
+
+
+def test_what_is_gathered_for_it_goes_to_a_first_job_that_is_overdue() -> None:
+    site = Site(replace(Cluster.regular(1, 5), max_delay_s=HOUR_S))
+    Referee(site)
+    submit(site, "olga", 32, 300 * DAY_S, exclude="server0")
+    site.run(60)
+    choosy = submit(site, "olga", 16, 60, priority=1, exclude=all_but(site, 0, 1))
+    brief = submit(site, "bob", 8, 60, time_limit_s=60)
+    site.run(300)
+    endless = submit(site, "bob", 8, DAY_S)
+    site.run(300)
+    why = site.planner.explain(endless)
+    assert brief in site.started_s and isinstance(why, Waiting) and why.behind == choosy
+    site.run(HOUR_S)
+    assert endless in site.started_s
 
 
 def test_such_a_job_keeps_no_idle_server_from_a_user_who_holds_much() -> None:
