@@ -57,7 +57,7 @@ def submit(client: Client, folder: Path, recipe: str, command: str, moments: lis
     return client.submit(spec).job
 
 
-def stop_at(client: Client, job: str, moment: Path, saves: bool) -> None:
+def stop_at(client: Client, job: str, moment: Path) -> None:
     def has_come() -> bool:
         state = client.status(job).state
         assert state not in FINISHED, logs(client, job)
@@ -67,8 +67,7 @@ def stop_at(client: Client, job: str, moment: Path, saves: bool) -> None:
     client.requeue(job)
     eventually(lambda: client.status(job).stops[-1].took_s is not None)
     stop = client.status(job).stops[-1]
-    expected = ("saved", "") if saves else ("failed", "its checkpoint path did not change")
-    assert (stop.outcome, stop.fault) == expected, f"at {moment.name}: {stop.cost}\n{stop.output}"
+    assert stop.outcome == "saved", f"at {moment.name}: {stop.cost}\n{stop.output}"
 
 
 @pytest.mark.parametrize(
@@ -93,8 +92,7 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
     stopped, whole = tmp_path / "stopped", tmp_path / "whole"
     job = submit(client, stopped, recipe, command, moments)
     for moment in "train.py", *moments:
-        saves = (recipe, moment) != ("Megatron's way", moments[-1])  # see the page
-        stop_at(client, job, stopped / moment, saves)
+        stop_at(client, job, stopped / moment)
     for each in job, submit(client, whole, recipe, command, []):
         assert client.wait(each).state == "succeeded", logs(client, each)
 
