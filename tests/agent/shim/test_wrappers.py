@@ -94,6 +94,9 @@ def has_saved(end: Exit) -> bool:
         f"(trap '' TERM; sleep 600) & {TRAIN}; touch published",
         needs("busybox", shlex.join(["busybox", "sh", "-c", f"{TRAIN} && touch published"])),
         needs("make", "make -s"),
+        needs("script", shlex.join(["script", "-qec", f"exec {LOUD}", "log"])),
+        needs("script", shlex.join(["script", "-qc", f"{TRAIN}; touch published", "log"])),
+        f"{TRAIN} & (while kill -0 $!; do :; done; touch published) & wait",
     ],
     ids=lambda script: script.replace(TRAIN, "train").replace(sys.executable, "python")[:40],
 )
@@ -155,6 +158,63 @@ signal.signal(signal.SIGTERM, lambda *_: trainer.terminate())
 trainer = subprocess.Popen({shlex.split(TRAIN)}, stdout=subprocess.PIPE, text=True)
 print(trainer.stdout.readline()); trainer.wait(); open("published", "w")""")
     stop(scheduler, tmp_path, wrapper)
+
+
+@pytest.mark.xfail(strict=True, reason="a launcher's exit code stands for its trainer's")
+@pytest.mark.skipif(not shutil.which("script"), reason="script")
+@pytest.mark.usefixtures("agent")
+def test_a_terminal_of_its_own_hides_no_trainer_that_crashes(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = shlex.join(["script", "-qc", f"exec {TRAIN} 1/0", "log"])
+    assert stop(scheduler, tmp_path, script).fault == "it exited with code 1"
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "script",
+    [
+        "TRAIN | (cat >log; touch published)",
+        "TRAIN | grep . | { while read line; do echo $line; done >log; touch published; }",
+        "TRAIN | { while read line; do echo $line; done >log; touch published; } & wait",
+        "TRAIN | sh -c 'grep . >log; touch published'",
+        "TRAIN > >(cat >log; touch published); touch published",
+        "exec > >(cat >log; touch published); TRAIN; touch published",
+    ],
+)
+def test_a_shell_that_reads_the_trainers_output_gets_all_of_it_and_does_not_go_on(
+    scheduler: Scheduler, tmp_path: Path, script: str
+) -> None:
+    trainer = f"LOG=3 {TRAIN} 'time.sleep(0.5); print(\"line\\n\" * 1_000)'"
+    assert has_saved(stop(scheduler, tmp_path, "exec 3>&1; " + script.replace("TRAIN", trainer)))
+    assert (tmp_path / "log").read_text().count("line") == 1_000
+
+
+def starting_trainer(child: str, then: str) -> str:
+    """It sets its handler only once its child has been signalled, and has said so."""
+    return python(f"""import runpy, subprocess
+child = subprocess.Popen({shlex.split(child)}, stdout=subprocess.PIPE, text=True)
+print(child.stdout.readline(), flush=True); child.stdout.readline()
+runpy.run_path("train.py"); {then}""")
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_trainer_is_signalled_though_its_child_had_a_handler_first(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """As Lightning's first process, which starts the others."""
+    waits = "print(flush=True); exec('while not Path(\"saves\").exists(): time.sleep(0.01)')"
+    script = starting_trainer(f"{TRAIN} {shlex.quote(waits)}", "child.wait(); open('whole', 'w')")
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "whole").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a wrapper whose trainer saved nothing")
+@pytest.mark.usefixtures("agent")
+def test_a_trainer_is_signalled_though_its_helper_had_a_handler_first_and_left(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = starting_trainer(f"{TRAIN} 'sys.exit()'", "")
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=60))
 
 
 @pytest.mark.usefixtures("agent")

@@ -140,6 +140,7 @@ class Save:
                 self._scripts.append(branch)  # a trainer may yet start in it
                 self.wrappers.hold(branch)
             elif branch[-1].pid not in self._due:
+                self._forget_below(branch[-1])
                 self._due[branch[-1].pid] = branch
                 self._was_restarted |= self._replaces_a_trainer(branch)
         for branch in list(self._due.values()):
@@ -228,6 +229,13 @@ class Save:
             self._texts[key] = "\n".join([text, self._read_files(sourced)])
         return trap_on(number, self._texts[key])
 
+    def _forget_below(self, process: Process) -> None:
+        """It was no wrapper, but a trainer whose children had their handlers a little sooner."""
+        for branch in self._branches():
+            if any(above.pid == process.pid for above in branch[:-1]):
+                self._due.pop(branch[-1].pid, None)
+                self._chosen.pop(branch[-1].pid, None)
+
     def _replaces_a_trainer(self, branch: Branch) -> bool:
         reporter = self._reporter(branch)
         earlier = [it.branch[-1] for it in self._trainers() if it.reporter.pid == reporter.pid]
@@ -248,6 +256,7 @@ class Save:
             return
         if process.role == "shell":
             self._before_traps += ((*branch, child) for child in process.children())
+        self.wrappers.readers.keep_waiting(branch)
         self._watched[reporter.pid] = reporter
         self._chosen[process.pid] = _Chosen(
             branch,

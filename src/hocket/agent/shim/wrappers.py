@@ -10,6 +10,8 @@ gets turns to run, in which the children that it waits for are paused and so can
 would take a paused child for an ended one under `set -m`. It gets no turns, and nor does a wrapper
 one of whose children has ended. The output that those would read is dropped instead.
 
+A shell that only reads a trainer's output is left to `readers`.
+
 Afterwards each is ended, from the innermost out, and in a way that it cannot survive:
 
     a shell whose trap on the signal `leaves`   gets the signal, and runs the trap
@@ -23,13 +25,13 @@ Standard library only, for the shim.
 
 import os
 import signal
-import stat
 import time
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from itertools import pairwise
 
 from hocket.agent.shim.process_tree import Branch, Process
+from hocket.agent.shim.readers import Readers
 from hocket.agent.shim.traps import Trap
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, WRAPPER_TURN_S
 
@@ -43,6 +45,7 @@ class Wrappers:
         # Bash disregards a SIGINT that came while it waited for a command which exited cleanly.
         self._number = signal.SIGTERM if number == signal.SIGINT else number
         self._trap_of = trap_of
+        self.readers = Readers(self._last_signal)
         self._held: dict[int, Branch] = {}  # each with what is above it
         self._ending: list[Process] = []
         self._free_since_s: dict[int, float] = {}  # when nothing below it was left to wait for
@@ -52,7 +55,8 @@ class Wrappers:
 
     @property
     def are_gone(self) -> bool:
-        return not (self.are_ending or any(each[-1].is_alive() for each in self._held.values()))
+        is_held = any(each[-1].is_alive() for each in self._held.values())
+        return not (self.are_ending or self.readers.are_ending or is_held)
 
     @property
     def are_ending(self) -> bool:
@@ -90,6 +94,7 @@ class Wrappers:
                 _drop_output_for(wrapper, children)
         for together in turns.values():
             self._give_turn(together)
+        self.readers.tend()
 
     def end(self, needed: Iterable[Branch]) -> None:
         """Ends those that are not above any of these, or above each other. Call it often."""
@@ -101,11 +106,13 @@ class Wrappers:
             is_overdue = now_s > self._free_since_s.setdefault(pid, now_s) + OUTPUT_FLUSH_S
             if is_overdue or not _has_pipeline(branch[-1]):
                 self._ending.append(branch[-1])
+                self._end_onlookers(branch[-1])
                 branch[-1].send(self._last_signal(branch))
                 branch[-1].send(signal.SIGCONT)
         for pid in (self._held.keys() & above) - ended:
             (wrapper := self._held[pid][-1]).send(signal.SIGSTOP)
             _drop_output_for(wrapper, wrapper.children())
+        self.readers.tend()
 
     def end_survivors(self, branches: Iterable[Branch]) -> None:
         """Ends those above the branches' ends that would go on after the job's plain warning."""
@@ -114,6 +121,17 @@ class Wrappers:
             is_wrapper = (wrapper := branch[-1]).role != "launcher"
             if is_wrapper and (number := self._last_signal(branch)) != self._warning:
                 wrapper.send(number)
+
+    def _end_onlookers(self, wrapper: Process) -> None:
+        """A subshell may be waiting for the trainer to vanish, which it does with its wrapper.
+
+        It is spared if the wrapper has a trap, which might wait for it.
+        """
+        if (now := wrapper.now()) and now.dies_of(self._number):
+            for child in now.children():
+                is_plain = child.role == "shell" and child.dies_of(self._number)
+                if is_plain and not child.reads_output_of(now):
+                    child.send(self._number)
 
     def _last_signal(self, branch: Branch) -> int:
         shell, number = branch[-1].now(), self._number
@@ -168,13 +186,9 @@ def _drop_output_for(wrapper: Process, children: Iterable[Process]) -> None:
     """Empties the pipes by which it would read its children's output."""
     if not (readers := [end for end in wrapper.pipe_ends() if end.reads]):
         return
-    outputs = {end.pipe for each in children for end in each.pipe_ends() if end.number in (1, 2)}
+    outputs = {pipe for each in children for pipe in each.outputs()}
     for end in readers:
-        with suppress(OSError), ExitStack() as stack:
-            if end.pipe not in outputs:
-                continue
-            stack.callback(os.close, path := os.open(end.path, os.O_PATH))
-            if stat.S_ISFIFO((seen := os.fstat(path)).st_mode) and seen.st_ino == end.pipe:
-                flags = os.O_RDONLY | os.O_NONBLOCK
-                stack.callback(os.close, pipe := os.open(f"/proc/self/fd/{path}", flags))
+        if end.pipe in outputs and (pipe := end.open(os.O_RDONLY)) is not None:
+            with suppress(OSError):
                 os.read(pipe, _PIPE_BYTES)
+            os.close(pipe)

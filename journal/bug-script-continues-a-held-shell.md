@@ -1,0 +1,14 @@
+# Under `script`, a held shell went on, and a sound save was shown as failed
+
+A review stopped `script -c 'train; publish'`, which published. `script -c train` saved, but about half of its stops were
+shown as failed, since the trainer's exit code could not be seen.
+
+This came with the turns that held wrappers get. `script` continues its paused child whenever it is continued itself, so the
+child could go on or end during a turn.
+
+It is now a launcher, and is not held. So is `nsenter`, which is written to do the same but was not tried. Two things are as
+they were before wrappers had turns, and are open. Without `-e`, `script` hides a trainer's crash. And it pauses itself above a
+held shell, so a trainer there can print only as much as a terminal holds. To hold it without turns would block every such trainer.
+
+Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, and the expected failure
+`test_a_terminal_of_its_own_hides_no_trainer_that_crashes` there.
