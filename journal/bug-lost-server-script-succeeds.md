@@ -22,8 +22,10 @@ that leaves `srun` in the background needs its servers to the end.
 A review found three cases that this fix judged too harshly. An `srun` that was suspended for two minutes in a shell
 with a terminal ended the whole shell, so a lost step no longer does that. An `srun` that a finished script had left in
 the background ran on unwarned on its other servers for the whole grace, where a time limit or a shutdown could take
-the success away. It now asks the first shim why it was warned, with a new kind of news, and passes the warning on. And
+the success away. It now asks the first shim why it was warned, with a new kind of news, and passes the warning on, with word that the limit
+no longer fails the job. And
 a stop that came then told those tasks to save, which made the job run again. The tests are
 `test_a_lost_step_does_not_end_a_shell_that_has_a_person_at_it` in `tests/agent/shim/test_outcome.py`,
-`test_a_monitor_that_a_script_leaves_running_is_warned_on_every_server_at_its_end` in `tests/slurm/test_outcomes.py`,
+`test_a_monitor_that_a_script_leaves_running_is_warned_on_every_server_at_its_end` and
+`test_a_monitor_that_outstays_the_time_limit_does_not_fail_a_script_that_had_finished` in `tests/slurm/test_outcomes.py`,
 and `test_what_a_finished_script_has_left_running_is_not_told_to_save` among the table's.

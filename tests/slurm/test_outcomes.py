@@ -147,3 +147,15 @@ def test_a_monitor_that_a_script_leaves_running_is_warned_on_every_server_at_its
         until [ -e up0 -a -e up1 ]; do sleep 0.05; done
         """
     assert output(client, submit(script, "--grace 30m job.sh")).count("warned") == 2
+
+
+@pytest.mark.slow
+def test_a_monitor_that_outstays_the_time_limit_does_not_fail_a_script_that_had_finished(
+    client: Client,
+) -> None:
+    script = """
+        #SBATCH -N2
+        srun sh -c 'trap "" TERM; touch up$SLURM_PROCID; sleep 65' &
+        until [ -e up0 -a -e up1 ]; do sleep 0.05; done
+        """
+    output(client, submit(script, "--grace 30m --time-limit 1m job.sh"))

@@ -131,7 +131,13 @@ def _warn_if_finished(started: list[Step], warning: StepSignal) -> None:
         elsewhere = [step for step in started if step.node_rank]
         if elsewhere and _shim_on(0).tell("warned", steps.News("warned")).has_finished:
             for step in elsewhere:
-                _in_thread(partial(step.signal, warning))
+                _in_thread(partial(_warn_leftover, step, warning))
+
+
+def _warn_leftover(step: Step, warning: StepSignal) -> None:
+    with suppress(Refused, OutcomeUnknown):
+        _shim_on(step.node_rank).tell(step.name, steps.News("finished"))
+    step.signal(warning)
 
 
 def _in_thread(action: Callable[[], None]) -> threading.Thread:
@@ -162,7 +168,7 @@ class _Shim:
         return answer
 
     def tell(self, teller: str, news: steps.News) -> steps.Heard:
-        """For the first server's shim, which was there before any process of the job."""
+        """For a shim that is known to have started, as the first server's has."""
         self._has_answered = True
         heard = steps.Heard()
         try:

@@ -5,6 +5,7 @@
     refused   a step could not start, because the job is ending
     lost      a step's server has gone, or cannot be reached
     warned    it has had the job's warning, and asks whether that is because the job has finished
+    finished  that it has; this is for the other servers, whose time limit then fails nothing
 
 So whether the job has succeeded does not rest on its script's care with exit codes. A process that
 is killed leaves its steps open, and then a server that is found lost counts as having had work.

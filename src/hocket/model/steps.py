@@ -116,7 +116,7 @@ class Accepted(Struct, frozen=True):
 class News(Struct, frozen=True):
     """What the job itself tells the shim on its first server. See `client.step_news`."""
 
-    what: Literal["open", "over", "refused", "lost", "warned"]
+    what: Literal["open", "over", "refused", "lost", "warned", "finished"]
     node_rank: Position = 0  # of the step that was refused or lost
 
 

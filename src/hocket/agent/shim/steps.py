@@ -188,7 +188,8 @@ class Steps:
             signal.sigtimedwait([signal.SIGCHLD], SHIM_POLL_S)
 
     def _hear(self, teller: str, body: Json) -> Json:
-        if body["what"] == "warned":
+        if body["what"] in ("warned", "finished"):
+            self.news.has_finished |= body["what"] == "finished" and not self._orders["processes"]
             return {"has_finished": self.news.has_finished}
         is_bad = self.news.hear(str(teller)[:MOST_NAME_LETTERS], body, self._is_closed)
         if is_bad and self.news.holds_back:
