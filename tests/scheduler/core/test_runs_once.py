@@ -1,5 +1,7 @@
 """A job whose command runs on its first server, while the others wait for steps."""
 
+import pytest
+
 from hocket.model.messages import Exit
 from hocket.model.spec import Interactive, JobSpec
 from hocket.scheduler.core.presence import desired
@@ -24,6 +26,20 @@ def test_it_succeeds_as_its_command_does_even_before_another_server_has_started(
     assert is_told_to_stop(site, 1) and 1 in site.state.changes.servers
     site.report(1, job, OK)
     assert site.state_of(job) == "succeeded"
+
+
+@pytest.mark.parametrize("end", [None, Exit("lost"), Exit("unstarted")])
+def test_it_succeeds_though_another_server_is_never_seen_to_start(
+    site: Driver, end: Exit | None
+) -> None:
+    job = site.submit(SCRIPT)
+    site.place(job, 0, 1)
+    site.report(0, job, OK)
+    if end:
+        site.report(1, job, end)
+    else:
+        site.fence(1)
+    assert site.state_of(job) == "succeeded" and not any(site.busy_slots)
 
 
 def test_a_server_that_is_lost_fails_it_only_while_its_command_runs(site: Driver) -> None:

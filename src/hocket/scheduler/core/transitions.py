@@ -35,7 +35,11 @@ Event = Literal["place", "run", "stop", "succeed", "fail", "cancel", "requeue", 
 
 TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
     "queued": {"place": "starting", "cancel": "cancelled", "hold": "held"},
-    "starting": {"run": "running", "stop": "stopping"},
+    "starting": {
+        "run": "running",
+        "stop": "stopping",
+        "succeed": "succeeded",  # its command ran once, and needed no other server
+    },
     "running": {"succeed": "succeeded", "stop": "stopping"},
     "stopping": {
         "stop": "stopping",  # for a new cause
