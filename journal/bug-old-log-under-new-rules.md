@@ -9,7 +9,7 @@ exits, stops, gangs and power orders were applied to entries on whose old result
 
 An entry of format 1 is applied by the rules of format 1. The longer ones are kept in `core/format_1.py`, and the others
 ask `Changes.of_format_1`. All those logs now give the same jobs after every entry. Answers to changes that format 1 kept
-are found by a retry, and a new leader judges the servers' sizes. The cost is about fifteen conditions, for as long as
+are found by a retry, and a new leader works out the servers' sizes and which commands have finished. The cost is about fifteen conditions, for as long as
 format 1 is read. What the old rules got wrong before the upgrade stays as it was told.
 
 `tests/scheduler/core/test_earlier_rules.py`, which applies twelve stored logs that the old code wrote.

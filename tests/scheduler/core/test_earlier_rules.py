@@ -4,13 +4,15 @@ import lzma
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from hocket.model.api import Done
+from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.log import decode_entry
-from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.invariants import loaded
 from tests.scheduler.stored_backup import FOLDER
 from tests.scheduler.stored_logs import Meddler, digest, gist, shrink_bounds
@@ -42,3 +44,12 @@ def test_an_answer_of_format_1_is_known_to_a_retry(site: Driver) -> None:
     answer = site.do(commands.Once("operator", b"call", commands.Drain(0, "fan"), "admin"))
     assert answer == Done("An earlier try did this: It is drained.")
     assert site.state.servers[0].drained is None
+
+
+def test_a_command_that_finished_before_the_upgrade_does_not_run_again(site: Driver) -> None:
+    job = site.run(JobSpec(("script",), 16, process_per="job", restarts=1), 0, 1)
+    site.report(0, job, OK)
+    site.state.put_job(replace(site.state.jobs[job], command_finished=False))
+    site.epoch += 1
+    site.fence(1)
+    assert site.state_of(job) == "succeeded"

@@ -18,6 +18,15 @@ from hocket.scheduler.core.transitions import may_stop, stop, stop_to_save
 from hocket.scheduler.core.verdicts import Verdict
 
 
+def take_over(state: State) -> None:
+    """Works out what format 1 did not record. Any new leader may be the first after an upgrade."""
+    if state.servers:
+        state.changes.resized.update(pool.name for pool in state.ledger.cluster.pools)
+    for job in [job for job in state.by_state["running"].values() if job.gone_tasks]:
+        if exits.command_has_ended(state, job) and not job.command_finished:
+            state.put_job(replace(job, command_finished=True))
+
+
 def verdict_on(end: Exit) -> Verdict:
     if end.cause in ("lost", "unstarted"):
         return end.cause

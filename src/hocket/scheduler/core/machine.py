@@ -12,6 +12,7 @@ from hocket.scheduler.core import (
     checkpoints,
     commands,
     forgotten_keys,
+    format_1,
     hangs,
     job_control,
     lifecycle,
@@ -101,8 +102,7 @@ def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes(of_format_1=isinstance(entry, EntryOfFormat1))
     if entry.epoch != ledger.epoch:
-        if state.servers:  # format 1 judged no sizes
-            changes.resized.update(pool.name for pool in ledger.cluster.pools)
+        format_1.take_over(state)
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
