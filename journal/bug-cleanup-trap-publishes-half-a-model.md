@@ -13,3 +13,5 @@ Wrapping `trap` through `BASH_ENV` would serve only bash, and sites use that var
 
 Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, `test_traps_run` there, and
 `tests/agent/shim/test_traps.py`.
+A review found one way left, which has an expected failure in the first file. A trap such as `cp run /shared && exit` is run,
+and if the copy fails the script goes on. To run no such trap would lose the copy of every sound save.

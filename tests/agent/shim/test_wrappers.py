@@ -160,6 +160,16 @@ print(trainer.stdout.readline()); trainer.wait(); open("published", "w")""")
     stop(scheduler, tmp_path, wrapper)
 
 
+@pytest.mark.xfail(strict=True, reason="a trap's commands look like those that follow it")
+@pytest.mark.usefixtures("agent")
+def test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    stop(
+        scheduler, tmp_path, f"trap 'cp -r saves no/such && exit' TERM; {TRAIN} && touch published"
+    )
+
+
 @pytest.mark.xfail(strict=True, reason="a launcher's exit code stands for its trainer's")
 @pytest.mark.skipif(not shutil.which("script"), reason="script")
 @pytest.mark.usefixtures("agent")

@@ -48,7 +48,7 @@ def lose_power(scene: Scene, server: int) -> None:
 
 
 def half_signalled(scene: Scene) -> None:
-    """One server hears of the stop only long after the others have saved and left."""
+    """One server hears of the stop only long after the others, which must wait for it."""
     job, starts = scene.run(STOPPABLE)
     scene.faults.hold(lambda _: True, [min(start.server for start in starts)])
     with _stops_allowed(scene):
