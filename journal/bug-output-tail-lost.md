@@ -18,3 +18,4 @@ job with no time limit for ever. The shell around `tee` now stays to sync the fi
 for each file. The wait ends after 15 minutes, and the loss is then reported. The tests are
 `test_the_copier_of_an_output_file_syncs_it_and_says_if_it_could_not` and
 `test_that_wait_has_an_end_though_the_job_has_no_limit`, in `tests/agent/shim/test_lost_output.py`.
+`srun` syncs its own files too: `test_srun_syncs_its_own_output_files`, in `tests/slurm/test_outcomes.py`.

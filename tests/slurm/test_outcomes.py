@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 from pathlib import Path
 
 import pytest
@@ -159,3 +160,12 @@ def test_a_monitor_that_outstays_the_time_limit_does_not_fail_a_script_that_had_
         until [ -e up0 -a -e up1 ]; do sleep 0.05; done
         """
     output(client, submit(script, "--grace 30m --time-limit 1m job.sh"))
+
+
+def test_srun_syncs_its_own_output_files(client: Client) -> None:
+    Path("spy.py").write_text(
+        "import os; from hocket.slurm.srun import srun\n"
+        "os.fsync = lambda file: print('synced', os.fstat(file).st_size)\n"
+        "srun('-n1 -o out -e /dev/null echo result'.split())"
+    )
+    assert output(client, submit(f"\n#SBATCH -n1\n{sys.executable} spy.py")) == ["synced 7"]

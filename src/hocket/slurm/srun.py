@@ -61,6 +61,7 @@ def srun(arguments: Sequence[str]) -> int:
         finally:
             for task in tasks:
                 streams.finish(task.rank)
+            streams.sync()
 
 
 def _run(

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import stat
 import sys
 from collections.abc import Mapping
 from pathlib import Path
@@ -58,6 +59,14 @@ class Streams:
     def finish(self, task: int) -> None:
         for stream in self._patterns:
             self.write(task, stream, b"")
+
+    def sync(self) -> None:
+        for file in self._by_path.values():
+            try:
+                if stat.S_ISREG(os.fstat(file).st_mode):
+                    os.fsync(file)
+            except OSError as error:
+                print(f"srun: error: output may be lost: {error.strerror}", file=sys.stderr)
 
     def _goes_straight(self, task: int, stream: str) -> bool:
         """A lone task on a terminal may be showing a prompt."""
