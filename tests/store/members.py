@@ -97,8 +97,13 @@ class Members:
 
     async def until(self, holds: Callable[[View], object]) -> None:
         async with asyncio.timeout(DEADLINE_S):
-            while not holds(await self.peers.view()):  # noqa: ASYNC110
+            while not holds(await self._own_statuses()):  # noqa: ASYNC110
                 await asyncio.sleep(0.05)
+
+    async def _own_statuses(self) -> View:
+        """No hearsay, which may still show a slow member as it was before it was killed."""
+        reports = await asyncio.gather(*map(self.peers.report, self.all))
+        return [report.status if report and not report.fault else None for report in reports]
 
     async def until_voting(self, *members: int) -> None:
         def are_voting(view: View) -> bool:
