@@ -186,7 +186,7 @@ def test_a_terminal_of_its_own_hides_no_trainer_that_crashes(
     [
         "TRAIN | (cat >log; touch published)",
         "TRAIN | grep . | { while read line; do echo $line; done >log; touch published; }",
-        "TRAIN | { while read line; do echo $line; done >log; touch published; } & wait",
+        "TRAIN | { read line; sleep 0.5; echo $line; cat; touch published; } >log & wait",
         "TRAIN | sh -c 'grep . >log; touch published'",
         "TRAIN > >(cat >log; touch published); touch published",
         "exec > >(cat >log; touch published); TRAIN; touch published",

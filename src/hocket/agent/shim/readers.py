@@ -41,6 +41,9 @@ class Readers:
         self._last_signal = last_signal
         self._readers: dict[int, _Reader] = {}
 
+    def __contains__(self, process: Process) -> bool:
+        return process.pid in self._readers
+
     @property
     def are_ending(self) -> bool:
         return not all(each.has_input() for each in self._readers.values())

@@ -130,7 +130,7 @@ class Wrappers:
         if (now := wrapper.now()) and now.dies_of(self._number):
             for child in now.children():
                 is_plain = child.role == "shell" and child.dies_of(self._number)
-                if is_plain and not child.reads_output_of(now):
+                if is_plain and child not in self.readers:
                     child.send(self._number)
 
     def _last_signal(self, branch: Branch) -> int:
