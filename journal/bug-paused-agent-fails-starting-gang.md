@@ -18,4 +18,5 @@ older agent cannot start gangs.
 
 `tests/scheduler/core/test_standby.py`, above all `test_half_a_gang_waits_for_an_agent_that_is_away`. The checkers of
 the fault run and of the simulation no longer excuse a failure by silence. The schedule `gang-on-standby` aims at the
-first phase.
+first phase. Both checkers let a withdrawn attempt go uncounted only if a fault could have kept one of its agents from
+being ready.

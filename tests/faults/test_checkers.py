@@ -103,6 +103,8 @@ NOT_FOUND = Call("status", "k", 2.0, 2.1, "refused", "not_found")
 FENCING = Setup((0, 0, 1, 1, 2, 2, 3, 3), fencing=True)
 OFF = SwitchedOff(0, 19.0, silent_s=12.0)
 CUT_OFF = Fault("partition", 2.5, 20.0, servers=(0,))
+OTHER_CUT_OFF = replace(CUT_OFF, servers=(1,))
+JOB_PAUSED = replace(CUT_OFF, kind="pause job")
 POWER_CUT = Fault("power cut", 0.2, 4.0, servers=(2,))
 AGENT_KILLED = Fault("kill", 1.5, 2.5, servers=(2,))
 FULL_DISK = Fault("full disk", 0.5, 1.5, servers=(2,))
@@ -172,6 +174,9 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P2", "allowed 1", [*NEVER_RAN, *ORDERS], [AGAIN, CUT_OFF, ORDERS[0], ON_STANDBY[1]]),
     ("P2", "allowed 1", ORDERS, [AGAIN, CUT_OFF, *ON_STANDBY]),
     ("P2", "allowed 1", [*NEVER_RAN, *ORDERS], [AGAIN]),
+    ("P2", "allowed 1", [*NEVER_RAN, *ORDERS], [AGAIN, *ON_STANDBY]),
+    ("P2", "allowed 1", [*NEVER_RAN, *ORDERS], [AGAIN, *ON_STANDBY, OTHER_CUT_OFF]),
+    ("P2", "allowed 1", [*NEVER_RAN, *ORDERS], [AGAIN, *ON_STANDBY, JOB_PAUSED]),
     ("P2", "its user allowed 1", [], [RELEASED]),
     ("P2", "its user allowed 1", [], [replace(RELEASE, sent_s=9.0, answered_s=9.1), RELEASED]),
     ("P2", "its user allowed 1", NEVER_RAN, [RELEASED, FULL_DISK]),
@@ -290,6 +295,7 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
     ("P2", ON_ONE_SERVER, [replace(FIRST, attempt=2), REFUSAL, *CRASHES]),
     ("P2", [*NEVER_RAN, *ORDERS], [AGAIN, CUT_OFF, *ON_STANDBY]),
+    ("P2", [*NEVER_RAN, *ORDERS], [AGAIN, OTHER_CUT_OFF, ON_STANDBY[0]]),
     ("P2", [], [RELEASE, RELEASED]),
     ("saves", [SUBMIT], [STOPPABLE, SIGNALLED, Saved("a", 4.9), shown_stop("saved")]),
     ("saves", [SUBMIT], [UNSAVING, SIGNALLED, shown_stop("failed")]),

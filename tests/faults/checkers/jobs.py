@@ -12,6 +12,7 @@ from tests.faults.records import Call, FaultKind, Seen
 
 DESTROYING: frozenset[FaultKind] = frozenset({"power cut", "kill job"})
 FULL: frozenset[FaultKind] = frozenset({"full disk"})
+SPARING_AGENTS: frozenset[FaultKind] = frozenset({"pause job", "no telemetry"})
 SILENCING: frozenset[FaultKind] = frozenset({"kill", "pause", "partition", "full disk"})
 
 
@@ -117,22 +118,32 @@ def _was_stopped(history: History, key: str, job: str, attempt: int) -> bool:
 
 
 def _was_withdrawn(history: History, key: str, job: str, attempt: int) -> bool:
-    """None of it began, and it never left standby, met a full disk or was rightly handed back."""
+    """None of it began, and it met a fault on standby or a full disk, or was duly handed back."""
     if any(process.started.attempt == attempt for process in history.processes_of[key]):
         return False
-    is_gang = any(call.order and call.order.servers > 1 for call in history.calls_of[key])
     servers = history.ordered_to[job, attempt]
     from_s, to_s = _span_s(history, key, attempt)
-    meanwhile = (
-        fault for fault in history.faults if fault.began_s < to_s and fault.ended_s > from_s
-    )
-    could_go_unheard = any(fault.kind != "full disk" for fault in meanwhile)
-    if is_gang and (job, attempt) not in history.told_to_start and (servers or could_go_unheard):
+    size = max((call.order.servers for call in history.calls_of[key] if call.order), default=0)
+    was_on_standby = size > 1 and (job, attempt) not in history.told_to_start
+    if was_on_standby and _could_go_unheard(history, size, servers, from_s, to_s):
         return True
     if history.struck(servers, from_s, to_s, {"full disk"}):
         return True
     is_handed_back = len(servers) == 1 and (job, attempt) in history.handed_back
     return is_handed_back and _was_failing(history, min(servers), from_s, to_s)
+
+
+def _could_go_unheard(
+    history: History, size: int, ordered: set[int], from_s: float, to_s: float
+) -> bool:
+    """A fault could have kept one of a gang's agents, ordered or not, from being ready."""
+    since_s = from_s - TOLERATING_S if ordered else from_s  # an agent takes time to come back
+    harmless = SPARING_AGENTS if ordered else SPARING_AGENTS | FULL
+    return any(
+        fault.replicas or not fault.servers or len(ordered) < size or ordered & {*fault.servers}
+        for fault in history.faults
+        if fault.kind not in harmless and fault.began_s < to_s and fault.ended_s > since_s
+    )
 
 
 def _was_failing(history: History, server: int, from_s: float, to_s: float) -> bool:
