@@ -48,7 +48,7 @@ The machine has 32 cores, and was shared. The load is the median of its load ave
 | 4c3e1ae | 51008 | restores | 3 |  | 3 | 56 | 46 | 234 | 33 |
 
 The last two are controls, from before the fixes, and are not in the totals. They show that the new checks can fail: keys ran twice, revoked users were
-served, and half a model was published. The first of them lacked the client's own keys. In the run of seed 51013, 81 violations were planted
+served, and half a model was published. The one with restores lacked the client's own keys. In the run of seed 51013, 81 violations were planted
 for the plain checks, and all were caught. The run of seed 51004 hung in the check's own teardown, after its record was complete.
 
 ## The violations
