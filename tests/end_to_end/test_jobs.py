@@ -121,11 +121,10 @@ def test_a_job_that_arrives_takes_turns_with_one_that_runs(hocket: Terminal) -> 
 
     eventually(bursts_are_kept_apart)
     for job in (first, second):
-        plans = plans_obeyed(job)
-        shifts = {(version, shift_ms) for version, _, shift_ms in plans}
-        periods = {(version, period_ms) for version, period_ms, _ in plans if period_ms}
-        assert len(shifts) == len(dict(shifts))
-        assert len(periods) == len(dict(periods))  # a loop that the gate let run free has none
+        loops = [loop for record in hocket.records(job) for loop in record.loops]
+        plans = {(loop.version, loop.planned_period_ms, loop.shift_ms) for loop in loops}
+        assert len(plans) == len({version for version, _, _ in plans})
+        assert all(loop.period_ms in (0, loop.planned_period_ms) for loop in loops)
         assert [record.exited for record in hocket.records(job)] == [None] * 3
 
 

@@ -5,6 +5,7 @@ import sys
 from typing import Any
 
 import torch
+from torch.utils.data import IterableDataset
 
 
 class DataDraws:
@@ -85,10 +86,18 @@ def _seed(torch_seed: int, python_seed: int, numpy_seed: int) -> None:
         numpy.random.seed(numpy_seed)
 
 
-def renew_workers(loaders: list[Any]) -> None:
-    """Persistent workers keep generators from epoch to epoch, which no checkpoint can hold."""
+def renew_workers(loaders: list[Any], is_training: bool = True) -> None:
+    """Persistent workers keep generators from epoch to epoch, which no checkpoint can hold.
+
+    Those of a stream may also keep its place, and new ones would give each epoch the same data.
+    """
     for loader in loaders:
         if getattr(loader, "persistent_workers", False) and not hasattr(loader, "load_state_dict"):
+            if is_training and isinstance(getattr(loader, "dataset", None), IterableDataset):
+                raise ValueError(
+                    "SaveOnSignal cannot save what the workers of an IterableDataset keep between "
+                    "epochs; turn `persistent_workers` off, or use a loader with a state"
+                )
             vars(loader).update(persistent_workers=False, _iterator=None)
 
 

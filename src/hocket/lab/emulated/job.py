@@ -183,7 +183,8 @@ def _latest_loop(gate: Gate) -> Looped:
     assert loop is not None
     times_ms = (loop.began_ms, loop.compute_ms, loop.hold_ms, loop.burst_ms)
     version, period_ms, shift_ms, slip_ms, *_ = gate.timing
-    return Looped(loop.number, *times_ms, version, period_ms * loop.took_turn, shift_ms, slip_ms)
+    turns = (period_ms * loop.took_turn, shift_ms, slip_ms)
+    return Looped(loop.number, *times_ms, version, *turns, planned_period_ms=period_ms)
 
 
 def _progress(loops: list[Looped]) -> str:

@@ -33,6 +33,7 @@ class Looped(Struct, frozen=True, tag=True):
     period_ms: float  # 0 when it ran free
     shift_ms: float
     slip_ms: float
+    planned_period_ms: float = 0.0  # even if it ran free
 
     @property
     def loop_ms(self) -> float:
