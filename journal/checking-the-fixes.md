@@ -55,7 +55,7 @@ for the plain checks, and all were caught. The run of seed 51004 hung in the che
 
 - **Shutdown (P13, T2, T5).** A job with `--requeue-at-limit` was saving at its time limit when its server was shut down. The shim cut the save to the grace, and
   reported the limit and not the shutdown. So the stop was shown as `killed`, and the job failed, where it should be `lost` and run again. With the order
-  forced, it happens at 3edf41f and at 4c3e1ae alike.
+  forced, it happens at 3edf41f and at 4c3e1ae alike. [It has since been mended](bug-shutdown-fails-a-save-at-the-limit.md).
 - **Port (A17).** A gang's task ended on its first server, and the next job there got the same `MASTER_PORT` while the gang's other tasks still ran. Once,
   after an agent's restart, a task even started while another user's job had that address. It would have reached the wrong job, but these jobs send nothing.
 - **Compiler (C4, P11).** The first six runs skipped the step of [deploying](../docs/deploying.md) that compiles the planner, and placed nothing for their first 64 to 84 s.

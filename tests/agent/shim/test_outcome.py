@@ -1,8 +1,10 @@
 """What a shim records of its job's end, when that races with something else."""
 
 import itertools
+import shlex
 import signal
 import socket
+import sys
 import threading
 import time
 from contextlib import suppress
@@ -163,3 +165,16 @@ def test_a_lost_step_does_not_end_a_shell_that_has_a_person_at_it(terminal: Json
             steps.answer(whose | {"verb": "tell", "step": "a", "body": {"what": what}}, is_own=True)
     assert steps.news.has_lost_a_step == (terminal is None)
     assert steps.news.circumstances()["left_steps"]
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_shutdown_that_cuts_a_save_at_the_limit_short_is_reported(scheduler: Scheduler) -> None:
+    trainer = (
+        "import os, signal, time\n"
+        "signal.signal(signal.SIGTERM, lambda *_: os.kill(os.getppid(), signal.SIGTERM))\n"
+        "time.sleep(600)"
+    )
+    script = shlex.join(["exec", sys.executable, "-c", trainer])
+    scheduler.desire(launch("1", script, stoppable=True, time_limit_s=0.1, grace_s=0.1))
+    end = scheduler.exit_of("1")
+    assert (end.cause, end.save) == ("lost", "too_late")

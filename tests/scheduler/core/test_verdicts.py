@@ -147,3 +147,17 @@ def test_a_requeue_that_is_part_of_a_save_is_only_a_stop(site: Driver) -> None:
     site.do(commands.Requeue(job, "alice"))
     leave(site, job, replace(OK, save="in_time", requeue=True))
     assert site.state.jobs[job].stop_cause == "checkpoint"
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize(("renews", "state"), [(True, "queued"), (False, "failed")])
+def test_a_save_at_the_limit_that_a_shutdown_cuts_short_is_lost_and_not_failed(
+    site: Driver, servers: int, renews: bool, state: str
+) -> None:
+    spec = JobSpec(("train",), 8 * servers, time_limit_s=1000, stoppable=True, checkpoint="/run")
+    job = site.run(replace(spec, requeue_at_limit=renews), *range(servers))
+    site.wait(1001)
+    leave(site, job, *[replace(LOST, save="too_late")] * servers)
+    assert site.state_of(job) == state
+    assert [stop.outcome for stop in site.state.jobs[job].stops] == ["lost"] * renews
+    assert not site.state.ledger.failed_saves

@@ -57,8 +57,9 @@ def exit_record(
     circumstances: Circumstances,
 ) -> ExitRecord:
     """`limit` is given if a job that may save has reached its time limit. The first row applies."""
+    is_save_cut_short = is_shut_down and saved.get("save") in ("failed", "too_late")
     rows = [
-        limit if saved else None,  # it was signalled
+        limit if saved and not is_save_cut_short else None,  # it was signalled
         SHUT_DOWN if is_shut_down else None,
         limit if failure or "cut_short" in circumstances else None,  # or else it finished after all
         failure,

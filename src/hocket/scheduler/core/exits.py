@@ -52,8 +52,8 @@ def stop_running(
     """For the first task that has not finished, of a job that was not being stopped."""
     if verdict == "unstarted" and len(job.placement.servers) == 1:
         return stop(state, job, "withdrawal", failure)
-    if end.save and verdict != "lost" and job.time_left_s and not job.restored:
-        return stop_at_time_limit(state, job, "it reached its time limit")  # on another server
+    if end.save and job.time_left_s and not job.restored:  # so its stop began at the limit
+        return stop_at_time_limit(state, job, "it reached its time limit")
     if end.save and verdict != "lost":
         return stop_to_save(state, job, "it was told to save after the backup that was restored")
     if verdict in _AGAINST_ITS_WILL:
