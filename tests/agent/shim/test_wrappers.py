@@ -55,7 +55,7 @@ def needs(program: str, script: str) -> Any:
 
 def job_in(folder: Path, script: str, **options: Any) -> Launch:
     (folder / "train.py").write_text(TRAINER)
-    (folder / "Makefile").write_text(f"all:\n\t{TRAIN}\n\ttouch published\n")
+    (folder / "Makefile").write_text(f"all:\n\texec {TRAIN}\n\ttouch published\n")
     (folder / "run.sh").write_text(f"keep() {{\n touch kept\n exit\n}}\ntrap keep TERM\n{TRAIN}\n")
     usual: dict[str, Any] = {
         "stoppable": True,
