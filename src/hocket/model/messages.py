@@ -60,7 +60,7 @@ LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(ma
 
 
 class Peer(Struct, frozen=True, array_like=True, gc=False):
-    """Where a task listens. The first task's address and port are MASTER_ADDR and MASTER_PORT."""
+    """Where a task listens. The first task's address is MASTER_ADDR."""
 
     server: int
     address: str
@@ -91,6 +91,11 @@ class Launch(Struct, frozen=True, gc=False):
     spare_slots: int = 0  # the last of `slots`, which it holds only for their cores or memory
     standby: bool = False  # do not start it yet, but list it in `Status.ready` while it could be
     hold: bool = False  # with `save`: only hold its wrappers, until every server has
+    gang_port: int = 0  # where a job of several servers meets, on the first
+
+    @property
+    def master_port(self) -> int:
+        return self.gang_port or self.peers[0].port
 
     @property
     def accelerators(self) -> tuple[int, ...]:

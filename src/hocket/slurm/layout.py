@@ -144,6 +144,8 @@ def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]
 def _as_a_job(task: Task, first: Task, shape: Shape) -> dict[str, str]:
     """Torchrun's variables for a task of a shell, which would otherwise get those of the shell."""
     own, port = task.variables, os.environ["HOCKET_PORTS"].split(",")[first.node_rank]
+    if first.node_rank == 0:  # there the job has a port that no later one gets while it lives
+        port = os.environ.get("MASTER_PORT", port)
     variables = {
         "RANK": task.rank,
         "LOCAL_RANK": own["SLURM_LOCALID"],

@@ -323,7 +323,7 @@ class ProcessRunner:
         errors_file = self._host.disk.log_folder(task.name) / "shim.errors"
         table.reserve(task.entry)
         if "closed_ports" in orders["limits"] and not launch.node_rank:
-            clear_port(with_guarded_port(launch).peers[0].port)
+            clear_port(with_guarded_port(launch).master_port)
         return spawn_shim(
             tag, orders, timing_of(launch), errors_file, table.descriptor, listener, task.kept
         )

@@ -116,6 +116,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     plan: Plan = Plan()
     profile: Profile | None = None  # its loop and burst, declared or learned
 
+    gang_port: int = 0  # of its latest attempt, if that has several servers; see `gang_ports`
+
     @property
     def accelerators(self) -> int:
         """Those that it reserves, and is charged for. It may use only `spec.accelerators`."""
@@ -337,6 +339,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     set_aside_for: str = ""  # likewise
     set_aside_until_s: float = 0.0
     times_set_aside: int = 0  # in a row
+    gangs: tuple[str, ...] = ()  # jobs that may still have a port here; see `gang_ports`
 
     @property
     def state(self) -> ServerState:

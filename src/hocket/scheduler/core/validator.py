@@ -19,7 +19,15 @@ from hocket.model.planning import (
     StoppableChanged,
     StopReason,
 )
-from hocket.scheduler.core import backoff, checkpoints, pools, recipes, resources, transitions
+from hocket.scheduler.core import (
+    backoff,
+    checkpoints,
+    gang_ports,
+    pools,
+    recipes,
+    resources,
+    transitions,
+)
 from hocket.scheduler.core.commands import Decided
 from hocket.scheduler.core.job_facts import reintroduce
 from hocket.scheduler.core.plans import describe, put_plan
@@ -119,6 +127,7 @@ def _start(state: State, job: Job, start: Start) -> None:
         attempt=attempt,
         placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
         peers=tuple(peers),
+        gang_port=gang_ports.take(state, job.id, placement.servers[0]) if has_phases else 0,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         late_launch_s=0.0,
