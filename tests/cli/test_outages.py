@@ -29,7 +29,7 @@ class Scheduler:
             routes.SUBMIT: api.Acknowledgement("7", False),
             routes.STATUS: SUCCEEDED,
             routes.JOBS: SimpleNamespace(jobs=[SUCCEEDED], more=False),
-            routes.WHOAMI: SimpleNamespace(name="admin"),
+            routes.WHOAMI: SimpleNamespace(name="admin", restored_s=0),
             routes.LOG: api.LogPage(1, b"end", 0, 3, 3, complete=True),
         }
 

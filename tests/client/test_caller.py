@@ -42,7 +42,14 @@ class Script:
                 script.keys.append(self.headers[routes.KEY_HEADER])
                 script.play(self)
 
-            do_GET = do_POST
+            def do_GET(self) -> None:
+                if not self.path.startswith(routes.WHOAMI.path):
+                    return self.do_POST()
+                answer = msgspec.json.encode(api.Caller("alice", operator=False))
+                self.send_response(200)
+                self.send_header("Content-Length", str(len(answer)))
+                self.end_headers()
+                self.wfile.write(answer)
 
         return Handler
 

@@ -1,14 +1,19 @@
 """What real replicas and clients do about that which a restore has forgotten."""
 
+import os
 import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 from unittest.mock import Mock, patch
 
 import pytest
 
-from hocket.client import Refused
+from hocket.cli.main import run
+from hocket.client import OutcomeUnknown, Refused
+from hocket.client.endpoint import Endpoint
+from hocket.model.api import Problem, ProblemCode
 from hocket.model.spec import JobSpec
 from hocket.scheduler import service
 from hocket.scheduler.api import jobs
@@ -94,3 +99,36 @@ def test_no_job_is_placed_until_a_forgotten_power_command_has_had_its_time(
         assert served.client().servers()[0].state == "unready"
         power.timeout_s = 0.0
         eventually(lambda: not served.store.truth.with_power_orders)
+
+
+@pytest.fixture
+def lose_a_submission(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The first one gets no answer, and reaches no replica. Its call then ends."""
+    ask, lost = Endpoint.ask, list[str]()
+
+    def lossy(self: Endpoint, method: str, path: str, body: bytes | None, *rest: Any) -> object:
+        if method == "POST" and (not lost or lost == [rest[-1]]):
+            code: ProblemCode = "conflict" if lost else "unknown"
+            lost[:] = [rest[-1]]
+            return Problem(code, "lost")
+        return ask(self, method, path, body, *rest)
+
+    monkeypatch.setattr(Endpoint, "ask", lossy)
+
+
+@pytest.mark.usefixtures("lose_a_submission")
+def test_an_unknown_submission_can_be_settled_after_a_restore(restored: Served) -> None:
+    alice = restored.client("alice")
+    with pytest.raises(OutcomeUnknown) as caught:
+        alice.submit(JOB)
+    assert alice.status(alice.submit(JOB, caught.value.key).job).state == "queued"
+
+
+@pytest.mark.usefixtures("lose_a_submission")
+def test_the_commands_advice_settles_it_too(
+    restored: Served, capsys: pytest.CaptureFixture[str]
+) -> None:
+    submit = ["submit", "--site", str(restored.site.folder)]
+    assert run([*submit, "true"]) == os.EX_TEMPFAIL
+    key = capsys.readouterr().err.split()[-1]
+    assert run([*submit, "--key", key, "true"]) == 0

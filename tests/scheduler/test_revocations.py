@@ -1,5 +1,6 @@
 """A revocation outlives old disks, restarts, restores and other revocations."""
 
+import re
 import shutil
 import time
 from pathlib import Path
@@ -114,3 +115,25 @@ def test_a_revocation_by_a_clock_that_was_ahead_shuts_nobody_out_for_good(
         assert answer_to(served, BOB) == 200
         revoke(served.site, [BOB])
         eventually(lambda: answer_to(served, BOB) == 401)
+
+
+def test_a_replica_that_has_not_read_the_log_gives_only_its_own_metrics(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def no_quorum(*_: object) -> None:
+        raise OutcomeUnknown("no quorum")
+
+    served = Served(tmp_path, 1)
+    monkeypatch.setattr(served.store, "transact", no_quorum)
+    monkeypatch.setattr(served, "_is_ready", lambda _: True)
+
+    def answer() -> bytes | None:
+        try:
+            return request(served.http(BOB), "GET", "/metrics")[1]
+        except OSError:
+            return None
+
+    with served:
+        metrics = eventually(answer)
+    assert b"hocket_ready 0" in metrics
+    assert not re.search(rb"hocket_(jobs|servers|accelerator|tenant|pool)", metrics)

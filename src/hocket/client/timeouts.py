@@ -9,6 +9,7 @@ FIRST_TRY_S = 2.5  # outlasts a failover, and is what a paused replica costs; it
 LONGEST_TRY_S = routes.ANSWER_WITHIN_S + 1
 FIRST_PAUSE_S = 0.1  # between rounds of tries; it doubles
 LONGEST_PAUSE_S = 0.8
+RECHECK_S = 5.0  # for so long, new keys name the last restore without asking for it again
 
 # Waiting for a job, or following its log
 FIRST_POLL_S = 0.05

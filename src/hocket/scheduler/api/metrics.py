@@ -48,17 +48,25 @@ class Metrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         replica = self._services.replica
-        view = cluster_views.cluster(replica, self._services.policy)
-        worst_clock_ms = max(map(abs, view.clock_errors_ms.values()), default=0.0)
         for name, meaning, value in (
             ("ready", "Whether it is in touch with the store and the leader", replica.ready),
             ("leader", "Whether it leads", replica.leadership.leading),
             ("store_full", "Whether the store refuses writes", replica.leadership.store_full),
             ("planner_failing", "Whether it has fallen back on best-fit", replica.planning.plainly),
-            ("epoch", "The latest epoch", view.epoch),
-            ("position", "The last entry applied", view.position),
+            ("epoch", "The latest epoch", replica.state.ledger.epoch),
+            ("position", "The last entry applied", replica.state.ledger.position),
             ("proposals", "Commands waiting for the log", len(replica.proposals)),
             ("agents", "Agents connected to this replica", len(replica.sessions)),
+        ):
+            yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
+        if replica.has_caught_up:  # or its figures may be old, and the caller revoked
+            yield from self._of_the_cluster()
+
+    def _of_the_cluster(self) -> Iterator[Metric]:
+        replica = self._services.replica
+        view = cluster_views.cluster(replica, self._services.policy)
+        worst_clock_ms = max(map(abs, view.clock_errors_ms.values()), default=0.0)
+        for name, meaning, value in (
             ("timing", "Whether timing is on", view.timing),
             ("accelerators", "Accelerators in the cluster", view.accelerators),
             ("busy_accelerators", "Accelerators that jobs hold", view.busy_accelerators),
