@@ -25,6 +25,7 @@ class Scheduler:
 
     def __init__(self) -> None:
         self.outage_s = 0.0
+        self.spared: list[object] = [routes.SUBMIT, routes.LOG]
         self.answers: dict[object, object] = {
             routes.SUBMIT: api.Acknowledgement("7", False),
             routes.STATUS: SUCCEEDED,
@@ -34,7 +35,7 @@ class Scheduler:
         }
 
     def call(self, route: object, given: object, within_s: float, **_: object) -> Any:
-        if route not in (routes.SUBMIT, routes.LOG) and within_s < self.outage_s:
+        if route not in self.spared and within_s < self.outage_s:
             raise AWAY
         if isinstance(answer := self.answers[route], Exception):
             raise answer
@@ -56,6 +57,8 @@ def test_a_wait_that_begins_in_an_outage_outlasts_it(
     offline: Shell, scheduler: Scheduler, line: str
 ) -> None:
     scheduler.outage_s = 590
+    if line.startswith("submit"):  # its outage begins once the job is acknowledged
+        scheduler.spared.append(routes.WHOAMI)
     assert offline.attempt(line).code == 0
 
 

@@ -44,7 +44,8 @@ class Script:
 
             def do_GET(self) -> None:
                 if not self.path.startswith(routes.WHOAMI.path):
-                    return self.do_POST()
+                    self.do_POST()
+                    return
                 answer = msgspec.json.encode(api.Caller("alice", operator=False))
                 self.send_response(200)
                 self.send_header("Content-Length", str(len(answer)))

@@ -20,5 +20,5 @@ def take(state: State, job: str, number: int) -> int:
     taken = {each.gang_port - server.first_port for each in live}
     # The choice varies, since a restored state does not know of every job that still runs.
     turn = state.ledger.position % len(OFFSETS)
-    in_turn = (*OFFSETS[turn:], *OFFSETS[:turn])
-    return server.first_port + min(in_turn, key=taken.__contains__)
+    free = (offset for offset in (*OFFSETS[turn:], *OFFSETS[:turn]) if offset not in taken)
+    return server.first_port + next(free, OFFSETS[turn])
