@@ -6,9 +6,10 @@ shown as failed, since the trainer's exit code could not be seen.
 This came with the turns that held wrappers get. `script` continues its paused child whenever it is continued itself, so the
 child could go on or end during a turn.
 
-It is now a launcher, and is not held. So is `nsenter`, which is written to do the same but was not tried. Two things are as
-they were before wrappers had turns, and are open. Without `-e`, `script` hides a trainer's crash. And it pauses itself above a
-held shell, so a trainer there can print only as much as a terminal holds. To hold it without turns would block every such trainer.
+It is now a launcher, and is not held. So is `nsenter`, which is written to do the same but was not tried. Without `-e`,
+`script` exits with 0 whatever its command did, and so hid a trainer's crash. That form is therefore held, without turns, and the
+shim empties its terminal so that the trainer can print on. The cost: what the trainer prints under it during a stop is lost.
+Still open: `script -e` pauses itself above a held shell, so a trainer there can print only as much as a terminal holds.
 
-Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, and the expected failure
+Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, and
 `test_a_terminal_of_its_own_hides_no_trainer_that_crashes` there.

@@ -16,3 +16,10 @@ Tests: `test_a_sample` in `tests/end_to_end/test_interruptions.py`,
 `test_a_held_task_is_not_signalled_and_a_new_agent_learns_that_it_is_held` in `tests/agent/shim/test_wrappers.py`, and
 `test_no_server_signals_until_each_holds_its_wrappers_or_is_gone` in `tests/scheduler/core/test_stops.py`. The shutdown has
 an expected failure in the first file.
+
+No fix of the shutdown was written, because two phases cannot serve it. The system signals the trainer itself, together with the
+shim, so nobody can put that signal off until the others are held. The other server then sees only a trainer that exits with 0, as at
+a true end, and word of the shutdown may come any time later. Only a check with every peer before each command of every script would
+tell the two apart, and jobs must run on without their peers' agents. A shutdown that is announced, by `drain --move`, is a stop, and is
+safe. So is a trainer that leaves only on its own signal, as with `SaveSignal`. For a cancellation see
+`bug-cancellation-publishes-half-a-model.md`.

@@ -12,3 +12,9 @@ weighed as signs, and both mistake ordinary drivers. That stop is shown as faile
 
 Tests: `test_a_trainer_is_signalled_though_its_child_had_a_handler_first` in `tests/agent/shim/test_wrappers.py`, and the
 expected failure after it.
+
+A second attempt let a held program run for a tenth of the save limit if its child had left without changing the checkpoint.
+The expected failure then passed, but a driver whose trainer exited with 0 and saved nothing published half a model. It was
+undone. Until the child has left, the two parents can do just the same: start it, and read its output. They differ only in what
+they do next, and the shim cannot learn that without letting them do it. The holding stays, since a lost start costs less
+than a published half.

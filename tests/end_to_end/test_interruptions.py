@@ -42,6 +42,8 @@ WRAPPERS = {
 }
 INSTALLED = {"busybox": shutil.which("busybox"), "torchrun": find_spec("torch")}
 RUDE_SHUTDOWN = "shutdown, with trainers that leave on a peer's word"
+LATE_CANCELLATION = "cancellation, with a late agent"
+ON_A_PEERS_WORD = RUDE_SHUTDOWN, LATE_CANCELLATION
 FAILURES = "shutdown", "lost server", RUDE_SHUTDOWN
 INTERRUPTIONS = "stop", "limit", "late agent", "shutdown", "lost server"
 MOMENTS = "starting", "training", "saving", "ending"
@@ -86,7 +88,7 @@ class Trial:
             spec,
             workdir=str(folder),
             env=spec.env | {"PATH": path + os.pathsep + os.defpath, "SLURM_EXPORT_ENV": "ALL"},
-            grace_s=60.0 if self._interruption == RUDE_SHUTDOWN else 1.0,
+            grace_s=60.0 if self._interruption in ON_A_PEERS_WORD else 1.0,
             stoppable=True,
             save_limit_s=8.0 if self._interruption in FAILURES else 300.0,
             checkpoint="run",
@@ -111,14 +113,16 @@ class Trial:
             return
         first, second = (self._lab.agents[task.server].process for task in self._status().tasks)
         assert first and second
-        if self._interruption in ("late agent", RUDE_SHUTDOWN):
+        if self._interruption in ("late agent", *ON_A_PEERS_WORD):
             first.suspend()
         try:
             if self._interruption in FAILURES:
                 self._strike(second)
+            elif self._interruption == LATE_CANCELLATION:
+                self._client.cancel(self._job)
             elif self._moment != "saving":
                 self._client.requeue(self._job)
-            if self._interruption == RUDE_SHUTDOWN:
+            if self._interruption in ON_A_PEERS_WORD:
                 until_s = time.monotonic() + 30
                 eventually(lambda: self._published() or time.monotonic() > until_s)
             time.sleep(LATE_S)
@@ -148,7 +152,7 @@ class Trial:
         for stop in job.stops:
             saves = list(folder.glob(f"saved-{stop.attempt}-*"))
             assert stop.outcome != "saved" or len(saves) == 2, story
-        if self._interruption not in FAILURES:
+        if self._interruption not in (*FAILURES, LATE_CANCELLATION):
             assert set(outcomes) <= {"saved", "finished", "unstarted"}, story
             assert job.state == "succeeded" or outcomes[-2:] == ["unstarted"] * 2, story
             assert "saved" in outcomes or self._moment not in ("training", "saving"), story
@@ -206,6 +210,13 @@ def test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_wo
     small_lab: Lab, tmp_path: Path
 ) -> None:
     cross(small_lab, tmp_path, ["bash"], RUDE_SHUTDOWN, "training")
+
+
+@pytest.mark.xfail(strict=True, reason="a cancellation signals without holding the others first")
+def test_a_cancellation_lets_no_script_go_on_though_its_agent_is_late(
+    small_lab: Lab, tmp_path: Path
+) -> None:
+    cross(small_lab, tmp_path, ["bash"], LATE_CANCELLATION, "training")
 
 
 @pytest.mark.slow

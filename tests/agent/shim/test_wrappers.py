@@ -95,6 +95,8 @@ def has_saved(end: Exit) -> bool:
         needs("busybox", shlex.join(["busybox", "sh", "-c", f"{TRAIN} && touch published"])),
         needs("make", "make -s"),
         needs("script", shlex.join(["script", "-qec", f"exec {LOUD}", "log"])),
+        needs("script", shlex.join(["script", "-qc", f"exec {LOUD}", "log"])),
+        needs("script", shlex.join(["script", "-qc", f"{LOUD}; touch published", "log"])),
         needs("script", shlex.join(["script", "-qc", f"{TRAIN}; touch published", "log"])),
         f"{TRAIN} & (while kill -0 $!; do :; done; touch published) & wait",
     ],
@@ -170,7 +172,6 @@ def test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit(
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a launcher's exit code stands for its trainer's")
 @pytest.mark.skipif(not shutil.which("script"), reason="script")
 @pytest.mark.usefixtures("agent")
 def test_a_terminal_of_its_own_hides_no_trainer_that_crashes(

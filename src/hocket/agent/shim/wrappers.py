@@ -8,7 +8,8 @@ shell's code for `python train.py | tee log` is tee's.
 A trainer may need its wrapper, to read its output or to answer it. So a wrapper that is no shell
 gets turns to run, in which the children that it waits for are paused and so cannot end. A shell
 would take a paused child for an ended one under `set -m`. It gets no turns, and nor does a wrapper
-one of whose children has ended. The output that those would read is dropped instead.
+one of whose children has ended, or a terminal, which would continue its paused child. The output
+that those would read is dropped instead.
 
 A shell that only reads a trainer's output is left to `readers`.
 
@@ -25,9 +26,11 @@ Standard library only, for the shim.
 
 import os
 import signal
+import stat
+import termios
 import time
 from collections.abc import Callable, Iterable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import pairwise
 
 from hocket.agent.shim.process_tree import Branch, Process
@@ -37,6 +40,7 @@ from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, WRAPPER_TURN_S
 
 _UNTRAPPED = signal.SIGVTALRM
 _PIPE_BYTES = 1 << 20
+_PSEUDO_TERMINALS = range(136, 144)  # their major numbers
 
 
 class Wrappers:
@@ -88,7 +92,8 @@ class Wrappers:
         for pid, (*outer, wrapper) in self._held.items():
             wrapper.send(signal.SIGSTOP)  # again, since anyone may have continued it
             children = list(awaited[pid].values())
-            if wrapper.role != "shell" and all(child.is_alive() for child in children):
+            may_run = wrapper.role not in ("shell", "terminal")
+            if may_run and all(child.is_alive() for child in children):
                 turns.setdefault(len(outer), {})[wrapper] = children
             else:
                 _drop_output_for(wrapper, children)
@@ -118,7 +123,7 @@ class Wrappers:
         """Ends those above the branches' ends that would go on after the job's plain warning."""
         above = {it[at].pid: it[: at + 1] for it in branches for at in range(len(it) - 1)}
         for branch in above.values():
-            is_wrapper = (wrapper := branch[-1]).role != "launcher"
+            is_wrapper = (wrapper := branch[-1]).role not in ("launcher", "terminal")
             if is_wrapper and (number := self._last_signal(branch)) != self._warning:
                 wrapper.send(number)
 
@@ -182,8 +187,26 @@ def _has_pipeline(wrapper: Process) -> bool:
     )
 
 
+def _empty_terminal(descriptor: str) -> None:
+    """The job may have put any other file there, which is left alone."""
+    with suppress(OSError, termios.error), ExitStack() as stack:
+        stack.callback(os.close, path := os.open(descriptor, os.O_PATH))
+        seen = os.fstat(path)
+        if stat.S_ISCHR(seen.st_mode) and os.major(seen.st_rdev) in _PSEUDO_TERMINALS:
+            mode = os.O_WRONLY | os.O_NOCTTY | os.O_NONBLOCK
+            stack.callback(os.close, terminal := os.open(f"/proc/self/fd/{path}", mode))
+            termios.tcflush(terminal, termios.TCOFLUSH)
+            for action in termios.TCOOFF, termios.TCOON:  # which wakes whoever waits to write
+                termios.tcflow(terminal, action)
+
+
 def _drop_output_for(wrapper: Process, children: Iterable[Process]) -> None:
-    """Empties the pipes by which it would read its children's output."""
+    """Empties the pipes, or the terminal, by which it would read its children's output."""
+    if wrapper.role == "terminal":
+        for child in children:
+            for number in range(3):
+                _empty_terminal(f"/proc/{child.pid}/fd/{number}")
+        return
     if not (readers := [end for end in wrapper.pipe_ends() if end.reads]):
         return
     outputs = {pipe for each in children for pipe in each.outputs()}
