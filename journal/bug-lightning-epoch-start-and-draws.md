@@ -10,7 +10,7 @@ draws were missing when those batches were loaded again.
 
 **The fix.** The user's hooks are called again, with the generators as they were, and the checkpoint is then loaded once
 more, so that nothing in it is changed twice. It also records which parameters are frozen. The data draws from states
-of its own (`gate/draws.py`), and `persistent_workers` is turned off. The costs: workers start anew for each epoch and
+of its own (`gate/draws.py`), and `persistent_workers` is refused for training. The costs: workers start anew for each epoch and
 validation, generators are swapped twice for each batch, and a checkpoint grows by about 15 KB a process.
 
 **The test.** `tests/gate/test_lightning_epochs.py::test_a_stopped_run_is_that_of_one_never_stopped`.

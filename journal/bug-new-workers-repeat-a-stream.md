@@ -11,4 +11,4 @@ as training begins, unless its loader has a state. The cost: a script whose stre
 off too.
 
 **The test.** `tests/gate/test_fresh_draws.py::test_lightning_refuses_a_stream_whose_workers_may_hold_its_place`, and
-`test_the_trainer_refuses_a_stream_whose_workers_may_hold_its_place`.
+`test_the_trainer_refuses_workers_that_may_hold_a_state`.

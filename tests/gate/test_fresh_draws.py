@@ -58,10 +58,11 @@ def test_a_trainer_that_trains_again_draws_anew(tmp_path: Path) -> None:
 
 
 @needs("transformers")
-def test_the_trainer_refuses_a_stream_whose_workers_may_hold_its_place(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_stream", [True, False])
+def test_the_trainer_refuses_workers_that_may_hold_a_state(tmp_path: Path, is_stream: bool) -> None:
     options: Any = {**WORKERS, "dataloader_persistent_workers": True}
     with pytest.raises(ValueError, match="persistent_workers"):
-        train_with_trainer(tmp_path, range(0), is_stream=True, **options)
+        train_with_trainer(tmp_path, range(0), is_stream=is_stream, **options)
 
 
 def fit_in_persistent_workers(folder: Path, dataset: Any) -> list[float]:
@@ -124,6 +125,6 @@ class HasOwnGenerator:
 
 
 @needs("lightning")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each epoch has new workers")
-def test_a_dataset_s_own_generator_goes_on_in_persistent_workers(tmp_path: Path) -> None:
-    assert len(set(fit_in_persistent_workers(tmp_path, HasOwnGenerator()))) == 2 * SAMPLES
+def test_lightning_refuses_workers_that_may_hold_a_dataset_s_own_generator(tmp_path: Path) -> None:
+    with pytest.raises(ValueError, match="persistent_workers"):
+        fit_in_persistent_workers(tmp_path, HasOwnGenerator())

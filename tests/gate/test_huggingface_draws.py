@@ -69,7 +69,7 @@ def train(folder: Path, signals_at: range, is_stream: bool = False, **options: A
     "settings",
     [
         {},
-        {**WORKERS, "dataloader_persistent_workers": True},
+        WORKERS,
         {"is_stream": True},
         {"is_stream": True, **WORKERS},
     ],

@@ -63,7 +63,7 @@ def loaders_of(case: str) -> tuple[Any, Any]:
     many: Any = range(1000)
     short = DataLoader(many, sampler=RandomSampler(many, num_samples=3))
     training = {
-        "persistent workers": [lasting],
+        "workers": [DataLoader(augmented, num_workers=1)],
         "cycled": [DataLoader(plain), short],
         "no length": [Unsized()],
         "workers with a state": [Resumable()],
@@ -143,7 +143,7 @@ def train(path: Path, signals_at: range, case: str) -> list[object]:  # noqa: C9
 
 
 @pytest.mark.parametrize(
-    "case", ["epoch start", "persistent workers", "persistent validation", "cycled", "no length"]
+    "case", ["epoch start", "workers", "persistent validation", "cycled", "no length"]
 )
 def test_a_stopped_run_is_that_of_one_never_stopped(tmp_path: Path, case: str) -> None:
     expected = train(tmp_path / "whole", range(0), case)

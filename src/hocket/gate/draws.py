@@ -5,7 +5,6 @@ import sys
 from typing import Any
 
 import torch
-from torch.utils.data import IterableDataset
 
 
 class DataDraws:
@@ -89,14 +88,14 @@ def _seed(torch_seed: int, python_seed: int, numpy_seed: int) -> None:
 def renew_workers(loaders: list[Any], is_training: bool = True) -> None:
     """Persistent workers keep generators from epoch to epoch, which no checkpoint can hold.
 
-    Those of a stream may also keep its place, and new ones would give each epoch the same data.
+    They may also keep a dataset's place or own generator, and new ones would repeat its data.
     """
     for loader in loaders:
         if getattr(loader, "persistent_workers", False) and not hasattr(loader, "load_state_dict"):
-            if is_training and isinstance(getattr(loader, "dataset", None), IterableDataset):
+            if is_training:
                 raise ValueError(
-                    "SaveOnSignal cannot save what the workers of an IterableDataset keep between "
-                    "epochs; turn `persistent_workers` off, or use a loader with a state"
+                    "SaveOnSignal cannot save what a loader's workers keep between epochs; "
+                    "turn `persistent_workers` off, or use a loader with a state"
                 )
             vars(loader).update(persistent_workers=False, _iterator=None)
 
