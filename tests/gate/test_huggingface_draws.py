@@ -81,6 +81,14 @@ def test_a_stop_changes_no_augmentation(tmp_path: Path, settings: Any) -> None:
     assert train(tmp_path / "stopped", range(2, STEPS, 2), **settings) == expected
 
 
+@pytest.mark.xfail(strict=True, reason="a worker knows a batch only by its indices")
+def test_a_batch_that_comes_twice_in_an_epoch_is_augmented_anew() -> None:
+    from hocket.gate.draws import SeededBatches
+
+    batches = SeededBatches(Augmented(), list)
+    assert batches.__getitems__([0]) != batches.__getitems__([0])
+
+
 def test_the_dataset_s_stand_in_passes_changes_on_and_can_go_to_a_worker() -> None:
     from hocket.gate.draws import SeededBatches
 

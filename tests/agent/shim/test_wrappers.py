@@ -150,6 +150,16 @@ def test_a_trap_that_only_passes_word_on_is_run_if_no_trainer_appears(
     assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=30))
 
 
+@pytest.mark.xfail(strict=True, reason="it pauses itself above a held shell, and reads no more")
+@pytest.mark.skipif(not shutil.which("script"), reason="script")
+@pytest.mark.usefixtures("agent")
+def test_a_terminal_of_its_own_blocks_no_trainer_that_prints_much(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = shlex.join(["script", "-qec", f"{LOUD}; touch published", "log"])
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=10))
+
+
 @pytest.mark.xfail(strict=True, reason="a program with a handler is taken for the trainer")
 @pytest.mark.usefixtures("agent")
 def test_a_wrapper_that_passes_the_signal_on_does_not_go_on(

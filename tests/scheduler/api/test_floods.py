@@ -35,6 +35,14 @@ def test_an_expect_header_passes_the_same_limit(served: Served, expect: str) -> 
             assert request(stranger, method, path, Expect=expect)[0] == 429
 
 
+@pytest.mark.xfail(strict=True, reason="callers without credentials have one share between them")
+def test_one_stranger_s_flood_does_not_fail_another_s_probe(served: Served) -> None:
+    with patch.object(shares, "UNMEASURED_S", 3600.0):
+        request(served.http(None), "GET", "/nowhere")
+    with patch.object(shares, "OVER_LIMIT_WAIT_S", 0.001):
+        assert request(served.http(None), "GET", "/healthz")[0] == 200
+
+
 def test_a_caller_that_waits_to_send_its_body_is_told_to(served: Served) -> None:
     with served.connect(ALICE, served.site.replicas[0].api_port) as connection:
         head = "POST /v1/token HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\nExpect: 100-Continue"

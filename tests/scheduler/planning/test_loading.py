@@ -37,7 +37,8 @@ def test_a_job_is_placed_even_while_the_planner_loads(is_loading: bool) -> None:
         planning = Planning(play, follower, leadership, Mock(propose=propose), no_flows)
         running = asyncio.create_task(planning.run())
         with suppress(TimeoutError):
-            await asyncio.wait_for(placed.wait(), 15)
+            async with asyncio.timeout(15):
+                await placed.wait()
         running.cancel()
         return placed.is_set()
 
