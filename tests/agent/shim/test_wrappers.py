@@ -191,6 +191,17 @@ def test_a_terminal_of_its_own_hides_no_trainer_that_crashes(
     assert stop(scheduler, tmp_path, script).fault == "it exited with code 1"
 
 
+@pytest.mark.skipif(not shutil.which("script"), reason="script")
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize("command", [f"exec {TRAIN}", f"{TRAIN}; touch published"], ids=["0", "1"])
+def test_a_terminal_keeps_its_record_of_what_was_printed_before_the_stop(
+    scheduler: Scheduler, tmp_path: Path, command: str
+) -> None:
+    script = shlex.join(["script", "-qc", command, "log"]) + "; touch published"
+    assert has_saved(stop(scheduler, tmp_path, script))
+    assert "ready" in (tmp_path / "log").read_text()
+
+
 @pytest.mark.usefixtures("agent")
 @pytest.mark.parametrize(
     "script",

@@ -19,6 +19,7 @@ Afterwards each is ended, from the innermost out, and in a way that it cannot su
     a shell that handles no such signal         gets the signal, and dies
     any other shell                             gets a signal that no script traps, on which bash
                                                 runs its EXIT trap
+    a terminal, which has no next command       may first write out its record and leave
     a wrapper that is no shell                  is killed
 
 Standard library only, for the shim.
@@ -108,8 +109,11 @@ class Wrappers:
         ended = {each.pid for each in self._ending}
         for pid in self._held.keys() - above - ended:
             branch, now_s = self._held[pid], time.monotonic()
+            is_first = pid not in self._free_since_s
             is_overdue = now_s > self._free_since_s.setdefault(pid, now_s) + OUTPUT_FLUSH_S
-            if is_overdue or not _has_pipeline(branch[-1]):
+            if branch[-1].role == "terminal" and not is_overdue:
+                self._let_leave(branch[-1], is_first)
+            elif is_overdue or not _has_pipeline(branch[-1]):
                 self._ending.append(branch[-1])
                 self._end_onlookers(branch[-1])
                 branch[-1].send(self._last_signal(branch))
@@ -126,6 +130,12 @@ class Wrappers:
             is_wrapper = (wrapper := branch[-1]).role not in ("launcher", "terminal")
             if is_wrapper and (number := self._last_signal(branch)) != self._warning:
                 wrapper.send(number)
+
+    def _let_leave(self, terminal: Process, is_first: bool) -> None:
+        """It may miss the end of a child that was held. One SIGTERM has it close its record."""
+        if is_first and any(child in self for child in terminal.children()):
+            terminal.send(signal.SIGTERM)
+        terminal.send(signal.SIGCONT)
 
     def _end_onlookers(self, wrapper: Process) -> None:
         """A subshell may be waiting for the trainer to vanish, which it does with its wrapper.
