@@ -151,20 +151,25 @@ def test_a_handover_in_doubt_is_not_repeated(site: Site, serve: Serve) -> None:
     assert len(script.bodies) == 1
 
 
-def test_with_no_replica_the_call_is_refused_in_bounded_time(site: Site) -> None:
+# With a key the submission itself is the first request. Without one, a read comes before it.
+@pytest.mark.parametrize("key", [None, "mine"])
+def test_with_no_replica_the_call_is_refused_in_bounded_time(site: Site, key: str | None) -> None:
     began_s = time.monotonic()
     client = Client.for_site(site.folder, within_s=0.3)
     with client, pytest.raises(Unavailable, match="nothing is listening"):
-        client.submit(SPEC)
+        client.submit(SPEC, key)
     assert time.monotonic() - began_s < 30
 
 
-def test_nothing_is_sent_to_another_site(site: Site, serve: Serve, tmp_path: Path) -> None:
+@pytest.mark.parametrize("key", [None, "mine"])
+def test_nothing_is_sent_to_another_site(
+    site: Site, serve: Serve, tmp_path: Path, key: str | None
+) -> None:
     serve(script := Script("accept"))
     other = create_site(tmp_path / "other", Cluster.regular(1, 1), site.replicas)
     client = Client.for_site(other.folder, within_s=1)
     with client, pytest.raises(Unavailable):
-        client.submit(SPEC)
+        client.submit(SPEC, key)
     assert not script.bodies
 
 
