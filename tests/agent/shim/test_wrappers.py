@@ -193,6 +193,15 @@ def test_a_terminal_of_its_own_hides_no_trainer_that_crashes(
 
 @pytest.mark.skipif(not shutil.which("script"), reason="script")
 @pytest.mark.usefixtures("agent")
+def test_no_onlooker_goes_on_while_a_terminal_leaves(scheduler: Scheduler, tmp_path: Path) -> None:
+    waits = "until [ -s pid ]; do sleep .1; done; while kill -0 $(cat pid); do sleep .1; done"
+    script = shlex.join(["script", "-qc", f"sh -c 'echo $$ >pid; exec {TRAIN}'; true", "log"])
+    onlooker = f"({waits} 2>/dev/null; sleep 1.5; touch published)"
+    assert has_saved(stop(scheduler, tmp_path, f"{onlooker} & {script}; wait"))
+
+
+@pytest.mark.skipif(not shutil.which("script"), reason="script")
+@pytest.mark.usefixtures("agent")
 @pytest.mark.parametrize("command", [f"exec {TRAIN}", f"{TRAIN}; touch published"], ids=["0", "1"])
 def test_a_terminal_keeps_its_record_of_what_was_printed_before_the_stop(
     scheduler: Scheduler, tmp_path: Path, command: str

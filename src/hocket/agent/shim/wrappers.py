@@ -112,7 +112,7 @@ class Wrappers:
             is_first = pid not in self._free_since_s
             is_overdue = now_s > self._free_since_s.setdefault(pid, now_s) + OUTPUT_FLUSH_S
             if branch[-1].role == "terminal" and not is_overdue:
-                self._let_leave(branch[-1], is_first)
+                self._let_leave(branch, is_first)
             elif is_overdue or not _has_pipeline(branch[-1]):
                 self._ending.append(branch[-1])
                 self._end_onlookers(branch[-1])
@@ -131,9 +131,13 @@ class Wrappers:
             if is_wrapper and (number := self._last_signal(branch)) != self._warning:
                 wrapper.send(number)
 
-    def _let_leave(self, terminal: Process, is_first: bool) -> None:
+    def _let_leave(self, branch: Branch, is_first: bool) -> None:
         """It may miss the end of a child that was held. One SIGTERM has it close its record."""
+        *outer, terminal = branch
         if is_first and any(child in self for child in terminal.children()):
+            for wrapper in outer:  # whose onlookers would go on in the two seconds that it takes
+                if wrapper in self:
+                    self._end_onlookers(wrapper)
             terminal.send(signal.SIGTERM)
         terminal.send(signal.SIGCONT)
 
@@ -145,7 +149,7 @@ class Wrappers:
         if (now := wrapper.now()) and now.dies_of(self._number):
             for child in now.children():
                 is_plain = child.role == "shell" and child.dies_of(self._number)
-                if is_plain and child not in self.readers:
+                if is_plain and child not in self.readers and child not in self:
                     child.send(self._number)
 
     def _last_signal(self, branch: Branch) -> int:
