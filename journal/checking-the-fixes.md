@@ -88,6 +88,17 @@ From seed 51012, jobs with no checkpoint have recipes of their own, so that they
 - In `trusted-blackout`, the store took 4.7 s to start from a disk, and the planner 10.7 s more to load.
 - In `damaged-database`, the store tried two disks in turn, and verified each, in 6 and 11 s.
 
+## After the last fixes
+
+| commit | check | seed | faults | jobs | violations |
+| --- | --- | --- | --- | --- | --- |
+| 612acd8 to 681f055 | independent, unchanged, with lost writes | 52001 | 129 | 2,266 | 0 |
+| 681f055 | the same, with 5 replicas and trusted disks | 52002 | 141 | 2,433 | 0 |
+| 6e5919b | the same, with no options | 52003 | 134 | 2,306 | 0 |
+| 6e5919b | `bench/run faults` | 520105 | 915 | 38,264 | 0 |
+
+That fault run does not cancel the earlier one, since nothing was done for its two deadlines. The wide runs, which found the shared port, were not repeated after its fix.
+
 ## What was judged
 
 | lines | judged | how, or what was left out |
