@@ -1,5 +1,6 @@
 """Calls to one etcd member, through its JSON gateway."""
 
+import asyncio
 import ssl
 from typing import TypeVar
 
@@ -40,7 +41,7 @@ class Gateway:
     def __init__(self, context: ssl.SSLContext) -> None:
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=context),
-            timeout=aiohttp.ClientTimeout(),
+            timeout=aiohttp.ClientTimeout(),  # its `total` can lose a cancellation: never set that
             skip_auto_headers=["Accept"],  # etcd logs a warning for each request that has it
         )
 
@@ -49,12 +50,14 @@ class Gateway:
     ) -> T:
         """Makes one call. It asks a member with no leader to refuse at once, instead of waiting."""
         try:
-            async with self.session.post(
-                f"{endpoint}/v3/{path}",
-                data=msgspec.json.encode(request),
-                headers={"Grpc-Metadata-Hasleader": "true"},
-                timeout=aiohttp.ClientTimeout(total=deadline_s),
-            ) as response:
+            async with (
+                asyncio.timeout(deadline_s),
+                self.session.post(
+                    f"{endpoint}/v3/{path}",
+                    data=msgspec.json.encode(request),
+                    headers={"Grpc-Metadata-Hasleader": "true"},
+                ) as response,
+            ):
                 body = await response.read()
             if response.status != 200:
                 raise _error(endpoint, msgspec.json.decode(body, type=_Failure).message)

@@ -13,7 +13,7 @@ from hocket.store.managed.maintenance import QUOTA_BYTES
 from hocket.store.managed.process import Etcd
 from hocket.store.managed.supervisor import Supervisor
 from hocket.store.programs import find_programs
-from hocket.store.timeouts import ETCD_GRACE_S
+from hocket.store.timeouts import CANCEL_AGAIN_S, ETCD_GRACE_S
 
 
 @contextlib.asynccontextmanager
@@ -43,8 +43,8 @@ async def open_store(
             try:
                 yield Store(gateway, endpoints[replica:] + endpoints[:replica])
             finally:
-                supervising.cancel()
-                await asyncio.wait([supervising])
+                while supervising.cancel():  # again, if an error in tidying up took its place
+                    await asyncio.wait([supervising], timeout=CANCEL_AGAIN_S)
                 if not keep_member:
                     await stop_member(data_folder, ETCD_GRACE_S)
 

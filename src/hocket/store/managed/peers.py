@@ -95,9 +95,11 @@ class Supervisors:
 
     async def report(self, member: int) -> SupervisorReport | None:
         url = f"{self._urls[member]}/report"
-        timeout = aiohttp.ClientTimeout(total=SUPERVISOR_S)
         try:
-            async with self._session.get(url, timeout=timeout, raise_for_status=True) as answer:
+            async with (
+                asyncio.timeout(SUPERVISOR_S),
+                self._session.get(url, raise_for_status=True) as answer,
+            ):
                 return REPORT.decode(await answer.read())
         except FormatMismatch as mismatch:
             if member not in self._of_another_release:
@@ -120,9 +122,11 @@ class Supervisors:
 
     async def give(self, member: int, order: Order) -> None:
         url, body = f"{self._urls[member]}/order", SUPERVISORS.encode(order)
-        timeout = aiohttp.ClientTimeout(total=10 * SUPERVISOR_S)
         try:
-            async with self._session.post(url, data=body, timeout=timeout, raise_for_status=True):
+            async with (
+                asyncio.timeout(10 * SUPERVISOR_S),
+                self._session.post(url, data=body, raise_for_status=True),
+            ):
                 pass
         except (aiohttp.ClientError, TimeoutError) as error:
             raise HocketError(f"replica {member} may not have taken the order: {error}") from None
@@ -132,11 +136,12 @@ class Supervisors:
             f"{self._urls[member]}/restore",
             {ORDER_HEADER: SUPERVISORS.encode(order).hex()},
         )
-        timeout = aiohttp.ClientTimeout(connect=SEED_QUIET_S, total=BACKUP_QUIET_S)
+        timeout = aiohttp.ClientTimeout(connect=SEED_QUIET_S)
         try:
-            async with self._session.post(
-                url, data=backup, headers=headers, timeout=timeout
-            ) as answer:
+            async with (
+                asyncio.timeout(BACKUP_QUIET_S),
+                self._session.post(url, data=backup, headers=headers, timeout=timeout) as answer,
+            ):
                 if not answer.ok:
                     why = await answer.text()
                     raise HocketError(
