@@ -101,6 +101,14 @@ class ServerChanged(Struct, frozen=True, tag=True):
     silent_s: float | None = None  # when its agent was lost, if that is all that is wrong
 
 
+class ServersSized(Struct, frozen=True, tag=True):
+    """What their agents have found. With 0, and until this is told, they are as their pool says."""
+
+    servers: tuple[int, ...]
+    cores: int
+    memory_gib: float
+
+
 class LinkChanged(Struct, frozen=True, tag=True):
     link: int
     gbps: float  # 0 when it is down
@@ -149,6 +157,7 @@ Fact = (
     | RoomKept
     | Standing
     | ServerChanged
+    | ServersSized
     | LinkChanged
     | TimingSwitched
     | StoppableChanged
@@ -209,6 +218,7 @@ class Waiting(Struct, frozen=True, tag=True):
     first: bool = False  # in the queue
     latest_start_s: float | None = None  # if it is first, and time limits bound its wait
     choosy: bool = False  # it excludes most of its pool, so it goes last and is promised nothing
+    too_small: int = 0  # servers that have come to lack the cores or memory that it asks for
 
 
 Source = Literal["measured", "remembered", "declared", "guess"]

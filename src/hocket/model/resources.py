@@ -47,6 +47,11 @@ class ServerSize(Struct, frozen=True, array_like=True, gc=False):
             needs.append(math.ceil(min(by_memory, self.slots + 1) - _ROUNDING))
         return max(needs)
 
+    def holds(self, cores: int, memory_gib: float) -> bool:
+        """Whether a job that asks for so much fits, given all the slots."""
+        by_memory = self.memory_gib and memory_gib / self.memory_gib * self.slots
+        return cores <= (self.cores or cores) and by_memory - _ROUNDING <= self.slots
+
     def cores_of(self, spec: JobSpec, slots: int) -> int:
         """What a job that holds so many slots gets on this server."""
         return spec.cores or (self.cores and max(1, self.cores * slots // self.slots))

@@ -22,6 +22,7 @@ from hocket.model.planning import (
     QuotaSet,
     Running,
     ServerChanged,
+    ServersSized,
     Standing,
     StoppableChanged,
     TaskLeft,
@@ -31,6 +32,7 @@ from hocket.model.planning import (
 )
 from hocket.planner.queueing.promise import Promises
 from hocket.planner.queueing.queue import Queue
+from hocket.planner.sizes import Sizes
 from hocket.planner.slots import Slots
 
 TICK_S = 60.0
@@ -68,20 +70,32 @@ class Planner(ABC):
         self.short_of_quota: Container[str] = ()  # tenants whose jobs in all pools want more
         self.held: Counter[str] = Counter()  # accelerators, by tenant
         self._lingering: dict[int, str] = {}  # the tenant, by server
+        self._sizes = Sizes(cluster.pool(None), cluster.servers)
+        self._with_needs: dict[str, None] = {}  # jobs that ask for cores or memory
+        self._is_resized = False  # since those were last compared with the servers
 
     @abstractmethod
     def decide(self, now_s: float) -> list[Decision]:
         """Do a bounded amount of work."""
 
+    def catch_up(self, now_s: float) -> None:
+        """Works out where jobs could go, once for many facts. `decide` begins with this."""
+        for name in self._with_needs if self._is_resized else ():
+            request = self.queue.get(name) or self.running[name].request
+            if (too_small := self._sizes.too_small_for(request)) != request.too_small:
+                self._bar(name, too_small)
+        self._is_resized = False
+
     def tell(self, fact: Fact) -> None:
         match fact:
             case JobQueued(request):
-                self.queue.add(request)
+                self.queue.add(self._sized(request))
             case JobAdopted(request, placement, started_s, plan, profile):
-                self._run(Job(request, placement, started_s, plan, profile))
+                self._run(Job(self._sized(request), placement, started_s, plan, profile))
             case JobGone(name):
                 self.queue.discard(name)
                 self._promises.forget(name)
+                self._with_needs.pop(name, None)
                 if job := self.running.pop(name, None):
                     self.slots.release(job.placement)
                     self._promises.release(job.placement)
@@ -105,6 +119,9 @@ class Planner(ABC):
             case ServerChanged(server, usable):
                 self.slots.set_usable(server, usable)
                 self._promises.note(fact)
+            case ServersSized():
+                self._sizes.note(fact)
+                self._is_resized = True
             case LinkChanged(link, gbps):
                 self.slots.set_link(link, gbps)
             case QuotaSet(tenant, None):
@@ -126,9 +143,9 @@ class Planner(ABC):
             return self._why_running(self.running[name]) if name in self.running else None
         if not self.within_quota(request):
             return Waiting("quota")
-        if not self.slots.has_room_for(request):
-            return self._why_no_room(request)
-        return self._why_waiting(request)
+        has_room = self.slots.has_room_for(request)
+        why = self._why_waiting(request) if has_room else self._why_no_room(request)
+        return replace(why, too_small=len(request.too_small))
 
     def forecast(self, backlogs: Mapping[str, int]) -> Forecast:
         """`backlogs` says how many jobs like a waiting one will be queued right behind it."""
@@ -154,7 +171,11 @@ class Planner(ABC):
         fitting = {
             each.name: each
             for each in (*self._promises.promised(self.queue), *front)
-            if (slots.could_hold(each, returning) if each.exclude else each.accelerators <= most)
+            if (
+                slots.could_hold(each, returning)
+                if each.is_restricted
+                else each.accelerators <= most
+            )
         }
         return sorted(fitting.values(), key=lambda each: (-each.priority, slots.is_choosy(each)))
 
@@ -169,7 +190,7 @@ class Planner(ABC):
         return self._could_fit(request) and self.within_quota(request)
 
     def _could_fit(self, request: Request) -> bool:
-        if request.exclude:
+        if request.is_restricted:
             return self.slots.could_hold(request)
         return self._is_small_enough(request)
 
@@ -180,7 +201,16 @@ class Planner(ABC):
         """Its exclusions aside, which are too slow to read for every job in the queue."""
         return request.accelerators <= self.slots.largest * self.slots.width
 
-    def _amend(self, name: str, **fields: bool) -> None:
+    def _sized(self, request: Request) -> Request:
+        if not (request.cores or request.memory_gib):
+            return request
+        self._with_needs[request.name] = None
+        return replace(request, too_small=self._sizes.too_small_for(request))
+
+    def _bar(self, name: str, too_small: frozenset[int]) -> None:
+        self._amend(name, too_small=too_small)
+
+    def _amend(self, name: str, **fields: object) -> None:
         if job := self.running.get(name):
             job.request = replace(job.request, **fields)
         elif waiting := self.queue.get(name):

@@ -6,11 +6,13 @@ import pytest
 
 from hocket.model.api import PoolSettings, Problem
 from hocket.model.messages import Exit, Status
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Start
 from hocket.model.resources import Machine, ServerSize
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
-from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.driver import WHOLE, Driver
 
 OUT_OF_MEMORY = Exit("exited", 137, "RANK 8 ended by signal 9", out_of_memory_gib=64.0)
 
@@ -87,27 +89,33 @@ def test_a_queued_jobs_slots_are_counted_again_if_servers_shrink(site: Driver) -
     assert site.state_of(job) == "starting"
 
 
-def test_a_queued_job_avoids_a_server_that_has_become_too_small_for_it(site: Driver) -> None:
+def test_an_entry_of_a_planner_that_knew_no_sizes_has_the_effect_that_it_had(site: Driver) -> None:
+    def place(server: int) -> None:
+        start = Start(job, Placement((server,), WHOLE), Plan(), None)
+        site.do(commands.Decided(site.state.ledger.generation, start))
+
     for server in range(4):
         restart_agent(site, server, Machine(64, 800))
     job = site.submit(spec(accelerators=8, memory_gib=600))
     for server in 0, 2:
         restart_agent(site, server, Machine(64, 400))
-    site.place(job, 0)
+    place(0)
     assert (site.state_of(job), site.state.jobs[job].request.avoid) == ("queued", (0, 2))
-    site.place(job, 1)
+    place(0)
     assert site.state_of(job) == "starting"
 
 
-@pytest.mark.xfail(strict=True, reason="it is started there, and its agent fails it")
 def test_a_queued_job_waits_for_the_repair_of_a_server_that_it_needs(site: Driver) -> None:
     for server in range(4):
         restart_agent(site, server, Machine(64, 800))
     job = site.submit(spec(accelerators=32, memory_gib=600))
     restart_agent(site, 0, Machine(64, 400))
-    for _ in range(2):  # the planner places a job on what it avoids, if nothing else will do
+    for _ in range(2):
         site.place(job, 0, 1, 2, 3)
     assert site.state_of(job) in ("queued", "held")
+    restart_agent(site, 0, Machine(64, 800))
+    site.place(job, 0, 1, 2, 3)
+    assert site.state_of(job) == "starting"
 
 
 def test_spare_slots_are_held_and_charged_but_their_accelerators_are_not_given(

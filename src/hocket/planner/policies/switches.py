@@ -26,6 +26,7 @@ class Switches(BestFit):
         self._seen_s: dict[str, float] = {}  # when each job came among those that are looked at
 
     def decide(self, now_s: float) -> list[Decision]:
+        self.catch_up(now_s)
         if self._is_promising():
             return super().decide(now_s)
         decisions: list[Decision] = []

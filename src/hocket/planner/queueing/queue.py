@@ -115,6 +115,7 @@ class Queue:
 
     def line_of(self, request: Request) -> _Line:
         tenant = request.tenant if request.tenant in self._apart else ""
-        if request.exclude:  # it may wait while there is room, so it must hide only its user's like
-            return 0, request.accelerators.bit_length(), f"{tenant} {request.owner}"
+        if request.is_restricted:  # it may wait beside room, so it must hide only its user's like
+            whose = f"{tenant} {request.owner} {len(request.too_small)}"
+            return 0, request.accelerators.bit_length(), whose
         return request.priority, request.accelerators, tenant

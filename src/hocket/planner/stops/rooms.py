@@ -50,6 +50,9 @@ class Rooms:
     def __len__(self) -> int:
         return len(self._rooms)
 
+    def servers_of(self, name: str) -> tuple[int, ...]:
+        return self._rooms[name].servers if name in self._rooms else ()
+
     def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 

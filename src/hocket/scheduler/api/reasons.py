@@ -46,6 +46,7 @@ def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
         yield from _promise(why.explanation, cluster.now_s)
         yield from _estimate("It", why.estimated_start_s, cluster.now_s)
         yield from _out_of_service(why.explanation, cluster.servers)
+        yield from _too_small(why.explanation)
         yield from _servers_in_view(job)
     elif job.state in FINISHED:
         yield f"Job {job.job} {job.outcome}."
@@ -121,6 +122,14 @@ def _out_of_service(
         yield f"Some servers take no jobs: {words.listing(out)}. `hocket servers` says why."
 
 
+def _too_small(explanation: Waiting | Running | None) -> Iterator[str]:
+    if isinstance(explanation, Waiting) and explanation.too_small:
+        yield (
+            f"It asks for more cores or memory than {words.count(explanation.too_small, 'server')} "
+            "can now give. If the others are too few, it waits until an operator mends that."
+        )
+
+
 def _servers_in_view(job: JobDetail) -> Iterator[str]:
     if job.spec.exclude:
         yield f"It excludes {job.spec.exclude}, and will not run there even if nothing else does."
@@ -150,7 +159,7 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
     match explanation:
         case Waiting("slots"):
             free = cluster.free_accelerators
-            how = "on servers" if job.spec.exclude else "in pieces"
+            how = "on servers" if job.spec.exclude or explanation.too_small else "in pieces"
             spread = f", but {how} that it cannot use" if free >= job.accelerators else ""
             where = "its pool" if cluster.has_pools else "the cluster"
             return f"{opening} for room. It needs {needs}, and {where} has {free:,} free{spread}."

@@ -1,5 +1,6 @@
 """The facts that bring a new planner up to date with the state, so that no job is planned again."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from copy import copy
 
@@ -20,6 +21,7 @@ def briefing(state: State) -> Iterator[planning.Fact]:
         *([ledger.fair_share.fact()] if ledger.fair_share.on else []),
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
         *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
+        *_sizes(state),
         *(fact for job in state.placed() if job.partly_released for fact in lingering(state, job)),
         *(
             state.server_fact(number)
@@ -29,6 +31,13 @@ def briefing(state: State) -> Iterator[planning.Fact]:
     ]
     queued = list(state.by_state["queued"].values())
     return _facts(site, list(state.placed()), queued, copy(ledger))
+
+
+def _sizes(state: State) -> list[planning.Fact]:
+    alike = defaultdict[tuple[int, float], list[int]](list)
+    for number, server in enumerate(state.servers):
+        alike[server.planned_size].append(number)
+    return [planning.ServersSized(tuple(own), *size) for size, own in alike.items() if any(size)]
 
 
 def _facts(

@@ -115,6 +115,7 @@ class Decided(_Command, frozen=True):
     generation: int  # of the planner that decided
     decision: Decision
     seen: int | None = None  # the position in the log up to which it had been told the facts
+    knew_sizes: bool = False  # it keeps jobs off servers that are too small; earlier ones did not
 
 
 class AbortGang(_Command, frozen=True):

@@ -264,6 +264,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             pool=spec.pool,
             exclude=spec.exclude,
             learned=None if self.profile == spec.declared else self.profile,
+            cores=spec.cores or 0,
+            memory_gib=spec.memory_gib or 0.0,
         )
 
 
@@ -362,6 +364,13 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
             if is_out or not self.machine.cores
             else (self.machine.cores, self.machine.memory_gib)
         )
+
+    @property
+    def planned_size(self) -> tuple[int, float]:
+        """Its cores and memory, for the planner. Zeros if it takes no jobs whatever they are."""
+        is_out = self.removed or self.drained is not None or self.fenced is not None
+        machine = UNMEASURED if is_out or self.undersized else self.machine
+        return machine.cores, machine.memory_gib
 
     @property
     def usable(self) -> bool:

@@ -44,11 +44,22 @@ def spare_slots(state: State, spec: JobSpec) -> int:
     return max(0, slots - spec.accelerators)
 
 
+def is_too_small(state: State, job: Job, placement: Placement) -> bool:
+    """Whether one of these servers cannot hold the job at all. The planner is about to hear so."""
+    spec = job.spec
+    if not (spec.cores or spec.memory_gib):
+        return False
+    size = ServerSize.of(state.ledger.cluster.pool(spec.pool))
+    sizes = (size.capped(*state.servers[number].planned_size) for number in placement.servers)
+    return not all(each.holds(spec.cores or 0, spec.memory_gib or 0.0) for each in sizes)
+
+
 def count_again(state: State, job: Job, placement: Placement) -> bool:
     """Changes what a job asks of the planner, if these servers have shrunk too far for it.
 
-    It reserves more slots, or else avoids the servers that it no longer fits. False if there is
-    nothing more to try, so that the same placement is never refused twice.
+    It reserves more slots. In old entries, whose planner knew no sizes, it may instead avoid the
+    servers that it no longer fits. False if there is nothing more to try, so that the same
+    placement is never refused twice.
     """
     spec, cluster = job.spec, state.ledger.cluster
     if not (spec.cores or spec.memory_gib) or state.changes.of_format_1:

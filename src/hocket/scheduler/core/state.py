@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
-from hocket.model.planning import Fact, ServerChanged
+from hocket.model.planning import Fact, ServerChanged, ServersSized
 from hocket.scheduler.core.array_index import ArrayIndex
 from hocket.scheduler.core.commands import Refused, Result
 from hocket.scheduler.core.counters import ServerCounters
@@ -203,6 +203,8 @@ class State:
         if server.size != old.size:
             self.changes.resized.add(pool.name)
         self.changes.servers.add(number)
+        if server.planned_size != old.planned_size:
+            self.changes.facts.append(ServersSized((number,), *server.planned_size))
         if server.usable != old.usable:
             self.changes.facts.append(self.server_fact(number))
 

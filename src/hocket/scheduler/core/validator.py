@@ -56,7 +56,7 @@ def carry_out(state: State, command: Decided) -> None:
         return  # the facts that take this job back from the planner are on their way
     match command.decision, job:
         case Start() as start, Job(state="queued") as job:
-            _start(state, job, start)
+            _start(state, job, start, command.knew_sizes)
         case Replan() as replan, Job(is_placed=True, partly_released=False) as job:
             _replan(state, job, replan)
         case Stop() as stop, Job(state="starting" | "running", partly_released=False) as job:
@@ -95,14 +95,15 @@ def _over_quota(state: State, job: Job) -> str | None:
     return f"the tenant {tenant} would be over its quota" if job.accelerators > room else None
 
 
-def _start(state: State, job: Job, start: Start) -> None:
+def _start(state: State, job: Job, start: Start, knew_sizes: bool) -> None:
     ledger, placement = state.ledger, start.placement
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
     if reason := objection(state, job, placement) or _over_quota(state, job):
         _hand_back(state, job, reason)
         return
-    if resources.count_again(state, job, placement):
+    is_too_small = knew_sizes and resources.is_too_small(state, job, placement)
+    if is_too_small or resources.count_again(state, job, placement):
         _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
         return
     if backoff.steer_away(state, job, placement):

@@ -26,6 +26,7 @@ from hocket.model.planning import (
     RoomKept,
     Running,
     ServerChanged,
+    ServersSized,
     Start,
     TaskLeft,
     TaskLingers,
@@ -66,6 +67,9 @@ class PoolCluster:
         match fact:
             case ServerChanged(server) | TaskLingers(server) | TaskLeft(server):
                 return replace(fact, server=own(server)) if server in self._own_server else None
+            case ServersSized(servers):
+                servers = tuple(own(server) for server in servers if server in self._own_server)
+                return replace(fact, servers=servers) if servers else None
             case LinkChanged(link, gbps):
                 at = self._own_link.get(link)
                 return None if at is None else LinkChanged(at, gbps * self._shares[at])

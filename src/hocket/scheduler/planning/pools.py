@@ -106,6 +106,8 @@ class Pools:
     def decide(self, now_s: float) -> list[Decision]:
         decisions: list[Decision] = []
         self._now_s = now_s
+        for pool in self._pools.values():
+            pool.planner.catch_up(now_s)
         claims = {pool: self._claims(pool, now_s) for pool in self._pools.values()}
         for pool in claims:
             self._allow(pool, self._allowances(pool, claims))

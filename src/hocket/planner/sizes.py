@@ -1,0 +1,48 @@
+"""Which servers are too small for a job, even if it had all their slots.
+
+A job is admitted only if every server of its pool could hold it, so there are none until one comes
+back with less. For that job such a server is like one that is drained.
+"""
+
+from bisect import bisect_left
+from functools import cached_property
+
+from hocket.model.job import Request
+from hocket.model.planning import ServersSized
+from hocket.model.pool import Pool
+from hocket.model.resources import ServerSize
+
+
+class Sizes:
+    def __init__(self, pool: Pool, servers: int) -> None:
+        self._declared = ServerSize.of(pool)
+        self._sizes = [self._declared] * servers
+        self._too_small: dict[tuple[int, int], frozenset[int]] = {}  # by how many sizes fall short
+
+    def note(self, fact: ServersSized) -> None:
+        size = self._declared.capped(fact.cores, fact.memory_gib)
+        for server in fact.servers:
+            self._sizes[server] = size
+        self._too_small.clear()
+        vars(self).pop("_in_order", None)
+
+    def too_small_for(self, request: Request) -> frozenset[int]:
+        """Jobs that get the same answer share it, since it may be long."""
+        by_cores, by_memory = self._in_order
+        short = (
+            bisect_left(by_cores, True, key=lambda size: size.holds(request.cores, 0.0)),
+            bisect_left(by_memory, True, key=lambda size: size.holds(0, request.memory_gib)),
+        )
+        if short not in self._too_small:
+            small = {*by_cores[: short[0]], *by_memory[: short[1]]}
+            self._too_small[short] = frozenset(n for n, s in enumerate(self._sizes) if s in small)
+        return self._too_small[short]
+
+    @cached_property
+    def _in_order(self) -> tuple[list[ServerSize], list[ServerSize]]:
+        """The different sizes, in order of their cores and of their memory, where that is known."""
+        sizes = set(self._sizes)
+        return (
+            sorted((size for size in sizes if size.cores), key=lambda size: size.cores),
+            sorted((size for size in sizes if size.memory_gib), key=lambda size: size.memory_gib),
+        )
