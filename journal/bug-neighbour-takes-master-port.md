@@ -5,10 +5,17 @@ in use", and its rank 1 sent its data to the stranger.
 
 The port was the agent's first port plus the job's first slot, and nothing kept another job from binding it.
 
-A BPF program on each task's cgroup refuses it the other slots' ports, for IPv4 and IPv6. Many scripts name 29500
-themselves, and would now fail on every slot but the first. So the guarded ports, which only jobs of one server need,
-lie 200 higher. That costs two small programs at each start. It needs an agent that enforces limits and a kernel with
-BPF for cgroups. Without those the ports are as before.
+A BPF program on each task's cgroup refuses it the other slots' ports, for IPv4 and IPv6, and those of jobs that began
+on its server and live on elsewhere (the new `Launch.taken_ports`). Many scripts name 29500 themselves, and would now
+fail on every slot but the first. So the guarded ports, which only jobs of one server need, lie 200 higher. That costs
+two small programs at each start. At first only an agent that enforced limits did this. Now every agent does that has
+cgroups and more than one account.
 
-`tests/agent/test_inheritance.py`: `test_no_neighbour_can_take_a_job_s_port`, whose neighbour works out the others'
-ports from its own. Its case with `--no-limits` is expected to fail.
+**Still open** under `--no-cgroups`, or on a kernel without BPF for cgroups. A socket that holds the port for the job
+would keep out the job's own `bind` too. We tried Landlock in a small program: it refused a plain TCP `bind`, and its
+65,535 rules took 0.14 s to load. But it needs Linux 6.7, and it covers plain TCP alone, while an MPTCP socket takes the
+same ports (we could not try that here). It would stop accidents and not attackers, so the agent does not use it.
+
+`tests/agent/test_inheritance.py`: `test_no_job_can_take_the_port_of_one_that_lives_on_elsewhere`, and
+`test_no_neighbour_can_take_a_job_s_port`, whose neighbour works out the others' ports from its own. Its case with
+`--no-cgroups` is expected to fail.

@@ -1,13 +1,16 @@
-# A shim's work for steps is outside its job's limits (open)
+# A job could keep its shim busy on its neighbours' cores
 
-A review noted that a job that starts steps can send its shim requests without pause, which the shim serves on any core.
+A review noted that a job that starts steps can send its shim requests without pause, which the shim served on any core.
+A job that prints without pause did the same.
 
-The shim stays outside the task's cgroup, so that the job can neither starve it nor have it killed for memory. Its
-requests are bounded in size and number, and Python keeps it to about one core.
+The shim stays outside the task's cgroup, so that the job can neither starve it nor have it killed for memory.
 
-It is not fixed. We considered putting the shim, or only its threads for steps, on the job's own cores. A job could then
-starve a thread that holds Python's lock, and so put off its own time limit, which is worse. A fix needs steps to be
-served by a separate process in the job's cgroup.
+The shim now runs on the job's own cores, still outside its cgroup. That alone would let a job with thousands of busy
+threads starve it, and so put off its own time limit. So the task's cgroup also gets the `cpu` controller, under which
+the kernel counts the whole job as one rival of the shim. Where that controller is missing, the shim runs on any core as
+before, and the agent says so. The cost is that a job pays for its own steps and output. Where the controller is of
+version 1 and the kernel shares out real-time by cgroup, a job can no longer take a real-time priority. We did not ration
+the shim's time, since a farm of hundreds of `srun`s would then time out. The shim's memory stays outside the job's limit,
+within the bounds on steps.
 
-`tests/agent/test_hostile_jobs.py`: `test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores`, which is expected to
-fail.
+`tests/agent/test_hostile_jobs.py`: `test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores`.

@@ -9,7 +9,13 @@ ends, though the job's other tasks live on.
 **The fix.** The scheduler gives a job of several servers a port that no other live job has on that server, from 29800
 to 29927 (`scheduler/core/gang_ports.py`). Jobs of one server and steps keep their ports, and a script may still name
 29500. Firewalls between servers must allow the new range. Jobs, servers and launches each have a new field. Entries of
-format 1 keep the old port. A port can still be shared if 128 live jobs began on one server, or by chance with a job
-that a restore forgot.
+format 1 keep the old port. If 128 live jobs began on one server, further ones get ports from 29938 up. A server
+cannot be removed while a live job has its port there, since it would have another number if it were added again. Those
+two rules are behind new last fields of `Decided` and `RemoveServer`.
 
-**The test.** `test_a_gang_keeps_its_port_after_its_first_server_is_freed`, in `tests/scheduler/core/test_gang_ports.py`.
+**Still open.** A restore may forget a job whose first task has ended while others live on. A new job of several servers
+that begins on that server then has one chance in 128 of getting its port, and no job there is kept from binding it.
+Agents would have to report their orphans' ports, which we have not built, and all of them would have to be heard first.
+
+**The tests.** All of `tests/scheduler/core/test_gang_ports.py`. `test_a_gang_that_a_restore_forgot_keeps_its_port` is
+expected to fail.

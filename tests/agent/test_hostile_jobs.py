@@ -187,12 +187,17 @@ shim.makefile("rb").read()"""
         assert scheduler.exit_of(job) == Exit("exited", 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a shim's work for steps is outside its job's limits")
-@pytest.mark.usefixtures("server")
-def test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(scheduler: Scheduler) -> None:
+def test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
     scheduler.desire(launch("1", "echo $PPID $$; exec sleep 600", **STARTS_STEPS))
     shim, job = map(int, eventually(lambda: scheduler.log("1")).split())
     if (cores := os.sched_getaffinity(job)) == os.sched_getaffinity(0):
         pytest.skip("the job is not kept to some of the cores")
+    [cgroup] = server.job_cgroups()
+    if not (twin := cgroup.twins().get("cpu")) and not (cgroup.folder / "cpu.weight").exists():
+        assert "cpu" not in cgroup.parent.read("cgroup.controllers").split()
+        pytest.skip("it needs the cpu controller")
     threads = psutil.Process(shim).threads()
-    assert any(os.sched_getaffinity(thread.id) <= cores for thread in threads)
+    assert all(os.sched_getaffinity(thread.id) == cores for thread in threads)
+    assert (twin or cgroup).pids() == {job}, "or each of the job's threads would rival the shim"

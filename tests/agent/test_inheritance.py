@@ -9,10 +9,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from hocket.agent.executor.limits import can_guard_ports
+from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.model.messages import Launch, Peer
 from hocket.site.config import Site
+from hocket.site.create import local_replicas
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups
 from tests.agent.shared_server import shared_server
@@ -154,10 +158,17 @@ def test_a_log_that_goes_on_after_its_disk_was_emptied_is_still_its_owner_s(
     assert scheduler.log("1", user="alice", key="key1") == "new\n"
 
 
-UNGUARDED = pytest.mark.xfail(strict=True, reason="only an agent that enforces limits guards ports")
+def needs_bpf() -> None:
+    if not can_guard_ports(Cgroup(own_cgroup() / f"trial-{os.urandom(8).hex()}")):
+        pytest.skip("it needs BPF")
 
 
-@pytest.mark.parametrize("option", ["--limits", pytest.param("--no-limits", marks=UNGUARDED)])
+UNGUARDED = pytest.mark.xfail(strict=True, reason="without cgroups nothing guards ports")
+
+
+@pytest.mark.parametrize(
+    "option", ["--limits", "--no-limits", pytest.param("--no-cgroups", marks=UNGUARDED)]
+)
 def test_no_neighbour_can_take_a_job_s_port(
     server: AgentProcess, scheduler: Scheduler, option: str
 ) -> None:
@@ -184,9 +195,8 @@ with socket.socket(socket.AF_INET6 if socket.has_dualstack_ipv6() else socket.AF
         peers = (Peer(0, "127.0.0.1", first + slot),)
         return launch(str(slot), command=python(program), slots=(slot,), peers=peers)
 
+    needs_bpf()
     server.start(scheduler, option, single_user=False)
-    if "BPF" in scheduler.machine.unenforced.get("devices", ""):
-        pytest.skip("it needs BPF")
     scheduler.desire(neighbour := on(3, take))
     assert eventually(lambda: scheduler.log("3")) != "False\n"
     scheduler.desire(neighbour, on(0, meet), on(7, meet))
@@ -223,3 +233,15 @@ def test_no_job_can_leave_its_port_unusable_for_the_next(
     for job, (peers, program) in zip("1234", programs, strict=True):
         scheduler.desire(launch(job, command=python(program), peers=peers))
         assert scheduler.exit_of(job).code == 0
+
+
+def test_no_job_can_take_the_port_of_one_that_lives_on_elsewhere(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    port = local_replicas(1)[0].api_port
+    needs_bpf()
+    server.start(scheduler, single_user=False)
+    take = f'import socket; socket.create_server(("", {port}))'
+    scheduler.desire(replace(launch("1", command=python(take)), taken_ports=(port,)))
+    assert scheduler.exit_of("1").code == 1
+    assert "PermissionError" in scheduler.log("1")

@@ -23,7 +23,7 @@ from hocket.agent.executor.devices import Devices
 from hocket.agent.executor.disk import AgentDisk, AuditFile, check_format, mark_format
 from hocket.agent.executor.disk_calls import DiskCalls
 from hocket.agent.executor.launcher import find_launcher
-from hocket.agent.executor.limits import Limits, find_limits, vacate
+from hocket.agent.executor.limits import Limits, can_guard_ports, find_limits, vacate
 from hocket.agent.executor.orders import Host, agent_tags
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
@@ -135,6 +135,7 @@ def _host(settings: AgentSettings, tls: ssl.SSLContext) -> Host:
         table=_launch_table(settings, tags, tls),
         cgroups=cgroups,
         limits=_limits(settings, cgroups / name_of(tags.start)) if cgroups else None,
+        guards_ports=_guards_ports(settings, cgroups / name_of(tags.start)) if cgroups else False,
         private_shm=settings.private_shm and _can_mount(),
         accounts=_accounts(settings),
         launcher=find_launcher(settings.launcher),
@@ -185,6 +186,10 @@ def _cgroups_folder(tags: range, parent: str) -> Path:
 
 def _limits(settings: AgentSettings, trial: Path) -> Limits | None:
     return find_limits(Cgroup(trial), Devices(settings.devices)) if settings.limits else None
+
+
+def _guards_ports(settings: AgentSettings, trial: Path) -> bool:
+    return (settings.limits or settings.accounts is not None) and can_guard_ports(Cgroup(trial))
 
 
 def _container_runtime(settings: AgentSettings) -> ContainerRuntime | None:

@@ -92,6 +92,7 @@ class Launch(Struct, frozen=True, gc=False):
     standby: bool = False  # do not start it yet, but list it in `Status.ready` while it could be
     hold: bool = False  # with `save`: only hold its wrappers, until every server has
     gang_port: int = 0  # where a job of several servers meets, on the first
+    taken_ports: tuple[int, ...] = ()  # on this server, where other such jobs may still meet
 
     @property
     def master_port(self) -> int:

@@ -73,7 +73,11 @@ class Driver:
         return result.job
 
     def decide(self, decision: Decision) -> None:
-        self.do(commands.Decided(self.state.ledger.generation, decision, knew_sizes=True))
+        self.do(
+            commands.Decided(
+                self.state.ledger.generation, decision, knew_sizes=True, more_ports=True
+            )
+        )
 
     def place(self, job: str, *servers: int, slots: tuple[int, ...] = WHOLE) -> None:
         self.decide(Start(job, Placement(servers, slots), Plan(), None))

@@ -1,10 +1,13 @@
 """No two live jobs are told to meet at one address and port."""
 
+import pytest
+
 from hocket.agent.executor.environment import job_variables
-from hocket.agent.executor.ports import GUARDED_OFFSET
+from hocket.agent.executor.ports import GUARDED_OFFSET, ports_of_others
+from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
-from hocket.scheduler.core import presence
+from hocket.scheduler.core import commands, presence
 from tests.scheduler.core.driver import OK, Driver
 
 PAIR, WHOLE_SERVER = JobSpec(("train",), accelerators=16), JobSpec(("train",), accelerators=8)
@@ -43,3 +46,46 @@ def test_a_server_forgets_the_gangs_that_have_ended() -> None:
             site.report(server, job, OK)
             site.report(server)
     assert site.state.servers[0].gangs == (job,)
+
+
+def test_the_next_job_on_that_server_may_not_bind_the_gang_s_port() -> None:
+    site = Driver()
+    leave_a_late_rank(site, 1)
+    site.run(WHOLE_SERVER, 0)
+    [launch] = presence.desired(site.state, 0).launches
+    assert ports_of_others(launch) == [meeting_place(site, 1)[1]]
+
+
+def test_more_gangs_than_the_usual_ports_still_get_one_each() -> None:
+    site = Driver(Cluster.regular(2, 66))
+    for server in range(1, 132):
+        leave_a_late_rank(site, server)
+    places = {meeting_place(site, server) for server in range(1, 132)}
+    assert len(places) == 131
+    assert ("host0", 9000 + PORT_OFFSET) not in places
+
+
+def test_a_server_is_not_removed_while_a_gang_has_its_port_there() -> None:
+    """If it were added again, it would have another number, and its ports would all seem free."""
+    site, remove = Driver(), commands.RemoveServer(0, minds_ports=True)
+    leave_a_late_rank(site, 1)
+    assert site.refusal(remove) == "conflict"
+    site.report(1, site.state.servers[1].tasks[0].job, OK)
+    assert site.refusal(remove) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents report no orphan's port")
+def test_a_gang_that_a_restore_forgot_keeps_its_port() -> None:
+    before, restored = Driver(), Driver()
+    while before.state.ledger.position % 128:
+        before.do()
+    leave_a_late_rank(before, 1)
+    restored.do(commands.Restored(int(restored.now_s)))
+    for number, server in enumerate(restored.state.servers):
+        orphan = before.state.servers[1].tasks[0].job if number == 1 else None
+        restored.report(number, orphan, replaces=server.incarnation)
+    while restored.state.ledger.position % 128:
+        restored.do()
+    restored.do(commands.TrustKeys())
+    restored.run(PAIR, 0, 2)
+    assert meeting_place(restored, 0) != meeting_place(before, 1)

@@ -2,6 +2,9 @@
 
 They follow from the task's slots alone. So no two tasks' limits overlap, and a new agent needs to
 know nothing of what an earlier one gave out.
+
+A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
+cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
 """
 
 import itertools
@@ -14,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from hocket.agent.executor.devices import Devices, deny
-from hocket.agent.executor.ports import deny_ports, ports_of_others
+from hocket.agent.executor.ports import deny_ports
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import TaskLimits
 from hocket.model import words
@@ -37,7 +40,7 @@ class Limits:
     memory_gib: float
     devices: Devices
     unenforced: dict[Limit, str]  # with the reason
-    guards_ports: bool = False
+    holds_shims: bool = False
 
     def of(self, launch: Launch) -> TaskLimits:
         spec, size = launch.spec, launch.size.capped(len(self.cores), self.memory_gib)
@@ -48,6 +51,7 @@ class Limits:
         if "cores" not in self.unenforced:
             cores = _cores_of(self.cores, launch.slots, size.slots)
             limits["cores"] = sorted(cores[: size.cores_of(spec, len(launch.slots))])
+            limits["holds_shim"] = self.holds_shims
         if "memory" not in self.unenforced:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
         if "devices" not in self.unenforced and (numbers := self.devices.numbers()):
@@ -55,8 +59,6 @@ class Limits:
                 raise HocketError(f"the device file of slot {min(missing)} is missing")
             others = numbers.keys() - set(launch.accelerators)
             limits["hidden"] = sorted(number for slot in others for number in numbers[slot])
-        if self.guards_ports:
-            limits["closed_ports"] = ports_of_others(launch)
         return limits
 
     def gaps(self) -> dict[Limit, str]:
@@ -83,15 +85,17 @@ def find_limits(trial: Cgroup, devices: Devices) -> Limits:
             attempt()
         except OSError as error:
             unenforced[limit] = str(error)
-    guards_ports = _can_guard_ports(trial)
+    holds_shims = "cores" not in unenforced and _can_hold_shims(trial)
     trial.remove()
-    return Limits(cores, memory_gib, devices, unenforced, guards_ports)
+    return Limits(cores, memory_gib, devices, unenforced, holds_shims)
 
 
 def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:
     """Call it before any process joins the cgroup."""
     if "cores" in limits:
         _limit_cores(cgroup, limits["cores"])
+    if limits.get("holds_shim"):
+        _holder_of("cpu", cgroup)
     if "memory_gib" in limits:
         _limit_memory(cgroup, limits["memory_gib"])
     if "hidden" in limits:
@@ -110,11 +114,23 @@ def vacate(parent: Cgroup) -> None:
                 child.write("cgroup.procs", str(pid))
 
 
-def _can_guard_ports(trial: Cgroup) -> bool:
+def can_guard_ports(trial: Cgroup) -> bool:
+    trial.create()
     try:
         deny_ports(trial.folder, ())
     except OSError as error:
         log.warning("Jobs are not kept from each other's ports: %s.", error)
+        return False
+    finally:
+        trial.remove()
+    return True
+
+
+def _can_hold_shims(trial: Cgroup) -> bool:
+    try:
+        _holder_of("cpu", trial)
+    except OSError as error:
+        log.warning("Shims are not kept to their jobs' cores: %s.", error)
         return False
     return True
 

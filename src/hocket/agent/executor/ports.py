@@ -1,7 +1,8 @@
 """How jobs that share a server are kept from taking each other's `MASTER_PORT`.
 
-A BPF program on each task's cgroup refuses to let it bind the ports of the other slots. Many
-scripts name 29500, PyTorch's default, or a port just above it. So the guarded ports lie further up.
+A BPF program on each task's cgroup refuses to let it bind the ports of the other slots, and
+those of jobs that began on this server and live on elsewhere. Many scripts name 29500, PyTorch's
+default, or a port just above it. So the guarded ports lie further up.
 Only a job of one server has neighbours, and nothing outside that server needs to reach its port.
 """
 
@@ -35,7 +36,8 @@ def with_guarded_port(launch: Launch) -> Launch:
 
 def ports_of_others(launch: Launch) -> list[int]:
     first = launch.peers[launch.node_rank].port - min(launch.slots) + GUARDED_OFFSET
-    return [first + slot for slot in range(launch.size.slots) if slot not in launch.slots]
+    of_slots = (first + slot for slot in range(launch.size.slots) if slot not in launch.slots)
+    return [*of_slots, *launch.taken_ports]
 
 
 def deny_ports(cgroup: Path, ports: Iterable[int]) -> None:

@@ -4,7 +4,7 @@ A process is born in its parent's cgroup, and needs root's permission to leave i
 right whatever the job does, and whatever becomes of its shim, the agent or the disk. A task's
 limits belong on its cgroup too, and any process that joins it is ended with the task.
 
-Where the memory or cpuset controller is still mounted as version 1, those limits go on a *twin*: a
+Where one of our controllers is still mounted as version 1, its limits go on a *twin*: a
 cgroup of the same name in that controller's hierarchy, which is joined and removed with this one.
 Standard library only, for the shim.
 """
@@ -16,7 +16,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
-_TWINNED = ("memory", "cpuset")
+_TWINNED = ("memory", "cpuset", "cpu")
 
 
 class Cgroup:

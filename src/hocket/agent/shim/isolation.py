@@ -6,6 +6,7 @@ Standard library only, for the shim.
 import ctypes
 import errno
 import os
+from contextlib import suppress
 
 from hocket.agent.shim.orders import TMPFS, Orders
 from hocket.agent.shim.shm import mount_privately, own_ipc
@@ -18,8 +19,11 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def isolate(orders: Orders, tag: int) -> None:
-    """Call it before any thread is made, since each has its own keyring and namespaces."""
+    """Call it before any thread is made, since each has its own keyring, namespaces and cores."""
     os.chdir("/")
+    if orders["limits"].get("holds_shim"):
+        with suppress(OSError):  # those cores have gone, and the job's start will say so
+            os.sched_setaffinity(0, orders["limits"]["cores"])
     if not orders["cgroup"]:
         seal(tag, runs_as_root=not (orders["account"] or os.geteuid()))
     if orders["account"]:

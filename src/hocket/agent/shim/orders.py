@@ -23,6 +23,7 @@ class TaskLimits(TypedDict, total=False):
     """Those that the agent has put on the task's cgroup."""
 
     cores: list[int]
+    holds_shim: bool  # its shim runs on those cores too, and the job cannot starve it there
     memory_gib: float
     hidden: list[int]  # the numbers of devices that it may not open
     closed_ports: list[int]  # that it may not bind

@@ -116,6 +116,7 @@ class Decided(_Command, frozen=True):
     decision: Decision
     seen: int | None = None  # the position in the log up to which it had been told the facts
     knew_sizes: bool = False  # it keeps jobs off servers that are too small; earlier ones did not
+    more_ports: bool = False  # see `gang_ports.take`; false only in older entries
 
 
 class AbortGang(_Command, frozen=True):
@@ -212,6 +213,7 @@ class SetPool(_Command, frozen=True):
 
 class RemoveServer(_Command, frozen=True):
     server: int
+    minds_ports: bool = False  # see `gang_ports`; false only in older entries
 
 
 class SetLink(_Command, frozen=True):

@@ -3,22 +3,39 @@
 Its first server may go to another job before then, and a late rank must not reach that one.
 """
 
+from itertools import chain
+
 from msgspec.structs import replace
 
+from hocket.model.steps import PORT_OFFSET
+from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 
 # Above an agent's first port. They lie between those of jobs of one server and that for steps.
 OFFSETS = range(300, 428)
+_LAST_PORT = 65_535
 
 
-def take(state: State, job: str, number: int) -> int:
-    """A port on that server, for a job that is being placed."""
-    server = state.servers[number]
-    known = (state.jobs[each] for each in server.gangs if each in state.jobs)
-    live = [each for each in known if each.peers and each.peers[0].server == number]
+def meeting_at(state: State, number: int) -> list[Job]:
+    known = (state.jobs[each] for each in state.servers[number].gangs if each in state.jobs)
+    return [each for each in known if each.peers and each.peers[0].server == number]
+
+
+def of_others(state: State, job: Job, number: int) -> tuple[int, ...]:
+    ports = (each.gang_port for each in meeting_at(state, number))
+    return tuple(port for port in ports if port != job.gang_port)
+
+
+def take(state: State, job: str, number: int, goes_beyond: bool) -> int:
+    """A port on that server, for a job that is being placed.
+
+    With `goes_beyond`, it is one above that for steps if all the usual ones are taken.
+    """
+    server, live = state.servers[number], meeting_at(state, number)
     state.put_server(number, replace(server, gangs=(*(each.id for each in live), job)))
     taken = {each.gang_port - server.first_port for each in live}
     # The choice varies, since a restored state does not know of every job that still runs.
     turn = state.ledger.position % len(OFFSETS)
-    free = (offset for offset in (*OFFSETS[turn:], *OFFSETS[:turn]) if offset not in taken)
-    return server.first_port + next(free, OFFSETS[turn])
+    beyond = range(PORT_OFFSET + 1, _LAST_PORT - server.first_port + 1) if goes_beyond else ()
+    offsets = chain(OFFSETS[turn:], OFFSETS[:turn], beyond)
+    return server.first_port + next((each for each in offsets if each not in taken), OFFSETS[turn])

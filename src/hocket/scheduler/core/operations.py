@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
-from hocket.scheduler.core import bad_servers, commands, elements, pools, transitions
+from hocket.scheduler.core import bad_servers, commands, elements, gang_ports, pools, transitions
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import FORGOTTEN_REPLICA, Server
@@ -95,6 +95,9 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
         raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
     if server.unheard:
         raise Refused("conflict", f"{name} has not reported since the restore; if off, fence it")
+    if command.minds_ports and (gangs := gang_ports.meeting_at(state, command.server)):
+        why = f"job {gangs[0].id} runs on elsewhere, and still has its port there"
+        raise Refused("conflict", f"{name} cannot be removed yet, since {why}")
     account_for(state, command.server, replace(disowned(state, server), removed=True))
     return Done(f"{name} is removed, and its agent is no longer let in.")
 

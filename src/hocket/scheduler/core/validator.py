@@ -56,7 +56,7 @@ def carry_out(state: State, command: Decided) -> None:
         return  # the facts that take this job back from the planner are on their way
     match command.decision, job:
         case Start() as start, Job(state="queued") as job:
-            _start(state, job, start, command.knew_sizes)
+            _start(state, job, start, command.knew_sizes, command.more_ports)
         case Replan() as replan, Job(is_placed=True, partly_released=False) as job:
             _replan(state, job, replan)
         case Stop() as stop, Job(state="starting" | "running", partly_released=False) as job:
@@ -95,7 +95,7 @@ def _over_quota(state: State, job: Job) -> str | None:
     return f"the tenant {tenant} would be over its quota" if job.accelerators > room else None
 
 
-def _start(state: State, job: Job, start: Start, knew_sizes: bool) -> None:
+def _start(state: State, job: Job, start: Start, knew_sizes: bool, more_ports: bool) -> None:
     ledger, placement = state.ledger, start.placement
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
@@ -122,13 +122,14 @@ def _start(state: State, job: Job, start: Start, knew_sizes: bool) -> None:
         task = Task(job.id, attempt, node_rank, placement.slots)
         tasks = (*server.tasks, replace(task, standby="asked") if has_phases else task)
         state.put_server(number, replace(server, tasks=tasks))
+    first = placement.servers[0]
     placed = replace(
         job,
         reason="",
         attempt=attempt,
         placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
         peers=tuple(peers),
-        gang_port=gang_ports.take(state, job.id, placement.servers[0]) if has_phases else 0,
+        gang_port=gang_ports.take(state, job.id, first, more_ports) if has_phases else 0,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         late_launch_s=0.0,

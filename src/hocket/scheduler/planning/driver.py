@@ -190,7 +190,10 @@ class Planning:
         if decisions and self._is_current():
             propose = self._proposals.propose
             results = [
-                propose(Decided(generation, _bounded(decision), seen, knew_sizes=True), None)
+                propose(
+                    Decided(generation, _bounded(decision), seen, knew_sizes=True, more_ports=True),
+                    None,
+                )
                 for decision in decisions
             ]
             await results[-1]
