@@ -9,10 +9,9 @@ shim refuses. The order to hold is a signal that kills an old shim. Old logs hav
 
 `srun` goes on if the shim takes no news. The agent sends no hold to an old shim, and reports it as held. A log with no
 mark is [judged by its age](bug-log-of-an-earlier-site.md). A job that began before the upgrade keeps the old shim's
-faults until its attempt ends. One gap is left: if a job of several servers had begun on its first but not on
-another, an old `srun` that already waits there is [turned away](bug-steps-port-flood.md) by the new shim. The agent protocol is now version 2. So are the agent's folders, since the earlier release
+faults until its attempt ends. A new shim at first [turned away](bug-steps-port-flood.md) an old `srun`, which asks for no
+server name. Such callers now get 50 handshakes a second, in places of their own. So a flood can still delay an old `srun`,
+as it always could, but not a new one. The agent protocol is now version 2. So are the agent's folders, since the earlier release
 would misread new shims, but those of version 1 are taken over.
 
 `tests/agent/test_upgrade.py`, all tests. They imitate the earlier release; the run with its real code was made by hand.
-`test_an_earlier_release_s_srun_can_reach_a_new_shim` shows the gap, and is expected to fail. To let such callers in
-would give strangers threads and handshakes again.

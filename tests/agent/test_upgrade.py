@@ -65,7 +65,6 @@ def test_steps_start_under_a_shim_that_takes_no_news(monkeypatch: pytest.MonkeyP
     assert "start" in verbs
 
 
-@pytest.mark.xfail(strict=True, reason="a new shim's port turns away an earlier release's library")
 @pytest.mark.usefixtures("agent")
 def test_an_earlier_release_s_srun_can_reach_a_new_shim(
     scheduler: Scheduler, tmp_path: Path

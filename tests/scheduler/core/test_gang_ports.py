@@ -86,6 +86,6 @@ def test_a_gang_that_a_restore_forgot_keeps_its_port() -> None:
         restored.report(number, orphan, replaces=server.incarnation)
     while restored.state.ledger.position % 128:
         restored.do()
-    restored.do(commands.TrustKeys())
+    restored.state.ledger.keys_in_doubt = False
     restored.run(PAIR, 0, 2)
     assert meeting_place(restored, 0) != meeting_place(before, 1)

@@ -3,19 +3,25 @@
 A caller's first bytes, its TLS greeting, must ask for a server name that is made from the attempt's
 key. The kernel holds back callers that have sent nothing, until it runs out of room for them. Those
 that then get through wait here, where the address that has most loses its oldest.
+
+An earlier release's library asks for no name. So a few greetings a second get through without it,
+and their handshakes have places of their own.
 Standard library only, for the shim.
 """
 
 import select
 import socket
+import time
 from contextlib import suppress
 from typing import Any
 
 from hocket.agent.timeouts import STEP_CONNECTION_S
 
 MOST_SILENT = 128
+MOST_NAMELESS, NAMELESS_EVERY_S = 32, 0.02  # at once, and then
 
 _GREETING_BYTES = 4096
+_HANDSHAKE = bytes([22, 3])  # how a greeting of TLS begins
 _UNRECOGNIZED_NAME = bytes([21, 3, 3, 0, 2, 2, 112])  # a fatal alert of TLS
 
 
@@ -25,13 +31,14 @@ class StepPort:
         self._name = name.encode()
         self._silent: dict[Any, dict[int, socket.socket]] = {}  # by address, then by descriptor
         self._addresses: dict[int, Any] = {}
+        self._nameless_until_s = 0.0  # when those so far would have come, at that pace
         self._poll = select.poll()
         self._poll.register(listener, select.POLLIN)
         listener.setblocking(False)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(STEP_CONNECTION_S))
 
     def accept(self) -> socket.socket:
-        """The next caller that knows the name. Raises `OSError` once the listener is shut down."""
+        """The next caller that may go on. Raises `OSError` once the listener is shut down."""
         while True:
             ready = {descriptor for descriptor, _ in self._poll.poll()}
             for descriptor in ready & self._addresses.keys():
@@ -41,16 +48,27 @@ class StepPort:
                 caller, address = self._listener.accept()
                 self._hold(caller, address[0])
 
+    def is_named(self, caller: socket.socket) -> bool:
+        return self._name in caller.recv(_GREETING_BYTES, socket.MSG_PEEK)
+
     def _admits(self, caller: socket.socket) -> bool:
         """Any other is told so, since it may be of the job that had this port before."""
         with suppress(OSError):
             caller.setblocking(False)
-            if self._name in caller.recv(_GREETING_BYTES, socket.MSG_PEEK):
+            if self.is_named(caller) or self._admits_nameless(caller):
                 return True
             caller.recv(_GREETING_BYTES)
             caller.send(_UNRECOGNIZED_NAME)
         caller.close()
         return False
+
+    def _admits_nameless(self, caller: socket.socket) -> bool:
+        until_s = max(self._nameless_until_s, now_s := time.monotonic()) + NAMELESS_EVERY_S
+        is_greeting = caller.recv(2, socket.MSG_PEEK) == _HANDSHAKE
+        if not is_greeting or until_s > now_s + MOST_NAMELESS * NAMELESS_EVERY_S:
+            return False
+        self._nameless_until_s = until_s
+        return True
 
     def _hold(self, caller: socket.socket, address: Any) -> None:
         if len(self._addresses) >= MOST_SILENT:
