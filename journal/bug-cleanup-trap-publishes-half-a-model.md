@@ -13,10 +13,4 @@ Wrapping `trap` through `BASH_ENV` would serve only bash, and sites use that var
 
 Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, `test_traps_run` there, and
 `tests/agent/shim/test_traps.py`.
-A review found one way left, which has an expected failure in the first file. A trap such as `cp run /shared && exit` is run,
-and if the copy fails the script goes on. To run no such trap would lose the copy of every sound save.
-
-Two fixes of that were tried, and neither was kept. The first did not count `&& exit` as leaving. The expected failure passed,
-but a sound save was then never copied, which loses the work. The second, tried on bash alone, let the trap run, and paused the shell
-as soon as its copy appeared, to judge that first. The shell outran the watcher and published in 5 of 100 tries, on a busy machine.
-To trace the shell with ptrace would close that race, and has not been tried. `cp run /shared; exit` is safe.
+A review found one way left: [a trap whose `exit` is not reached](bug-trap-falls-through.md).

@@ -49,6 +49,10 @@ def driver(trainer: str, options: str = "") -> str:
     return python(f"import subprocess; {run}; open('published', 'w')")
 
 
+def in_terminal(command: str) -> str:
+    return shlex.join(["script", "-qec", command, "log"])
+
+
 def needs(program: str, script: str) -> Any:
     return pytest.param(script, marks=pytest.mark.skipif(not shutil.which(program), reason=program))
 
@@ -150,14 +154,23 @@ def test_a_trap_that_only_passes_word_on_is_run_if_no_trainer_appears(
     assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=30))
 
 
-@pytest.mark.xfail(strict=True, reason="it pauses itself above a held shell, and reads no more")
 @pytest.mark.skipif(not shutil.which("script"), reason="script")
 @pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "script",
+    [
+        in_terminal(f"{LOUD}; touch published"),
+        in_terminal(f"exec {driver(LOUD)}"),
+        driver(in_terminal(f"{LOUD}; touch published")),
+        in_terminal("trap 'seq 30000 && touch saves; exit' TERM; echo ready; sleep 600 & wait"),
+        in_terminal(f"trap 'seq 30000; exit' TERM; {TRAIN}; touch published"),
+    ],
+    ids=["shell", "driver", "under a driver", "a trap saves", "a trap follows"],
+)
 def test_a_terminal_of_its_own_blocks_no_trainer_that_prints_much(
-    scheduler: Scheduler, tmp_path: Path
+    scheduler: Scheduler, tmp_path: Path, script: str
 ) -> None:
-    script = shlex.join(["script", "-qec", f"{LOUD}; touch published", "log"])
-    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=10))
+    assert has_saved(stop(scheduler, tmp_path, script))
 
 
 @pytest.mark.xfail(strict=True, reason="a program with a handler is taken for the trainer")
@@ -172,7 +185,6 @@ print(trainer.stdout.readline()); trainer.wait(); open("published", "w")""")
     stop(scheduler, tmp_path, wrapper)
 
 
-@pytest.mark.xfail(strict=True, reason="a trap's commands look like those that follow it")
 @pytest.mark.usefixtures("agent")
 def test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit(
     scheduler: Scheduler, tmp_path: Path
@@ -180,6 +192,15 @@ def test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit(
     stop(
         scheduler, tmp_path, f"trap 'cp -r saves no/such && exit' TERM; {TRAIN} && touch published"
     )
+    assert "a trap is not run" in scheduler.log("1")
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_trap_that_is_the_save_is_run_at_once_though_it_may_not_exit(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = "trap 'touch saves && exit' TERM; echo ready; while :; do sleep 0.01; done"
+    assert has_saved(stop(scheduler, tmp_path, script))
 
 
 @pytest.mark.skipif(not shutil.which("script"), reason="script")

@@ -11,7 +11,8 @@ from typing import Literal
 
 Trap = Literal[
     "unseen",  # there is none, or it is in a file that was not found
-    "leaves",  # it ends the shell
+    "leaves",  # it ends the shell, whether or not its other commands succeed
+    "may leave",  # only if they do, as `cp a b && exit`
     "notes",  # it sets a variable, on which the script itself acts
     "returns",  # as after cleaning up; or it has only an EXIT trap
 ]
@@ -24,9 +25,16 @@ _WORD = r"""(?:'[^']*+'|"(?:\\.|[^"\\])*+"|\\.|[^\s'"\\;&|])++"""
 _TRAP = re.compile(rf"""\btrap[ \t]+(?:--[ \t]+)?({_WORD})((?:[ \t]+["']?[\w${{}}]+["']?)++)""")
 _SOURCE = re.compile(r"(?:^|[;&|])[ \t]*+(?:source|\.)[ \t]++([^\n;&|#]{1,256})", re.MULTILINE)
 _QUOTED = re.compile(r"""'([^']*)'|"((?:\\.|[^"\\])*)"|\\(.)""")
-_BETWEEN_COMMANDS = re.compile(r"[;\n]|(?<![\]\s])[ \t]*+&&")
-_LEAVES = re.compile(r"(builtin )?exit( [^|&]*)?|exec [a-z/.$\"]\S+.*|kill .*(\$\$|\$BASHPID)\"?")
-_ASSIGNS = re.compile(r"(export )?\w+=")
+_PIECE = re.compile(
+    r"""'[^']*+'|"(?:\\.|[^"\\])*+"|`[^`]*+`|\\.|(?<!\S)#[^\n]*+|(?:&&|\|\|?)\s*+|.""", re.DOTALL
+)
+_NESTING = {"(": 1, "{": 1, ")": -1, "}": -1}
+_IN_A_SUBSHELL = re.compile(r"(?<!\|)\|(?!\|)|&$")
+_LEAVES = re.compile(
+    r"(builtin )?exit( [^|&]*)?|exec [a-z/.$\"]\S.*|kill [^|&]*(\$\$|\$BASHPID)\"?"
+)
+_RETURNS = re.compile(r"(^|[\n;&|{)]|then|else|do) ?return\b")
+_ASSIGNS = re.compile(r"(^|[\n;&{] ?)(export )?\w+=")
 
 
 def trap_on(number: int, script: str) -> Trap:
@@ -44,7 +52,9 @@ def trap_on(number: int, script: str) -> Trap:
         return "returns" if re.search(r"\btrap\b.*[ \t](EXIT|0)\b", script) else "unseen"
     if all(map(_leaves, traps)):
         return "leaves"
-    return "notes" if any(_ASSIGNS.match(each) for trap in traps for each in trap) else "returns"
+    if all(_leaves(trap) or _may_leave(trap) for trap in traps):
+        return "may leave"
+    return "notes" if any(_ASSIGNS.search(each) for trap in traps for each in trap) else "returns"
 
 
 def sourced_by(script: str) -> list[str]:
@@ -54,11 +64,31 @@ def sourced_by(script: str) -> list[str]:
 
 
 def _commands(text: str, script: str, calls: int) -> list[str]:
-    """In order. If the last one calls a function of the script, that function's take its place."""
-    parts = (" ".join(part.split()).removeprefix("{ ") for part in _BETWEEN_COMMANDS.split(text))
-    commands = [part for part in parts if part not in ("", "{", "}")]
-    body = _function(commands[-1].split()[0], script) if commands and calls else None
+    """In order. If the last is a group, or calls the script's function, theirs take its place."""
+    commands, body = _split(text), None
+    if commands and calls and not _IN_A_SUBSHELL.search(last := commands[-1]):
+        body = _function(last.split()[0], script)
+    if commands and calls and _is_group(commands[-1]):
+        body = commands[-1][1:-1]
     return commands if body is None else commands[:-1] + _commands(body, script, calls - 1)
+
+
+def _split(text: str) -> list[str]:
+    """The commands that follow each other even if one fails. So `a && { b; c; }` is one."""
+    commands: list[list[str]] = [[]]
+    depth = 0
+    for piece in _PIECE.findall(text):
+        depth = max(depth + _NESTING.get(piece, 0), 0)  # a pattern of `case` opens nothing
+        if piece in (";", "\n") and not depth:
+            commands.append([])
+        elif piece[:1] != "#" or piece == "#":  # which drops comments
+            commands[-1].append(piece)
+    texts = ("".join(pieces).strip() for pieces in commands)
+    return [re.sub(r"[ \t]+", " ", each) for each in texts if each]
+
+
+def _is_group(command: str) -> bool:
+    return command[0] + command[-1] == "{}" and len(_split(command.replace("}", "};"))) == 1
 
 
 def _function(name: str, script: str) -> str | None:
@@ -73,5 +103,10 @@ def _function(name: str, script: str) -> str | None:
 
 
 def _leaves(commands: list[str]) -> bool:
-    may_return = any(re.search(r"(^|[&|]|then|else) ?return\b", each) for each in commands)
-    return bool(commands and _LEAVES.fullmatch(commands[-1])) and not may_return
+    if not commands or any(map(_RETURNS.search, commands)) or _IN_A_SUBSHELL.search(commands[-1]):
+        return False
+    return bool(_LEAVES.fullmatch(commands[-1]))
+
+
+def _may_leave(commands: list[str]) -> bool:
+    return bool(commands and re.search(r"\bexit\b", commands[-1].partition("&&")[2]))

@@ -42,6 +42,7 @@ from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, WRAPPER_TURN_S
 _UNTRAPPED = signal.SIGVTALRM
 _PIPE_BYTES = 1 << 20
 _PSEUDO_TERMINALS = range(136, 144)  # their major numbers
+_TRAP_NOT_RUN = b"hocket: a trap is not run, since it may not exit; write `; exit` for `&& exit`\n"
 
 
 class Wrappers:
@@ -72,7 +73,7 @@ class Wrappers:
         """Holds those above the end of the branch. True once they have all paused."""
         have_paused = True
         for at, above in enumerate(branch[:-1]):
-            if (now := above.now()) and now.wait_status is None and now.role != "launcher":
+            if (now := above.now()) and now.wait_status is None and _is_wrapper(branch[at:]):
                 self._held[now.pid] = branch[: at + 1]
                 now.send(signal.SIGSTOP)
                 have_paused &= now.is_paused
@@ -158,8 +159,11 @@ class Wrappers:
             return signal.SIGKILL
         if shell.dies_of(number):
             return number
-        if shell.catches(number) and self._trap_of(branch, number) == "leaves":
+        trap = self._trap_of(branch, number) if shell.catches(number) else None
+        if trap == "leaves":
             return number
+        if trap == "may leave":
+            _tell(shell, _TRAP_NOT_RUN)
         has_exit_trap = shell.program == "bash" and shell.catches(_UNTRAPPED)
         return _UNTRAPPED if has_exit_trap else signal.SIGKILL
 
@@ -177,6 +181,23 @@ class Wrappers:
         _wait_until_paused(running)
         for child in paused:
             child.send(signal.SIGCONT)
+
+
+def _is_wrapper(branch: Branch) -> bool:
+    """Of its first process. A terminal need not be held if it hides nothing, and will not pause."""
+    first, child, *below = branch
+    if (role := first.role) == "terminal" and first.passes_on_exit_code:
+        return _is_wrapper((child, *below)) if below else child.role == "shell"
+    return role != "launcher"
+
+
+def _tell(process: Process, line: bytes) -> None:
+    """Adds a line to its errors, if those go to a pipe that has room."""
+    for end in process.pipe_ends():
+        if end.number == 2 and (pipe := end.open(os.O_WRONLY)) is not None:
+            with suppress(OSError):
+                os.write(pipe, line)
+            os.close(pipe)
 
 
 def _are_paused(processes: list[Process]) -> bool:
