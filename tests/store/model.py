@@ -301,19 +301,20 @@ class World:
         if not peer or (me, through) in self.broken:
             return
         generation, added, may_undo = peer.generation, None, False
+        change: Callable[[], bool]
+        replaces = joining.old_voter(list(generation.listed.values()), me)
+        yield
         while True:
             match joining.next_step(list(generation.listed.values()), me, added, may_undo):
                 case joining.AddLearner():
                     added = next(self._ids)
-                    change = partial(self._add, generation, joining.Member(added, me, learner=True))
-                case joining.AddPlaceholder(learner):
+                    learner = joining.Member(added, me, learner=True, replaces=replaces)
+                    change = partial(self._add, generation, learner)
+                case joining.AddPlaceholder(learner) as step:
                     self.undone += learner.replica != me
-                    placeholder = joining.Member(
-                        next(self._ids), learner.replica, False, learner.id
-                    )
-                    change = partial(self._add, generation, placeholder)
-                case joining.Remove(one):
-                    change = partial(self._remove, generation, one.id)
+                    change = self._change(generation, step)
+                case joining.Remove() as step:
+                    change = self._change(generation, step)
                 case joining.Blocked(by):
                     out = patience.has_run_out(self._now / STEPS_A_SECOND, view[by] is not None)
                     if may_undo := out or (not self.calm and self.random.random() < 0.5):
@@ -329,8 +330,16 @@ class World:
 
     def _tidy(self, me: int) -> Iterator[None]:
         life = self.members[me].disk
-        if life and (one := joining.tidying(list(life.generation.listed.values()), me)):
-            yield from self._ask(me, partial(self._remove, life.generation, one.id))
+        if life and (step := joining.tidying(list(life.generation.listed.values()), me)):
+            yield from self._ask(me, self._change(life.generation, step))
+
+    def _change(
+        self, generation: Generation, step: joining.AddPlaceholder | joining.Remove
+    ) -> Callable[[], bool]:
+        if isinstance(step, joining.Remove):
+            return partial(self._remove, generation, step.member.id)
+        placeholder = joining.Member(next(self._ids), step.learner.replica, False, step.learner.id)
+        return partial(self._add, generation, placeholder)
 
     def _ask(self, me: int, change: Callable[[], bool]) -> Generator[None, None, bool]:
         """Now and then the sender gives up waiting, and the request arrives later."""

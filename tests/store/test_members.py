@@ -98,7 +98,7 @@ def test_a_machine_that_its_replica_has_left_may_not_join(tmp_path: Path) -> Non
             outdated = replace(members.site, replicas=(*members.site.replicas[:C], left))
             membership = Membership(members.gateway, outdated, A)
             with pytest.raises(HocketError, match="does not list the store's member"):
-                await membership.replace(C, new_peer_url(left), lambda _: True)
+                await membership.replace(C, new_peer_url(left, 0), lambda _: True)
 
     asyncio.run(story())
 
@@ -152,7 +152,7 @@ def test_a_learner_that_is_added_late_is_cleared_up_before_it_can_cost_a_voter(
         async with running_members(tmp_path) as members, asyncio.timeout(DEADLINE_S):
             membership, late = (
                 Membership(members.gateway, members.site, A),
-                new_peer_url(members.site.replicas[C]),
+                new_peer_url(members.site.replicas[C], 0),
             )
             listed = None
             while not listed:

@@ -139,9 +139,9 @@ def test_no_order_to_create_wipes_a_damaged_disk() -> None:
     assert "on replica 2, its log is missing" in why(decide(0, view, 0))
 
 
-@pytest.mark.xfail(strict=True, reason="a late learner looks like a join that was left unfinished")
 def test_a_late_learner_costs_no_voter_while_another_replica_rejoins() -> None:
     """Replica 0 has stopped, so without the voter of replica 2 no majority runs."""
     voters = [joining.Member(replica, replica) for replica in range(3)]
-    late = joining.Member(3, 2, learner=True)
-    assert joining.next_step([*voters, late], 0, None, may_undo=True) != joining.Remove(voters[2])
+    late = joining.Member(3, 2, learner=True, replaces=99)
+    for may_undo in False, True:
+        assert joining.next_step([*voters, late], 0, None, may_undo) == joining.Remove(late)

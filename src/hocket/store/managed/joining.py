@@ -11,8 +11,13 @@ voter that never runs. It counts as the replica's old voter did, and is replaced
 etcd cannot make one change depend on another, and a request may arrive any time later. So each
 change must stay safe once it has been decided. An old voter is gone before the lock passes on, so a
 late removal finds nothing. A learner may be promoted just before it is removed, but its placeholder
-was added first. A placeholder that comes late is one voter too many, and a learner that comes late
-would have the next join remove a sound voter. So while all is well, each replica clears up its own.
+was added first. A placeholder that comes late is one voter too many, so while all is well, each
+replica clears up its own.
+
+A learner names the voter that it replaces. If its replica has another, it *came late*, after that
+replica had joined by a later request. Nobody ever removes that voter on its account, so it is no
+lock, and anybody may remove it. But a voter that has a placeholder may be about to be removed
+anyway, so then the late learner is undone like any other, with its placeholder added first.
 """
 
 from collections.abc import Sequence
@@ -29,6 +34,7 @@ class Member(Struct, frozen=True):
     replica: int
     learner: bool = False
     stands_in_for: int | None = None  # if it is a placeholder, the id of that learner
+    replaces: int | None = None  # a learner's old voter, or 0; an earlier release did not say
 
 
 class AddLearner(Struct, frozen=True):
@@ -79,9 +85,16 @@ def next_step(members: Sequence[Member], me: int, added: int | None, may_undo: b
     if learner is None:
         surplus = _surplus(members)
         return Remove(surplus) if surplus else AddLearner()
+    voters = [m for m in members if m.replica == learner.replica and not m.learner]
+    real = next((voter for voter in voters if voter.stands_in_for is None), None)
+    came_late = real and learner.replaces not in (None, real.id)
+    stood_in_for = {voter.stands_in_for for voter in voters}
+    if real and came_late and real.id not in stood_in_for:
+        return Remove(learner)
     if learner.replica != me and not may_undo:
         return Blocked(learner.replica)
-    voters = [m for m in members if m.replica == learner.replica and not m.learner]
+    if came_late and learner.id not in stood_in_for:
+        return AddPlaceholder(learner)
     for voter in voters:
         if voter.stands_in_for != learner.id:
             return Remove(voter)
@@ -90,10 +103,18 @@ def next_step(members: Sequence[Member], me: int, added: int | None, may_undo: b
     return Ready() if learner.id == added else AddPlaceholder(learner)
 
 
-def tidying(members: Sequence[Member], me: int) -> Member | None:
-    """What a replica that votes removes, after a late request. If it is its voter, it rejoins."""
-    step = next_step(members, me, None, may_undo=False)
-    return step.member if isinstance(step, Remove) and step.member.replica == me else None
+def old_voter(members: Sequence[Member], me: int) -> int:
+    """The voter that a new learner replaces; 0 if there is none, or only a placeholder."""
+    real = (m for m in members if not m.learner and m.stands_in_for is None)
+    return next((member.id for member in real if member.replica == me), 0)
+
+
+def tidying(members: Sequence[Member], me: int) -> AddPlaceholder | Remove | None:
+    """What a replica that votes does after a late request. If it removes its voter, it rejoins."""
+    match step := next_step(members, me, None, may_undo=False):
+        case AddPlaceholder(member) | Remove(member) if member.replica == me:
+            return step
+    return None
 
 
 def _surplus(members: Sequence[Member]) -> Member | None:

@@ -25,7 +25,7 @@ MOST_STEPS = 16
 _PLACEHOLDER = "https://placeholder-{learner}-{port}@{host}:1"
 _PEER_URL = re.compile(
     r"https://placeholder-(?P<learner>\d+)-(?P<its_port>\d+)@(?P<its_host>.+):1"
-    r"|https://(\w+@)?(?P<host>.+):(?P<port>\d+)"
+    r"|https://(\w+?(_for_(?P<replaces>\d+))?@)?(?P<host>.+):(?P<port>\d+)"
 )
 
 log = logging.getLogger(__name__)
@@ -41,13 +41,13 @@ class _Members(Struct):
     members: list[_Member]
 
 
-def new_peer_url(replica: ReplicaAddress) -> str:
-    """An address that no earlier life of the member had.
+def new_peer_url(replica: ReplicaAddress, replaces: int) -> str:
+    """An address that no earlier life of the member had, which names the voter that it replaces.
 
     A joining etcd asks any peer which member has its address, and takes that identity. A peer that
     lags would hand it the identity of the voter that it replaces, with none of that voter's log.
     """
-    return replica.store_peer_url.replace("//", f"//{secrets.token_hex(6)}@")
+    return replica.store_peer_url.replace("//", f"//{secrets.token_hex(6)}_for_{replaces}@")
 
 
 class Membership:
@@ -55,6 +55,9 @@ class Membership:
         self._gateway = gateway
         self._site, self._replicas = site, site.replicas
         self._endpoint = site.replicas[through].store_url
+
+    async def learner_url(self, me: int) -> str:
+        return new_peer_url(self._replicas[me], joining.old_voter(await self._members(), me))
 
     async def replace(self, me: int, peer_url: str, has_had_its_turn: Callable[[int], bool]) -> str:
         """Swap our stopped member for a new learner, and return etcd's `initial-cluster`.
@@ -68,11 +71,8 @@ class Membership:
             match joining.next_step(list(map(self._read, listed)), me, added, may_undo):
                 case joining.AddLearner():
                     listed = await self._call("add", {"peerURLs": [peer_url], "isLearner": True})
-                case joining.AddPlaceholder(learner):
-                    log.warning("Undoing the join that replica %d left unfinished", learner.replica)
-                    listed = await self._call("add", {"peerURLs": [self._placeholder(learner)]})
-                case joining.Remove(member):
-                    listed = await self._call("remove", {"ID": str(member.id)})
+                case joining.AddPlaceholder() | joining.Remove() as step:
+                    listed = await self._change(step)
                 case joining.Blocked(by):
                     if not (may_undo := has_had_its_turn(by)):
                         raise HocketError(f"replica {by} is joining, and gets a while to finish")
@@ -93,13 +93,13 @@ class Membership:
         return bool(marks)
 
     async def tidy(self, me: int) -> None:
-        if member := joining.tidying(list(map(self._read, await self._call("list", {}))), me):
-            log.warning("Removing a member of this replica's, to clear up after a late request")
-            await self._call("remove", {"ID": str(member.id)})
+        if step := joining.tidying(await self._members(), me):
+            log.warning("Changing this replica's members, to clear up after a late request")
+            await self._change(step)
 
     async def depose_leader(self, me: int) -> int | None:
         """Has another replica lead etcd, and returns the one that did."""
-        members = map(self._read, await self._call("list", {}))
+        members = await self._members()
         voters = [m for m in members if m.replica != me and not (m.learner or m.stands_in_for)]
         for leader, successor in itertools.permutations(voters, 2):
             url, request = self._replicas[leader.replica].store_url, {"targetID": str(successor.id)}
@@ -116,6 +116,15 @@ class Membership:
                 path = "cluster/member/promote"
                 await self._gateway.call(self._endpoint, path, request, Nothing, MEMBERSHIP_S)
 
+    async def _members(self) -> list[joining.Member]:
+        return list(map(self._read, await self._call("list", {})))
+
+    async def _change(self, step: joining.AddPlaceholder | joining.Remove) -> list[_Member]:
+        if isinstance(step, joining.Remove):
+            return await self._call("remove", {"ID": str(step.member.id)})
+        log.warning("Undoing the join that replica %d left unfinished", step.learner.replica)
+        return await self._call("add", {"peerURLs": [self._placeholder(step.learner)]})
+
     def _placeholder(self, learner: joining.Member) -> str:
         """The address of a learner's placeholder. etcd refuses two members with one address."""
         replica = self._replicas[learner.replica]
@@ -127,9 +136,12 @@ class Membership:
         if url := _PEER_URL.fullmatch(member.peer_urls[0]):
             address = url["host"] or url["its_host"], int(url["port"] or url["its_port"])
             stands_in_for = int(url["learner"]) if url["learner"] else None
+            replaces = int(url["replaces"]) if url["replaces"] and member.learner else None
             for number, replica in enumerate(self._replicas):
                 if (replica.host, replica.store_peer_port) == address:
-                    return joining.Member(member.id, number, member.learner, stands_in_for)
+                    return joining.Member(
+                        member.id, number, member.learner, stands_in_for, replaces
+                    )
         raise HocketError(
             f"this site.toml does not list the store's member at {member.peer_urls[0]}, "
             "so one of them is out of date; see Moving replicas in the runbook"

@@ -26,7 +26,7 @@ from hocket.store.managed.disk import SEED, Life, MemberDisk, last_words
 from hocket.store.managed.disk_watch import DiskWatch
 from hocket.store.managed.gossip import Gossip
 from hocket.store.managed.joining import Patience
-from hocket.store.managed.membership import Membership, new_peer_url
+from hocket.store.managed.membership import Membership
 from hocket.store.managed.peers import ORDER, ORDER_HEADER, SupervisorReport, Supervisors
 from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import BootstrapProposal, Busy, Order, Running, Stop, Stopped, View
@@ -313,8 +313,8 @@ class Supervisor:
         self._become(Busy())
         origins = rules.leading(view)[through].origins
         await asyncio.to_thread(self._disk.keep_if_committed_past, origins)
-        peer_url = new_peer_url(self._replica)
         scratch = await asyncio.to_thread(self._disk.new_scratch)
+        peer_url = await membership.learner_url(self._me)
         members = await membership.replace(self._me, peer_url, has_had_its_turn)
         health = await maintenance.ask_health(self._gateway, self._site.replicas[through].store_url)
         life = Life(
