@@ -5,8 +5,9 @@ read the log. The figures of the cluster were also not yet true.
 
 **The cause.** `/metrics` does not wait for the log, since operators need it in an outage.
 
-**The fix.** Until it has read the log once, a replica gives only the metrics of its own health. A revoked key can still
-read those from a replica with an old disk, in that time.
+**The fix.** Until it has read the log once, a replica gives only `hocket_ready 0`, which `/readyz` tells any
+stranger, and refuses `/openapi.json`. The cost is that a replica which starts during an outage gives no metrics of its
+store or its process until that is over. Its log and `hocket store status` still tell.
 
-**The test.** `test_a_replica_that_has_not_read_the_log_gives_only_its_own_metrics`, in
+**The test.** `test_a_replica_that_has_not_read_the_log_tells_no_more_than_it_would_a_stranger`, in
 `tests/scheduler/test_revocations.py`.

@@ -6,8 +6,7 @@ thread.
 Each caller had a quarter of the thread, however many there were.
 
 While all callers together use over 60% of the thread, its time is charged at a rising rate, until they no
-longer do. That lowers what three or more busy users get through one replica. Callers without credentials still have
-one share between them, so they can make each other's `/healthz` answer 429: a replica cannot tell them apart,
-and a probe that shows a certificate has its own share.
+longer do. That lowers what three or more busy users get through one replica. Strangers' probes have
+[a share of their own](bug-strangers-fail-a-probe.md).
 
 `tests/scheduler/api/test_floods.py::test_all_who_flood_together_leave_the_log_its_part_of_the_thread`.

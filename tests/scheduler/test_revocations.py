@@ -117,7 +117,7 @@ def test_a_revocation_by_a_clock_that_was_ahead_shuts_nobody_out_for_good(
         eventually(lambda: answer_to(served, BOB) == 401)
 
 
-def test_a_replica_that_has_not_read_the_log_gives_only_its_own_metrics(
+def test_a_replica_that_has_not_read_the_log_tells_no_more_than_it_would_a_stranger(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def no_quorum(*_: object) -> None:
@@ -135,5 +135,6 @@ def test_a_replica_that_has_not_read_the_log_gives_only_its_own_metrics(
 
     with served:
         metrics = eventually(answer)
-    assert b"hocket_ready 0" in metrics
-    assert not re.search(rb"hocket_(jobs|servers|accelerator|tenant|pool)", metrics)
+        assert request(served.http(BOB), "GET", "/openapi.json")[0] == 503
+        assert request(served.http(None), "GET", "/readyz")[0] == 503
+    assert re.findall(rb"(?m)^[^#\n].*", metrics) == [b"hocket_ready 0.0"]

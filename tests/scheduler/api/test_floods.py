@@ -29,18 +29,40 @@ def test_an_expect_header_passes_the_same_limit(served: Served, expect: str) -> 
     stranger = served.http(None)
     assert request(stranger, "GET", "/healthz", Expect=expect)[0] == 200
     with patch.object(shares, "UNMEASURED_S", 3600.0):
-        request(stranger, "GET", "/healthz")
+        request(stranger, "GET", "/nowhere")
     with patch.object(shares, "OVER_LIMIT_WAIT_S", 0.001):
-        for method, path in ("GET", "/healthz"), ("GET", "/nowhere"), ("PATCH", "/v1/jobs"):
+        for method, path in ("GET", "/metrics"), ("GET", "/nowhere"), ("PATCH", "/v1/jobs"):
             assert request(stranger, method, path, Expect=expect)[0] == 429
 
 
-@pytest.mark.xfail(strict=True, reason="callers without credentials have one share between them")
 def test_one_stranger_s_flood_does_not_fail_another_s_probe(served: Served) -> None:
     with patch.object(shares, "UNMEASURED_S", 3600.0):
         request(served.http(None), "GET", "/nowhere")
     with patch.object(shares, "OVER_LIMIT_WAIT_S", 0.001):
         assert request(served.http(None), "GET", "/healthz")[0] == 200
+
+
+@pytest.mark.parametrize("flooded", ["/nowhere", "/healthz"])
+@pytest.mark.parametrize("headers", [{}, {"Expect": "x"}])
+def test_probes_wait_only_for_each_other_and_are_then_answered(
+    served: Served, monkeypatch: pytest.MonkeyPatch, flooded: str, headers: dict[str, str]
+) -> None:
+    serve, held_back = shares.Shares.serve, []
+
+    async def watched(*given: Any) -> object:
+        try:
+            return await serve(*given)
+        except Refused as refusal:
+            held_back.append(refusal)
+            raise
+
+    with patch.object(shares, "UNMEASURED_S", 3600.0):
+        request(served.http(None), "GET", flooded)
+    monkeypatch.setattr(shares.Shares, "serve", watched)
+    for method, path in ("HEAD", "/healthz"), ("GET", "/readyz"):
+        status, body = request(served.http(None), method, path, None, **headers)
+        assert status == 200 or b"out of touch" in body
+    assert len(held_back) == (2 if flooded == "/healthz" else 0)
 
 
 def test_a_caller_that_waits_to_send_its_body_is_told_to(served: Served) -> None:

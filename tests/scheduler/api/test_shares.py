@@ -40,12 +40,14 @@ def test_every_route_passes_the_same_limit(tmp_path: Path, monkeypatch: pytest.M
         ]
         assert {("GET", "/metrics"), ("GET", "/openapi.json"), ("GET", "/")} < set(table)
         bob = served.http(Identity("user", "bob"))
-        for caller in served.http(Identity("user", "alice")), served.http(None):
+        for who in Identity("user", "alice"), None:
+            caller = served.http(who)
             with patch.object(shares, "UNMEASURED_S", 3600.0):
-                request(caller, "GET", "/healthz")
+                request(caller, "GET", "/nowhere")
             for method, path in [*table, ("GET", "/nowhere"), ("PATCH", "/v1/jobs")]:
                 path = path.replace("{", "").replace("}", "")
-                assert request(caller, method, path)[0] == 429, (method, path)
+                is_refused = bool(who) or path not in ("/healthz", "/readyz")  # see `test_floods`
+                assert (request(caller, method, path)[0] == 429) == is_refused, (method, path)
         eventually(lambda: request(bob, "GET", "/metrics")[0] == 200)
     assert set(table) >= {tuple(label.split()) for label in server.SURVEYS}
 

@@ -14,6 +14,8 @@ from hocket.scheduler.api.calls import Services
 from hocket.scheduler.api.tenant_metrics import TenantMetrics
 from hocket.store import metrics as store_metrics
 
+_READY = "Whether it is in touch with the store and the leader"
+_UNREADY = f"# HELP hocket_ready {_READY}\n# TYPE hocket_ready gauge\nhocket_ready 0.0\n".encode()
 _BUCKETS_S = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 5.0)
 _OF_A_POOL = {
     "servers": "Servers in the pool",
@@ -43,13 +45,14 @@ class Metrics(Collector):
         )
 
     async def render(self) -> bytes:
+        """Until the log is read the caller may be revoked, so it gets only what /readyz says."""
         self._by_tenant = await self._tenants.survey()
-        return generate_latest(self._registry)
+        return generate_latest(self._registry) if self._services.replica.has_caught_up else _UNREADY
 
     def collect(self) -> Iterator[Metric]:
         replica = self._services.replica
         for name, meaning, value in (
-            ("ready", "Whether it is in touch with the store and the leader", replica.ready),
+            ("ready", _READY, replica.ready),
             ("leader", "Whether it leads", replica.leadership.leading),
             ("store_full", "Whether the store refuses writes", replica.leadership.store_full),
             ("planner_failing", "Whether it has fallen back on best-fit", replica.planning.plainly),
@@ -59,8 +62,7 @@ class Metrics(Collector):
             ("agents", "Agents connected to this replica", len(replica.sessions)),
         ):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
-        if replica.has_caught_up:  # or its figures may be old, and the caller revoked
-            yield from self._of_the_cluster()
+        yield from self._of_the_cluster()
 
     def _of_the_cluster(self) -> Iterator[Metric]:
         replica = self._services.replica

@@ -30,6 +30,7 @@ from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
 from hocket.site.identity import Credential
 
 STRANGERS = "a caller without valid credentials"  # they all share one limit
+PROBERS, PROBES = "a probe without valid credentials", ("/healthz", "/readyz")  # and these another
 HANDLERS = jobs.handlers | job_lists.handlers | sharing.handlers | site.handlers | steps.handlers
 TIMED = {f"{route.method} {route.path}" for route in HANDLERS}
 SURVEYS = {
@@ -123,14 +124,17 @@ class _Server:
         """Applies the caller's rate limit. Every request passes here, even one with no route."""
         request[_BEGAN_S] = now_s() - _waited_s(request)
         credential = request[_CREDENTIAL] = self._credential_shown(request)
-        caller = credential.identity.name if credential and self._admits(credential) else STRANGERS
         resource = request.match_info.route.resource
+        nobody = PROBERS if resource and resource.canonical in PROBES else STRANGERS
+        caller = credential.identity.name if credential and self._admits(credential) else nobody
         label = f"{request.method} {resource.canonical}" if resource else "no route"
         try:
             answer = partial(_answer, request, handler)
             response = await self._shares.serve(caller, _kind(label, request), answer)
         except Refused as refusal:
-            response = _problem(refusal.problem)
+            # A probe has waited like any request, and its answer costs no more than a refusal.
+            is_probe = caller == PROBERS
+            response = await _handle(request, handler) if is_probe else _problem(refusal.problem)
         if label in TIMED:
             took_s = now_s() - request[_BEGAN_S]
             self._metrics.request_s.labels(label, response.status).observe(took_s)
@@ -175,6 +179,7 @@ class _Server:
 
     async def description(self, request: web.Request) -> web.Response:
         self._authenticate(request)
+        self._services.replica.check_caught_up()
         return _json(self._description)
 
     async def _call(
@@ -226,8 +231,7 @@ async def _decode(route: Route[Takes, Any], request: web.Request) -> Takes:
         raise Refused("malformed", "the body did not arrive whole") from None
 
 
-async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Sends the answer within the caller's limit, so that unread answers cannot pile up."""
+async def _handle(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         response = await handler(request)
     except Refused as refusal:
@@ -239,6 +243,12 @@ async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
         message = f"{_no_route(request)}; that path takes {allowed}"
         response = _problem(Problem("wrong_method", message))
         response.headers["Allow"] = allowed
+    return response
+
+
+async def _answer(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Sends the answer within the caller's limit, so that unread answers cannot pile up."""
+    response = await _handle(request, handler)
     try:
         async with asyncio.timeout(SENDING_S):
             await response.prepare(request)
