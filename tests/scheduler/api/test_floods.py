@@ -59,6 +59,7 @@ def test_probes_wait_only_for_each_other_and_are_then_answered(
     with patch.object(shares, "UNMEASURED_S", 3600.0):
         request(served.http(None), "GET", flooded)
     monkeypatch.setattr(shares.Shares, "serve", watched)
+    monkeypatch.setattr(shares, "OVER_LIMIT_WAIT_S", 0.001 if flooded == "/healthz" else DEADLINE_S)
     for method, path in ("HEAD", "/healthz"), ("GET", "/readyz"):
         status, body = request(served.http(None), method, path, None, **headers)
         assert status == 200 or b"out of touch" in body

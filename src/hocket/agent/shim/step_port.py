@@ -15,10 +15,10 @@ import time
 from contextlib import suppress
 from typing import Any
 
-from hocket.agent.timeouts import STEP_CONNECTION_S
+from hocket.agent.timeouts import NAMELESS_EVERY_S, STEP_CONNECTION_S
 
 MOST_SILENT = 128
-MOST_NAMELESS, NAMELESS_EVERY_S = 32, 0.02  # at once, and then
+MOST_NAMELESS = 32  # at once
 
 _GREETING_BYTES = 4096
 _HANDSHAKE = bytes([22, 3])  # how a greeting of TLS begins
