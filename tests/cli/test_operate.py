@@ -109,6 +109,7 @@ def test_a_server_is_added_used_and_removed(hocket: Shell, lab: Lab) -> None:
 
     hocket.run(f"cancel {job}")
     hocket.await_state(job, "cancelled")
+    assert "has no order" in hocket.refused("server reclaim gpu-new --dead-replica 1")
     hocket.run("server remove gpu-new")
     agent.kill()
     assert list(servers(hocket)) == ["server0", "server1"]

@@ -39,6 +39,7 @@ VALID: dict[type, object] = {
     api.Quota: api.Quota(8),
     api.PriorityLimit: api.PriorityLimit(5),
     api.Members: api.Members(("bob",)),
+    api.Reclaim: api.Reclaim(1),
     api.Reason: api.Reason("why"),
     api.JobQuery: api.JobQuery("active", "alice", "default", "key", "7", 5),
     api.LogQuery: api.LogQuery(1, 1, -5, 10),

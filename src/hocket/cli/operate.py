@@ -19,7 +19,7 @@ Reason = Annotated[str, Option("--reason", "-r", help="Shown by `hocket servers`
 Link = Annotated[str, Argument(help="Such as rack3:spine0.")]
 OneWay = Annotated[bool, Option("--one-way", help="Leave the other direction as it is.")]
 
-server = typer.Typer(help="Add or remove a server, with no restart.")
+server = typer.Typer(help="Add, remove or reclaim a server, with no restart.")
 link = typer.Typer(help="Mark a link as down, degraded or up, so that jobs are planned around it.")
 
 
@@ -81,6 +81,23 @@ def add_server(
 def remove_server(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
     """Remove servers for good. Drain them first."""
     _change(site, as_json, routes.REMOVE_SERVER, api.Input(), server=host_names(*servers))
+
+
+@server.command("reclaim")
+def reclaim_server(
+    servers: Servers,
+    dead_replica: Annotated[int, Option(help="The replica that `hocket servers` names.")],
+    yes: Annotated[bool, Option("--yes", "-y", help="Do not ask first.")] = False,
+    site: SiteFolder = None,
+    as_json: AsJson = False,
+) -> None:
+    """Declare that a replica died as it switched servers off, so that they take jobs again.
+
+    If it is only cut off, or its machine is suspended, it may yet switch one off under a new job.
+    """
+    if sys.stdin.isatty() and not yes:
+        typer.confirm(f"Are you sure that replica {dead_replica}'s process is gone?", abort=True)
+    _change(site, as_json, routes.RECLAIM, api.Reclaim(dead_replica), server=host_names(*servers))
 
 
 @link.command("down")

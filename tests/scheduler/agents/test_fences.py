@@ -1,16 +1,17 @@
 """An operator's fence is refused whenever anything that a replica can ask says that it is wrong."""
 
 import asyncio
+import socket
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
 from hocket.agent.timeouts import LAST_LOOK_S, LONGEST_ANSWER_S, LONGEST_RETRY_S
-from hocket.model import messages, routes
+from hocket.model import api, messages, routes
 from hocket.model.messages import PING_EVERY_S, Desired, LogChunk, Ping, ReadLog, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
@@ -18,13 +19,14 @@ from hocket.scheduler.agents import sessions
 from hocket.scheduler.agents.fencing import Fencing
 from hocket.scheduler.api import site as site_routes
 from hocket.scheduler.core import commands
+from hocket.scheduler.core.records import DEAD_REPLICA, PowerOrder
 from hocket.scheduler.core.watchdog import PATIENCE_S
-from hocket.site.config import Site
+from hocket.site.config import ReplicaAddress, Site
 from hocket.site.identity import Identity
 from hocket.site.power import PowerFailed
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import Served, request
-from tests.waiting import eventually
+from tests.waiting import DEADLINE_S, eventually
 
 ADMIN = Identity("operator", "admin")
 FENCE = routes.FENCE.path.format(server=0)
@@ -138,8 +140,8 @@ def test_a_power_order_ends_with_its_command_unless_an_earlier_one_may_still_act
     assert (server.state, len(server.power_orders)) == ("fenced", orders_left)
 
 
-@pytest.mark.xfail(strict=True, reason="a dead replica cannot be told from a paused one")
 def test_a_repaired_server_takes_jobs_though_the_replica_that_switched_it_off_is_dead() -> None:
+    """But only on an operator's word, and once a command that it left has had its time."""
     site = Driver()
     site.run(JobSpec(("train",), 8), 0)
     site.do(commands.Detached(0, (0,)))
@@ -148,8 +150,8 @@ def test_a_repaired_server_takes_jobs_though_the_replica_that_switched_it_off_is
     site.fence(0)
     site.report(0, boot="next", replaces=site.state.servers[0].incarnation)
 
-    async def lead_for_a_day() -> None:
-        for now_s in 0, 86_400, 86_401:
+    async def lead_at(*times_s: float) -> None:
+        for now_s in times_s:
             async with asyncio.TaskGroup() as tasks:
                 fencing._tasks = tasks
                 with patch("hocket.scheduler.agents.fencing.now_s", Mock(return_value=now_s)):
@@ -157,8 +159,40 @@ def test_a_repaired_server_takes_jobs_though_the_replica_that_switched_it_off_is
 
     power, peers = AsyncMock(silent_s=30, timeout_s=60), Mock(me=0, replicas=3)
     fencing = Fencing(power, peers, Mock(), AsyncMock(side_effect=site.do), Mock())
-    asyncio.run(lead_for_a_day())
-    assert site.state.servers[0].state == "up"
+    asyncio.run(lead_at(0, 86_400, 86_401))
+    [order] = site.state.servers[0].power_orders
+    assert site.refusal(commands.AbandonPowerOrder(0, PowerOrder(1, 0))) == "conflict"
+    site.do(commands.AbandonPowerOrder(0, order))
+    states = []
+    for now_s in 90_000, 90_060, 90_061:
+        asyncio.run(lead_at(now_s))
+        states.append(site.state.servers[0].state)
+    assert states == ["unready", "unready", "up"]
+
+
+@pytest.mark.parametrize("replica_is", ["heard", "paused", "dead", "another"])
+def test_a_server_is_not_reclaimed_from_a_replica_that_shows_any_life(replica_is: str) -> None:
+    site = Driver()
+    site.run(JobSpec(("train",), 8), 0)
+    site.do(commands.Detached(0, (0,)))
+    silent = site.state.servers[0]
+    site.do(commands.OrderPowerOff(0, silent.incarnation, silent.silent_since_s, 1, 2, 6))
+    with socket.socket() as port, patch.object(site_routes, "POWER_STATUS_S", DEADLINE_S):
+        port.bind(("127.0.0.1", 0))
+        if replica_is == "paused":
+            port.listen()
+        call = Mock(server=AsyncMock(return_value=0), change=AsyncMock(side_effect=site.do))
+        call.input = api.Reclaim(2 if replica_is == "another" else 1)
+        call.replica = Mock(state=site.state, peers=Mock(reaches=lambda _: replica_is == "heard"))
+        call.services.addresses = [ReplicaAddress("127.0.0.1", peer_port=port.getsockname()[1])] * 3
+
+        async def reclaim() -> None:
+            with suppress(commands.Refused):
+                await site_routes.reclaim(call)
+
+        asyncio.run(reclaim())
+    [order] = site.state.servers[0].power_orders
+    assert order.replica == (DEAD_REPLICA if replica_is == "dead" else 1)
 
 
 def test_the_most_patient_agent_leaves_a_paused_replica_before_it_could_be_fenced() -> None:

@@ -16,7 +16,7 @@ from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Command, Refused, Result
 from hocket.scheduler.core.power_orders import obstacle
-from hocket.scheduler.core.records import FORGOTTEN_REPLICA, PowerOrder, Server
+from hocket.scheduler.core.records import DEAD_REPLICA, FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, REQUEST_S, now_s
@@ -51,6 +51,10 @@ class Fencing:
         if server.power_orders and server.replica is not None:
             if (replica := server.power_orders[0].replica) == FORGOTTEN_REPLICA:
                 return "a power command from before the restore may still switch it off"
+            if replica == DEAD_REPLICA:
+                return "a dead replica's power command may still switch it off"
+            if not self._peers.reaches(replica):
+                return f"replica {replica} may still switch it off; see `hocket server reclaim`"
             return f"replica {replica} may still switch it off"
         if power is None or server.state != "silent" or not server.tasks:
             return ""

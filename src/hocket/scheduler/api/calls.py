@@ -1,7 +1,7 @@
 """A request once it is authenticated and decoded, and the table of who handles which route."""
 
 import re
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import blake2b
 from typing import Any, Generic
@@ -19,6 +19,7 @@ from hocket.scheduler.core.commands import Command, Once, Refused
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.replica import Replica
 from hocket.site.authenticator import Authenticator
+from hocket.site.config import ReplicaAddress
 from hocket.site.identity import Credential, Identity
 
 
@@ -28,6 +29,7 @@ class Services:
     policy: Policy
     authenticator: Authenticator
     link_loads: LinkLoads
+    addresses: Sequence[ReplicaAddress] = ()
 
 
 @dataclass(frozen=True)

@@ -185,6 +185,13 @@ class ClosePowerOrder(_Command, frozen=True):
     order: PowerOrder
 
 
+class AbandonPowerOrder(_Command, frozen=True):
+    """An operator vouches that the process which opened this order is dead, and not paused."""
+
+    server: int
+    order: PowerOrder
+
+
 class PowerOffFailed(_Command, frozen=True):
     server: int
     silent_since_s: float
@@ -282,6 +289,7 @@ Command = (
     | Fence
     | OrderPowerOff
     | ClosePowerOrder
+    | AbandonPowerOrder
     | PowerOffFailed
     | Drain
     | MoveJobs

@@ -73,6 +73,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Fence: presence.fence,
     commands.OrderPowerOff: power_orders.open_order,
     commands.ClosePowerOrder: power_orders.close_order,
+    commands.AbandonPowerOrder: power_orders.abandon_order,
     commands.PowerOffFailed: power_orders.note_failure,
     commands.Restored: restore.begin_again,
     commands.Unlisted: restore.note_unlisted,

@@ -14,7 +14,7 @@ from hocket.model.api import Done
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import check_still_silent
-from hocket.scheduler.core.records import PowerOff, PowerOrder
+from hocket.scheduler.core.records import DEAD_REPLICA, PowerOff, PowerOrder
 from hocket.scheduler.core.state import State
 
 AT_ONCE_S = 120.0  # silences that began this close together may have one cause
@@ -72,6 +72,20 @@ def close_order(state: State, command: commands.ClosePowerOrder) -> None:
     server = state.servers[command.server]
     orders = tuple(order for order in server.power_orders if order != command.order)
     state.put_server(command.server, replace(server, power_orders=orders))
+
+
+def abandon_order(state: State, command: commands.AbandonPowerOrder) -> Done:
+    """Leaves the order to the leader, which first waits out any command that still runs."""
+    server, name = state.servers[command.server], state.server_name(command.server)
+    if command.order not in server.power_orders:
+        raise Refused("conflict", f"the power orders for {name} have just changed; look again")
+    others = (order for order in server.power_orders if order != command.order)
+    orders = (*others, PowerOrder(DEAD_REPLICA, state.ledger.position))
+    state.put_server(command.server, replace(server, power_orders=orders))
+    return Done(
+        f"Replica {command.order.replica}'s order to switch {name} off will be closed "
+        "once a power command has had its time."
+    )
 
 
 def note_failure(state: State, command: commands.PowerOffFailed) -> None:

@@ -283,6 +283,7 @@ class Task(Struct, frozen=True, array_like=True, gc=False):
 
 
 FORGOTTEN_REPLICA = 1_000_000  # of a power order that stands for any that a restore forgot
+DEAD_REPLICA = 1_000_001  # of one whose replica an operator has declared dead
 
 
 class PowerOrder(Struct, frozen=True, array_like=True, gc=False):
