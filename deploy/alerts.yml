@@ -40,7 +40,7 @@ groups:
         expr: max(hocket_planner_failing) == 1
         labels: {severity: ticket}
         annotations:
-          summary: The planner keeps dying, so jobs are placed by best-fit and not timed.
+          summary: The planner keeps dying or has not loaded, so jobs are placed by best-fit and not timed.
           runbook: Bursts collide
       - alert: HocketLeaderKeepsChanging
         expr: max(changes(hocket_epoch[15m])) > 5

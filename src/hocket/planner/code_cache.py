@@ -1,7 +1,7 @@
 """Where compiled code is kept: in Numba's own cache, and beside the sources.
 
 `make setup` compiles into the folders of the sources. Numba ignores a cache that it cannot write
-to, so a replica under an account of its own would compile it all again before its first placement.
+to, so a replica under an account of its own would compile it all again, while best-fit stood in.
 """
 
 from collections.abc import Callable
@@ -22,7 +22,10 @@ class _InstalledCode(caching.FunctionCache):
 
 
 class CodeCache(caching.NullCache):
-    """It reads from both places, and writes to Numba's own, if there is one."""
+    """It reads from both places, and writes to Numba's own, if there is one.
+
+    Code can be compiled again, so a damaged file or a full disk costs only that time.
+    """
 
     def __init__(self, function: Callable[..., Any]) -> None:
         self._own = self._installed = caching.NullCache()
@@ -32,10 +35,12 @@ class CodeCache(caching.NullCache):
             self._installed = _InstalledCode(function)
 
     def load_overload(self, signature: object, context: object) -> object:
-        with suppress(OSError):
-            if (code := self._installed.load_overload(signature, context)) is not None:
-                return code
-        return self._own.load_overload(signature, context)
+        for cache in self._installed, self._own:
+            with suppress(Exception):  # a damaged pickle can raise any
+                if (code := cache.load_overload(signature, context)) is not None:
+                    return code
+        return None
 
     def save_overload(self, signature: object, code: object) -> None:
-        self._own.save_overload(signature, code)
+        with suppress(Exception):  # it reads the index first
+            self._own.save_overload(signature, code)

@@ -12,6 +12,7 @@ from hocket.model.planning import (
     TimingSwitched,
 )
 from hocket.planner.policies import make_planner
+from hocket.planner.policies.baselines import StandIn
 
 
 def warm_up() -> None:
@@ -40,6 +41,12 @@ def warm_up() -> None:
     _join_a_group()
     _lend()
     _dodge()
+
+
+def warm_up_the_stand_in() -> None:
+    planner = StandIn(Cluster.regular(1, 1))
+    planner.tell(JobQueued(Request("first", 8)))
+    planner.decide(0.0)
 
 
 def _join_a_group() -> None:

@@ -32,7 +32,7 @@ def test_other_work_has_its_turn_after_every_few_jobs(monkeypatch: pytest.Monkey
         await asyncio.sleep(0)
         if (told := told + len(round_.facts)) == FACTS:
             raise Briefed
-        return Mock()
+        return PlannerReply([], busy=False)
 
     async def lead() -> None:
         follower, flows = Mock(state=Driver().state), Mock(take_all=list)

@@ -1,45 +1,154 @@
-"""A start should not wait for what can be recomputed, such as the planner's compiled code."""
+"""A start does not wait for what can be recomputed, such as the planner's compiled code."""
 
 import asyncio
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from hocket.model.cluster import Cluster
+from hocket.model.job import Profile
+from hocket.model.plan import Plan, Turns
+from hocket.model.planning import Replan, Standing
 from hocket.model.spec import JobSpec
-from hocket.scheduler.planning.driver import Planning
+from hocket.scheduler import timeouts
+from hocket.scheduler.core.commands import Command
+from hocket.scheduler.planning import driver, planner_process
 from hocket.scheduler.planning.planner_host import PlannerHost
-from hocket.scheduler.planning.planner_process import PlannerReply, Round
-from tests.scheduler.core.driver import Driver
+from hocket.scheduler.planning.planner_process import PlannerProcess, PlannerReply, Round
+from tests.scheduler.core.driver import START_S, Driver
 
-WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing stands in for it")
+PATIENCE_S = 200.0
+
+# The real process, whose compiler is busy until a file appears.
+SLOW_HOST = """
+import pathlib, runpy, time
+from numba.core.compiler_lock import global_compiler_lock
+from hocket.planner import warm
+
+def warm_up():
+    with global_compiler_lock:
+        while not pathlib.Path(__file__).with_name("compiled").exists():
+            time.sleep(0.05)
+
+warm.warm_up = warm_up
+runpy.run_module("hocket.scheduler.planning.planner_host", run_name="__main__")
+"""
 
 
-@pytest.mark.parametrize("is_loading", [False, pytest.param(True, marks=WAITS)])
-def test_a_job_is_placed_even_while_the_planner_loads(is_loading: bool) -> None:
-    site, host = Driver(), PlannerHost("best-fit")
-    site.submit(JobSpec(("train",)))
+class SlowPlanner:
+    def __init__(self) -> None:
+        self.is_loading, self.rounds, self._host = True, list[Round](), PlannerHost("hocket")
 
-    async def is_placed() -> bool:
-        placed, never = asyncio.Event(), asyncio.Event()
+    async def play(self, round_: Round) -> PlannerReply:
+        assert round_.plainly or not (round_.cluster and self.is_loading)
+        self.rounds.append(round_)
+        await asyncio.sleep(0)
+        return replace(self._host.play(round_), is_loading=self.is_loading)
 
-        async def play(round_: Round) -> PlannerReply:
-            if is_loading:
-                await never.wait()
-            return host.play(round_)
 
-        def propose(*unused: object) -> asyncio.Future[None]:
-            placed.set()
-            return asyncio.Future()
+@asynccontextmanager
+async def leading(
+    site: Driver, play: Callable[[Round], Awaitable[PlannerReply]]
+) -> AsyncIterator[driver.Planning]:
+    def propose(command: Command, _: None) -> Awaitable[None]:
+        site.do(command)
+        planning.changed(site.state.changes)
+        (done := asyncio.Future[None]()).set_result(None)
+        return done
 
-        no_flows = Mock(take_all=list, take_news=list)
-        follower, leadership = Mock(state=site.state), Mock(uptime_s=0.0)
-        planning = Planning(play, follower, leadership, Mock(propose=propose), no_flows)
-        running = asyncio.create_task(planning.run())
-        with suppress(TimeoutError):
-            async with asyncio.timeout(15):
-                await placed.wait()
+    follower, leadership = Mock(state=site.state), Mock(uptime_s=site.now_s)
+    no_flows = Mock(take_all=list, take_news=list)
+    planning = driver.Planning(play, follower, leadership, Mock(propose=propose), no_flows)
+    async with asyncio.TaskGroup() as tasks:
+        running = tasks.create_task(planning.run())
+        planning.changed(None)
+        yield planning
         running.cancel()
-        return placed.is_set()
 
-    assert asyncio.run(is_placed())
+
+async def until(holds: Callable[[], object]) -> None:
+    assert await timeouts.until(holds, PATIENCE_S)
+
+
+@pytest.fixture
+def impatient(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(driver, "LOADING_BORNE_S", 0.0)
+
+
+@pytest.mark.timeout(300)
+def test_a_job_is_placed_even_while_the_planner_loads(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "slow_host.py").write_text(SLOW_HOST)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    monkeypatch.setattr(planner_process, "HOST", "slow_host")
+    site, planner = Driver(), PlannerProcess("hocket")
+    job = site.submit(JobSpec(("train",)))
+
+    async def lead() -> None:
+        try:
+            async with leading(site, planner.play) as planning:
+                await until(lambda: site.state_of(job) == "starting")
+                assert planning.plainly
+                (tmp_path / "compiled").touch()
+                await until(lambda: not planning.plainly)
+        finally:
+            await planner.close()
+
+    asyncio.run(lead())
+
+
+def test_an_ordinary_load_is_waited_for(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(driver, "LOADING_BORNE_S", 2 * PATIENCE_S)
+    site, planner = Driver(), SlowPlanner()
+    job = site.submit(JobSpec(("train",)))
+
+    async def lead() -> None:
+        async with leading(site, planner.play):
+            await until(lambda: len(planner.rounds) > 5)
+            planner.is_loading = False
+            await until(lambda: site.state_of(job) == "starting")
+
+    asyncio.run(lead())
+    assert not any(each.plainly for each in planner.rounds)
+
+
+@pytest.mark.usefixtures("impatient")
+def test_the_stand_in_keeps_a_latest_start_and_the_plans_of_running_jobs() -> None:
+    site, planner = Driver(), SlowPlanner()
+    running = site.run(JobSpec(("train",), 16, time_limit_s=600), 0, 2)
+    site.decide(Replan(running, Plan(Turns(500.0, 100.0, 50.0)), Profile(480, 0.3, 100)))
+    first = site.submit(JobSpec(("train",), 32))
+    site.decide(Standing(first, first_s=START_S - 60, latest_start_s=START_S + 700))
+    long, brief = (site.submit(JobSpec(("train",), 8, time_limit_s=s)) for s in (9000, 60))
+    before = [site.state.jobs[job] for job in (running, first)]
+
+    async def lead() -> None:
+        async with leading(site, planner.play):
+            await until(lambda: site.state_of(brief) == "starting")
+
+    asyncio.run(lead())
+    assert site.state_of(long) == "queued"
+    assert [site.state.jobs[job] for job in (running, first)] == before
+
+
+@pytest.mark.usefixtures("impatient")
+def test_jobs_that_it_started_take_turns_once_the_planner_has_loaded() -> None:
+    site, planner = Driver(Cluster.regular(2, 2, spines=1, oversubscription=2)), SlowPlanner()
+    spec = JobSpec(("train",), 16, declared=Profile(500.0, 0.45, 400.0))
+    jobs = [
+        site.submit(replace(spec, exclude=exclude))
+        for exclude in ("server0,server2", "server1,server3")
+    ]
+
+    async def lead() -> None:
+        async with leading(site, planner.play):
+            await until(lambda: all(site.state_of(job) == "starting" for job in jobs))
+            planner.is_loading = False
+            await until(lambda: all(site.state.jobs[job].plan.turns for job in jobs))
+
+    asyncio.run(lead())

@@ -7,6 +7,9 @@ only when the last one's decisions are in the log, so a planner that dies leaves
 
 The planner runs in another process, where `planner_host` calls its `decide`. All of its times are
 uptimes, so no wall clock can mislead it.
+
+Best-fit stands in, in that same process, for a planner that keeps dying or is slow to load. An
+ordinary load is waited for, so that where a job goes does not depend on who won a race.
 """
 
 import asyncio
@@ -29,6 +32,7 @@ from hocket.model.planning import (
     PlannerAnswer,
     Replan,
     Start,
+    TimingSwitched,
     Waiting,
 )
 from hocket.scheduler import timeouts
@@ -44,7 +48,7 @@ from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.proposals import Proposals
 from hocket.scheduler.telemetry.flows import MeasuredFlows
-from hocket.scheduler.timeouts import BEST_FIT_S, PLANNER_TICK_S
+from hocket.scheduler.timeouts import BEST_FIT_S, LOADING_BORNE_S, PLANNER_TICK_S, RETRY_S
 
 logger = logging.getLogger(__name__)
 
@@ -63,7 +67,7 @@ class Planning:
         proposals: Proposals,
         flows: MeasuredFlows,
     ) -> None:
-        self._play = play
+        self._exchange = play
         self._log_follower = log_follower
         self._leadership = leadership
         self._proposals = proposals
@@ -71,6 +75,9 @@ class Planning:
         self._generation: int | None = None  # that the planner has been briefed for
         self._failed_s: deque[float] = deque([-math.inf] * FAILURES_BORNE, FAILURES_BORNE)
         self.plainly = False
+        self._is_loading = True
+        self._awaited_s = math.inf  # since when a job may have waited only for that
+        self._untimed: list[str] = []  # jobs that were started meanwhile
         self._facts: list[Fact] = []
         self._new_requests: list[str] = []
         self._measured: dict[str, Measurement] = {}
@@ -79,6 +86,7 @@ class Planning:
 
     def changed(self, changes: Changes | None) -> None:
         if not self._is_current():
+            self._note_waiting()
             self._wake.set()
         elif changes and (changes.facts or changes.new_requests):
             self._facts += changes.facts
@@ -102,21 +110,30 @@ class Planning:
                 await self._serve()
             except PlannerFailed as failure:
                 logger.error("Starting a new planner, because %s.", failure)
-                self._generation = None
+                self._generation, self._is_loading, self._awaited_s = None, True, math.inf
                 self._failed_s.append(timeouts.now_s())
                 await asyncio.sleep(PLANNER_TICK_S)
 
     async def _serve(self) -> None:
         await self._play(Round())  # a follower's planner is loaded and waiting
         while True:
-            if self._is_current() and self.plainly == self._keeps_failing():
+            plainly = self._keeps_failing() or self._loads_slowly()
+            if self._is_current() and self.plainly == plainly:
                 await self._plan()
                 continue
-            self._facts, self._measured = [], {}
-            if self._leadership.leading:
-                await self._brief()
+            self._generation, self._facts, self._measured = None, [], {}
+            if self._leadership.leading and (plainly or not self._is_loading):
+                await self._brief(plainly)
+            elif self._is_loading:
+                await asyncio.sleep(RETRY_S)
+                await self._play(Round())
             else:
                 await timeouts.wait(self._wake, PLANNER_TICK_S)
+
+    async def _play(self, round_: Round) -> PlannerReply:
+        reply = await self._exchange(round_)
+        self._is_loading = reply.is_loading
+        return reply
 
     def _is_current(self) -> bool:
         generation = self._log_follower.state.ledger.generation
@@ -129,13 +146,25 @@ class Planning:
         """
         return self._failed_s[0] > timeouts.now_s() - BEST_FIT_S
 
-    async def _brief(self) -> None:
+    def _note_waiting(self) -> None:
+        state = self._log_follower.state
+        if self._is_loading and state.by_state["queued"] and state.counters.free_slots:
+            self._awaited_s = min(self._awaited_s, timeouts.now_s())
+
+    def _loads_slowly(self) -> bool:
+        return self._is_loading and self._awaited_s <= timeouts.now_s() - LOADING_BORNE_S
+
+    async def _brief(self, plainly: bool) -> None:
         state = self._log_follower.state
         self._generation = state.ledger.generation
         facts = chain(briefing(state), self._flows.take_all())
-        self.plainly = self._keeps_failing()
-        if self.plainly:
+        self.plainly = plainly
+        if not plainly:
+            facts = chain(facts, self._take_untimed())
+        elif self._keeps_failing():
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
+        else:
+            logger.warning("Placing jobs by best-fit until the planner has loaded or compiled.")
         await self._play(Round(cluster=state.ledger.cluster, plainly=self.plainly))
         while self._is_current() and (some := await _next_round_of(facts)):
             await self._play(Round(facts=some))
@@ -145,7 +174,10 @@ class Planning:
         generation, seen = ledger.generation, ledger.position
         facts = [*self._facts, *self._take_new_requests(), *self._flows.take_news()]
         facts, self._facts = facts + self._take_measurements(), []
+        was_loading = self._is_loading
         outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
+        if was_loading:
+            self._untimed += (each.job for each in outcome.decisions if isinstance(each, Start))
         await self._commit(generation, seen, outcome.decisions)
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
 
@@ -168,6 +200,12 @@ class Planning:
         backlogs = arrays.backlogs(self._log_follower.state) if job == WHOLE_QUEUE else {}
         explanation = (await self._play(Round(explain=job, backlogs=backlogs))).explanation
         return _with_dates(explanation, self._log_follower.state.ledger)
+
+    def _take_untimed(self) -> list[Fact]:
+        """Facts that have these jobs given turns. A planner would adopt them as they are."""
+        names, self._untimed = self._untimed, []
+        jobs = filter(None, map(self._log_follower.state.jobs.get, names))
+        return [TimingSwitched(job.id, job.timing) for job in jobs if job.is_placed]
 
     def _take_new_requests(self) -> list[Fact]:
         names, self._new_requests = self._new_requests, []

@@ -1,8 +1,13 @@
-"""What runs in the planner's process. It ends when its replica closes the pipe, or dies."""
+"""What runs in the planner's process. It ends when its replica closes the pipe, or dies.
+
+Hocket's own policy takes seconds to load, or a minute to compile. A thread does that, so that
+best-fit can answer meanwhile.
+"""
 
 import os
 import signal
 import sys
+from threading import Event, Thread
 from typing import BinaryIO
 
 from msgspec import convert, msgpack
@@ -11,7 +16,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
 from hocket.model.planning import WHOLE_QUEUE, JobAdopted, JobQueued, Policy
-from hocket.planner.warm import warm_up
+from hocket.planner.warm import warm_up, warm_up_the_stand_in
 from hocket.scheduler.core.interning import interned_request
 from hocket.scheduler.memory import tune_memory
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
@@ -21,7 +26,7 @@ from hocket.scheduler.planning.pools import planner_for
 class PlannerHost:
     def __init__(self, policy: Policy) -> None:
         self._policy: Policy = policy
-        self._planner = planner_for(policy, Cluster.regular(1, 1))
+        self._planner = planner_for(policy, Cluster.regular(1, 1), stands_in=True)
 
     def play(self, round_: Round) -> PlannerReply:
         if round_.cluster:
@@ -45,14 +50,23 @@ def _as_steered(cluster: Cluster) -> Cluster:
     return replace(cluster, routing="hashed") if is_blind else cluster
 
 
-def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
-    if policy.startswith("hocket"):
-        warm_up()
+def _load(loaded: Event) -> None:
+    warm_up()
     tune_memory()
-    host = PlannerHost(policy)
+    loaded.set()
+
+
+def serve(policy: Policy, requests: BinaryIO, replies: BinaryIO) -> None:
+    host, loaded = PlannerHost(policy), Event()
+    if policy.startswith("hocket"):
+        warm_up_the_stand_in()  # first, since Numba compiles only one thing at a time
+        Thread(target=_load, args=[loaded], daemon=True).start()
+    else:
+        tune_memory()
+        loaded.set()
     while header := requests.read(4):
         round_ = msgpack.decode(requests.read(int.from_bytes(header)), type=Round)
-        replies.write(frame(host.play(round_)))
+        replies.write(frame(replace(host.play(round_), is_loading=not loaded.is_set())))
         replies.flush()
 
 
@@ -62,3 +76,4 @@ if __name__ == "__main__":
     pipe = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     serve(convert(sys.argv[1], Policy), sys.stdin.buffer, pipe)
+    os._exit(0)  # an orderly exit would take the compiler apart while the thread uses it

@@ -26,6 +26,7 @@ class PlannerReply(Struct, frozen=True):
     decisions: list[Decision]
     busy: bool
     explanation: PlannerAnswer = None
+    is_loading: bool = False  # so it can plan only `plainly`
 
 
 class PlannerFailed(Exception):
