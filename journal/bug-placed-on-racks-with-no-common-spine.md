@@ -12,12 +12,13 @@ job within one island or one rack. The promise counts on the one that limits fre
 open to all jobs. At first a few islands were grown greedily, and a review showed that this missed one of
 four. Now all are listed, up to 64. With 1,000 racks and half of all links down that takes 0.8 s.
 
-Still open: there can be exponentially many, and beyond 64 only the largest are kept, so a job may wait though
-some other set of racks would do. That takes many racks that have each lost different spines. Finding the
-best set is the clique problem, so no bound on a round's work can cover every case.
-`test_however_many_such_sets_there_are` shows it, and is expected to fail.
+There can be exponentially many, and at first a job waited for good if none of the largest 64 would do. Now the others
+are searched, for each of the foremost jobs: for enough idle servers, for enough usable ones, and for enough that are free
+by its latest start. A round does a bounded part of that, and the next goes on from there, so an island that would do is
+found in the end. It is the clique problem, so in the worst case that takes exponentially many rounds. It costs
+nothing with 64 islands or fewer.
 
 `tests/scheduler/queueing/test_features_together.py`: `test_a_job_is_put_only_on_racks_that_share_a_spine`,
-`test_a_job_starts_on_any_racks_that_all_reach_each_other`,
+`test_a_job_starts_on_any_racks_that_all_reach_each_other`, `test_however_many_such_sets_there_are`,
 `test_a_job_whose_only_servers_are_in_a_rack_that_is_cut_off_has_a_latest_start` and
-`test_the_first_job_keeps_nobody_from_a_rack_that_it_cannot_reach`.
+`test_the_first_job_keeps_nobody_from_a_rack_that_it_cannot_reach`. Also `tests/scheduler/queueing/test_many_islands.py`.

@@ -5,33 +5,57 @@ That is not transitive: two racks that have lost different spines may both reach
 *island* is a set of racks that all reach each other. Islands may overlap.
 
 They are found by starting from all racks, and splitting each set that holds a rack together with
-some that it cannot reach. There can be exponentially many, so only the largest are kept.
+some that it cannot reach. There can be exponentially many, so only the largest are listed.
+Others are then searched for, as waiting jobs need them: see `island_search`.
 """
+
+from collections.abc import Hashable, Mapping
 
 import numpy as np
 
 from hocket.planner.compiled import Flags, Ints
+from hocket.planner.island_search import IslandSearch, Want
 
-MOST_ISLANDS = 64
+MOST_ISLANDS = 64  # that are listed, and as many that were searched for
 
 
-def islands_of(link_down: Flags, sizes: Ints) -> Flags | None:
-    """[island, rack], given [rack, spine, direction]. None if all racks reach each other.
+class Islands:
+    """A rack that is on no island can hold only jobs that fit within it."""
 
-    A rack that is on no island can hold only jobs that fit within it.
-    """
+    def __init__(self, reaches: Flags, sizes: Ints) -> None:
+        islands, self.are_all_listed = np.ones((1, len(sizes)), np.bool_), True
+        for reached in np.unique(reaches, axis=0):
+            islands = _split(islands, (reaches == reached).all(axis=1), reached)
+            self.are_all_listed &= len(islands) <= MOST_ISLANDS
+            islands = islands[np.argsort(-(islands @ sizes), kind="stable")[:MOST_ISLANDS]]
+        self.known = islands  # [island, rack]
+        self._listed, self._search = len(islands), IslandSearch(reaches)
+
+    def most_connected(self, by_rack: Ints) -> int:
+        return int((self.known @ by_rack).max(initial=by_rack.max()))
+
+    def seek(self, wants: Mapping[Hashable, Want]) -> bool:
+        """Searches a little for what no known island gives. Returns whether it found any."""
+        listed, found = np.split(self.known, [self._listed])
+        self.known = np.concatenate([listed, found[-MOST_ISLANDS:]])
+        unmet = {
+            key: want
+            for key, want in wants.items()
+            if want.by_rack.sum() >= want.servers > self.most_connected(want.by_rack)
+        }
+        new = list(self._search.find(unmet))
+        self.known = np.vstack([self.known, *new])
+        return bool(new)
+
+
+def islands_of(link_down: Flags, sizes: Ints) -> Islands | None:
+    """Given [rack, spine, direction]. None if all racks reach each other."""
     if not link_down.any():
         return None
     up, down = (~link_down).transpose(2, 0, 1)
     reaches = (up @ down.T) & (down @ up.T)
     np.fill_diagonal(reaches, True)
-    if reaches.all():
-        return None
-    islands = np.ones((1, len(sizes)), np.bool_)
-    for reached in np.unique(reaches, axis=0):
-        islands = _split(islands, (reaches == reached).all(axis=1), reached)
-        islands = islands[np.argsort(-(islands @ sizes), kind="stable")[:MOST_ISLANDS]]
-    return islands
+    return None if reaches.all() else Islands(reaches, sizes)
 
 
 def _split(islands: Flags, racks: Flags, reached: Flags) -> Flags:

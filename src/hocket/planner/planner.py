@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Container, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -30,12 +30,14 @@ from hocket.model.planning import (
     TimingSwitched,
     Waiting,
 )
+from hocket.planner.island_search import Want
 from hocket.planner.queueing.promise import Promises
-from hocket.planner.queueing.queue import Queue
+from hocket.planner.queueing.queue import LONGEST_FRONT, Queue
 from hocket.planner.sizes import Sizes
 from hocket.planner.slots import Slots
 
 TICK_S = 60.0
+SEEKING_DEPTH = 30  # jobs of each line, for which islands are searched
 
 
 @dataclass(eq=False, slots=True)
@@ -85,6 +87,9 @@ class Planner(ABC):
             if (too_small := self._sizes.too_small_for(request)) != request.too_small:
                 self._bar(name, too_small)
         self._is_resized = False
+        islands = self.slots.islands
+        if islands and not islands.are_all_listed and islands.seek(self._wants(now_s)):
+            self._found_an_island()
 
     def tell(self, fact: Fact) -> None:
         match fact:
@@ -200,6 +205,27 @@ class Planner(ABC):
     def _is_small_enough(self, request: Request) -> bool:
         """Its exclusions aside, which are too slow to read for every job in the queue."""
         return request.accelerators <= self.slots.largest * self.slots.width
+
+    def _wants(self, now_s: float) -> dict[Hashable, Want]:
+        """The servers that would keep a promise, start a job now, or let it be first."""
+        slots, queue, wants = self.slots, self.queue, dict[Hashable, Want]()
+        for job in self._promises.promised(queue):
+            in_time = self._promises.free_in_time(job, now_s)
+            wants[job.name] = Want(in_time, slots.servers_for(job.accelerators))
+        for user in queue.users:
+            for job in queue.front(SEEKING_DEPTH, LONGEST_FRONT // len(queue.users), user):
+                servers, barred = slots.servers_for(job.accelerators), slots.barred(job)
+                if servers > 1 and ("idle", servers, barred) not in wants:
+                    idle = slots.idle_counts_but(barred).copy()
+                    wants["idle", servers, barred] = Want(idle, servers)
+                    wants["usable", servers, barred] = Want(
+                        slots.usable_counts_but(barred), servers
+                    )
+        return wants
+
+    def _found_an_island(self) -> None:
+        """For a policy that does not look at its queue in every round."""
+        return
 
     def _sized(self, request: Request) -> Request:
         if not (request.cores or request.memory_gib):

@@ -355,7 +355,6 @@ def test_a_job_starts_on_any_racks_that_all_reach_each_other() -> None:
         assert job in site.started_s
 
 
-@pytest.mark.xfail(strict=True, reason="only 64 sets of racks are kept, and here there are 128")
 def test_however_many_such_sets_there_are() -> None:
     """Seven pairs of racks, in each of which one has lost the four spines that the other has."""
     site = Site(Cluster.regular(14, 1, spines=8, hash_known=False))
