@@ -1,20 +1,21 @@
-# A starting trainer was held as a wrapper, and killed
+# A starting trainer was held as a wrapper, and killed (open for unknown helpers)
 
 A review stopped a trainer whose child had a handler before it had its own. Lightning's first process can be in that state,
-since it starts the others. It was never signalled, and was killed once the child had left.
+since it starts the others, and so is any trainer that calls `wandb.init` early. It was never signalled, and was killed once
+the child had left.
 
 This came with the holding of wrappers that are no shells. A process that had once been held stayed a wrapper for good.
 
-A held program that sets a handler is now the trainer, and what had been chosen below it is forgotten. It is still open if the
-child leaves first, as a logging service may. The parent then looks just like a driver whose trainer saved nothing, and to let
-it go on would publish half a model. What a process waits for in the kernel, and how much processor time it has used, were
-weighed as signs, and both mistake ordinary drivers. That stop is shown as failed, and the job runs again, having lost its start.
+A held program that sets a handler is now the trainer, and what had been chosen below it is forgotten. wandb's service, which
+in 0.32 catches SIGTERM and leaves at once, is known by its name as a data loader is, and is never taken for a trainer. It is
+still open if any other helper has a handler first, and leaves on the signal. That stop is shown as failed, and the job runs
+again, having lost its start. Take two parents with no handler, which start a child and read its output to the end. One then
+sets a handler and trains, and the other publishes. Until the child has left they do the same, and the shim can learn which
+it has only by letting it go on. That was tried for a checkpoint that had not changed, and a driver whose trainer saved
+nothing published half a model. To hide the child's exit with ptrace would leave the first parent waiting too. To put
+off the signal for a while would delay every driver's save, and help only a start that is shorter than that. So the holding stays,
+since a lost start costs less than a published half.
 
-Tests: `test_a_trainer_is_signalled_though_its_child_had_a_handler_first` in `tests/agent/shim/test_wrappers.py`, and the
-expected failure after it.
-
-A second attempt let a held program run for a tenth of the save limit if its child had left without changing the checkpoint.
-The expected failure then passed, but a driver whose trainer exited with 0 and saved nothing published half a model. It was
-undone. Until the child has left, the two parents can do just the same: start it, and read its output. They differ only in what
-they do next, and the shim cannot learn that without letting them do it. The holding stays, since a lost start costs less
-than a published half.
+Tests: `test_wandbs_service_is_not_taken_for_a_trainer_that_has_no_handler_yet` in `tests/agent/shim/test_saving_races.py`. In
+`tests/agent/shim/test_wrappers.py`, `test_a_trainer_is_signalled_though_its_child_had_a_handler_first`, the expected failure
+after it, and for the other parent `test_a_wrapper_does_not_go_on_though_its_trainer_saved_nothing`.

@@ -14,10 +14,5 @@ task runner such as `make`.
 
 Tests: `test_no_wrapper_goes_on_and_none_spoils_the_save` in `tests/agent/shim/test_wrappers.py`, and
 `test_no_wrapper_hides_a_trainer_that_crashes` there.
-The wrapper with a handler has an expected failure there. Holding it too would lose the work of a parent that saves once
-its workers have left, and /proc does not tell the two apart.
-
-That was then tried: a program with a handler was held as a wrapper if a program below it had one too. The expected failure
-passed, but a parent that passed the signal on, waited for its worker and then saved was killed without its save. It was undone.
-Those two parents differ only in which file they write once the child has left, so no rule about processes can serve both. Under
-`--signal INT` every Python wrapper is in this state, since Python sets a handler for it by itself.
+Still open: [a wrapper with a handler](bug-wrapper-with-a-handler-goes-on.md), and
+[one that acts on its trainer's word](bug-wrapper-goes-on-at-its-trainers-word.md).

@@ -170,3 +170,18 @@ def test_a_script_is_paused_while_its_commands_are_listed(
     save = Save(signal.SIGTERM, [script.pid], has_checkpoint_path=False)
     eventually(lambda: advance(save, script).is_over)
     assert states == [True]
+
+
+def test_wandbs_service_is_not_taken_for_a_trainer_that_has_no_handler_yet(start: Start) -> None:
+    service = """import signal, sys, time
+open("/proc/self/comm", "wb", 0).write(b"wandb-core")
+signal.signal(15, lambda *_: sys.exit(128)); print(flush=True); time.sleep(600)"""
+    trainer = f"""import signal, subprocess, sys, time
+service = subprocess.Popen([sys.executable, "-c", {service!r}]); input()
+signal.signal(15, lambda *_: sys.exit(service.poll())); time.sleep(600)"""
+    script = start("exec " + shlex.join([sys.executable, "-c", trainer]))
+    save = advance(Save(signal.SIGTERM, [script.pid], has_checkpoint_path=False), script)
+    assert save.is_found and not save.has_begun
+    press_enter(script)
+    eventually(lambda: advance(save, script).is_over)
+    assert not save.fault()

@@ -173,16 +173,65 @@ def test_a_terminal_of_its_own_blocks_no_trainer_that_prints_much(
     assert has_saved(stop(scheduler, tmp_path, script))
 
 
-@pytest.mark.xfail(strict=True, reason="a program with a handler is taken for the trainer")
+def relay(then: str) -> str:
+    """It passes the signal on, and goes on once its child has left."""
+    return python(f"""import os, signal, subprocess
+signal.signal(signal.SIGTERM, lambda *_: trainer.terminate())
+trainer = subprocess.Popen({shlex.split(TRAIN)}, stdout=subprocess.PIPE, text=True)
+print(trainer.stdout.readline()); trainer.wait(); {then}""")
+
+
+@pytest.mark.xfail(strict=True, reason="until it has published, it acts as the next test's trainer")
 @pytest.mark.usefixtures("agent")
 def test_a_wrapper_that_passes_the_signal_on_does_not_go_on(
     scheduler: Scheduler, tmp_path: Path
 ) -> None:
-    wrapper = python(f"""import signal, subprocess
-signal.signal(signal.SIGTERM, lambda *_: trainer.terminate())
-trainer = subprocess.Popen({shlex.split(TRAIN)}, stdout=subprocess.PIPE, text=True)
-print(trainer.stdout.readline()); trainer.wait(); open("published", "w")""")
-    stop(scheduler, tmp_path, wrapper)
+    stop(scheduler, tmp_path, relay('open("published", "w")'))
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_trainer_that_passes_the_signal_on_may_finish_the_save_after_its_worker(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = relay('open("draft", "w"); subprocess.run(["mv", "draft", "saves/index"])')
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "saves/index").exists()
+
+
+def listener(then: str) -> str:
+    """It acts on the weights that its child sends, and the child waits for that."""
+    return python(f"""import multiprocessing as mp, os, signal, time
+def train(pipe):
+    told = []
+    signal.signal(signal.SIGTERM, lambda *_: told.append(1)); print("ready")
+    while not told: time.sleep(0.01)
+    os.mkdir("saves"); pipe.send("weights"); pipe.recv()
+ours, theirs = mp.Pipe()
+(child := mp.Process(target=train, args=[theirs])).start()
+weights = ours.recv(); {then}; ours.send("done"); child.join()""")
+
+
+@pytest.mark.xfail(strict=True, reason="until it has published, it acts as the next test's wrapper")
+@pytest.mark.usefixtures("agent")
+def test_a_wrapper_does_not_go_on_at_its_trainers_word(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    stop(scheduler, tmp_path, listener('open("published", "w")'), save_limit_s=60)
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_wrapper_may_write_what_its_trainer_sends_it_to_save(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = listener('open("draft", "w"); os.rename("draft", "saves/weights")')
+    assert has_saved(stop(scheduler, tmp_path, script))
+
+
+@pytest.mark.xfail(strict=True, reason="Python's own handler looks like any other")
+@pytest.mark.usefixtures("agent")
+def test_a_python_wrapper_does_not_spoil_a_save_on_sigint(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    assert has_saved(stop(scheduler, tmp_path, driver(TRAIN), warning_signal="SIGINT"))
 
 
 @pytest.mark.usefixtures("agent")
@@ -277,6 +326,18 @@ def test_a_trainer_is_signalled_though_its_helper_had_a_handler_first_and_left(
 ) -> None:
     script = starting_trainer(f"{TRAIN} 'sys.exit()'", "")
     assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=60))
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_wrapper_does_not_go_on_though_its_trainer_saved_nothing(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """Until its child has left, it acts as the last test's trainer."""
+    child = shlex.split(f"{TRAIN} 'sys.exit()'")
+    wrapper = python(f"""import subprocess
+child = subprocess.Popen({child}, stdout=subprocess.PIPE, text=True)
+print(child.stdout.readline(), flush=True); child.stdout.readline(); open("published", "w")""")
+    assert not stop(scheduler, tmp_path, wrapper).checkpoint_changed
 
 
 @pytest.mark.usefixtures("agent")
