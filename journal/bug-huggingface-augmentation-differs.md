@@ -8,7 +8,7 @@ anew, and skips batches without the draws that they made.
 
 **The fix.** The data draws from states of its own, seeded from the process's seed and the epoch (`gate/draws.py`). Data
 with indices is seeded again for each batch, so that resuming still loads nothing twice. The costs: persistent workers
-are refused, generators are swapped twice for each step, and a batch of the very same indices is augmented alike
-within one epoch.
+are refused for training and turned off for evaluation, and generators are swapped twice for each step.
 
-**The test.** `tests/gate/test_huggingface_draws.py::test_a_stop_changes_no_augmentation`.
+**The test.** `tests/gate/test_huggingface_draws.py::test_a_stop_changes_no_augmentation`, and
+`test_a_stop_changes_nothing_that_evaluation_s_workers_draw`.

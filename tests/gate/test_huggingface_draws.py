@@ -26,7 +26,9 @@ class Augmented:
         return {"x": at + random.random(), "labels": 0.0}
 
 
-def train(folder: Path, signals_at: range, is_stream: bool = False, **options: Any) -> list[float]:
+def train(
+    folder: Path, signals_at: range, is_stream: bool = False, order: Any = None, **options: Any
+) -> list[float]:
     """What the model is given and draws, in a run that is started again whenever it is stopped."""
     import torch
     from transformers import Trainer, TrainingArguments, default_data_collator
@@ -59,6 +61,8 @@ def train(folder: Path, signals_at: range, is_stream: bool = False, **options: A
         arguments = TrainingArguments(folder, max_steps=STEPS, eval_strategy="epoch", **options)
         data, held_out = Stream() if is_stream else Augmented(), [{"x": 0.0, "labels": 0.0}]
         trainer = Trainer(Model(), arguments, collate, data, held_out, callbacks=[SaveOnSignal()])
+        if order:
+            trainer._get_train_sampler = lambda *unused: order
         with suppress(SystemExit):
             trainer.train(resume_from_checkpoint=last_checkpoint(folder))
             return seen
@@ -81,12 +85,65 @@ def test_a_stop_changes_no_augmentation(tmp_path: Path, settings: Any) -> None:
     assert train(tmp_path / "stopped", range(2, STEPS, 2), **settings) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="a worker knows a batch only by its indices")
-def test_a_batch_that_comes_twice_in_an_epoch_is_augmented_anew() -> None:
-    from hocket.gate.draws import SeededBatches
+@pytest.mark.parametrize("settings", [{}, {"dataloader_num_workers": 2}], ids=str)
+def test_a_batch_that_comes_twice_in_an_epoch_is_augmented_anew(
+    tmp_path: Path, settings: Any
+) -> None:
+    expected = train(tmp_path / "whole", range(0), order=[0] * SAMPLES, **settings)
+    assert len(set(expected)) == 3 * STEPS
+    stopped = train(tmp_path / "stopped", range(1, STEPS, 2), order=[0] * SAMPLES, **settings)
+    assert stopped == expected
 
+
+def test_processes_that_get_the_same_indices_augment_them_apart() -> None:
+    from accelerate.data_loader import BatchSamplerShard
+    from torch.utils.data import BatchSampler
+
+    from hocket.gate.draws import NumberedBatches, SeededBatches
+
+    shards = [BatchSamplerShard(BatchSampler([0, 0], 1, False), 2, rank) for rank in range(2)]
+    (first,), (second,) = map(NumberedBatches, shards)
     batches = SeededBatches(Augmented(), list)
-    assert batches.__getitems__([0]) != batches.__getitems__([0])
+    assert first == second
+    assert batches.__getitems__(first) != batches.__getitems__(second)
+
+
+def test_a_stop_changes_nothing_that_evaluation_s_workers_draw(tmp_path: Path) -> None:
+    """The setting is refused only where the loader for training has it."""
+    import torch
+    from transformers import Trainer, TrainingArguments
+
+    from hocket.gate.huggingface_saving import SaveOnSignal, last_checkpoint
+
+    class Model(torch.nn.Module):  # type: ignore[misc]
+        def __init__(self) -> None:
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(1))
+
+        def forward(self, x: Any, labels: Any) -> Any:
+            if not self.training:
+                seen.append(x.item())
+                if len(seen) == stop_at:
+                    signal.raise_signal(signal.SIGTERM)
+            return {"loss": (self.weight - x).square().mean()}
+
+    class OwnLoader(Trainer):  # type: ignore[misc]
+        def get_train_dataloader(self) -> Any:
+            return self.accelerator.prepare(torch.utils.data.DataLoader(self.train_dataset))
+
+    options: Any = {"per_device_eval_batch_size": 1, "use_cpu": True, "disable_tqdm": True}
+    options |= {"eval_strategy": "epoch", "dataloader_persistent_workers": True, **WORKERS}
+    runs: list[list[float]] = []
+    for stop_at in 0, SAMPLES:
+        runs.append(seen := [])
+        for _ in range(2):
+            arguments = TrainingArguments(folder := tmp_path / str(stop_at), **options)
+            data = Augmented()
+            trainer = OwnLoader(Model(), arguments, None, data, data, callbacks=[SaveOnSignal()])
+            with suppress(SystemExit):
+                trainer.train(resume_from_checkpoint=last_checkpoint(folder))
+    assert len(set(runs[0])) == 3 * SAMPLES
+    assert runs[1] == runs[0]
 
 
 def test_the_dataset_s_stand_in_passes_changes_on_and_can_go_to_a_worker() -> None:

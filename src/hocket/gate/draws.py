@@ -2,6 +2,7 @@
 
 import random
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -26,41 +27,65 @@ class DataDraws:
         set_draws([torch.default_generator], aside)
 
 
-class SeededBatches:
-    """Stands in for a loader's dataset and its `collate_fn`, and draws anew for each batch.
+class _StandIn:
+    """Passes on what is asked of it or set on it, as a callback may do by way of a loader."""
 
-    What it draws depends on its key and the batch's indices, and not on the batches before it.
-    """
-
-    def __init__(self, dataset: Any, collate: Any) -> None:
-        self._key: object = None
-        self._dataset, self._collate = dataset, collate
-
-    def set_key(self, key: object) -> None:
-        self._key = key
+    _real: Any
 
     def __len__(self) -> int:
-        return len(self._dataset)
+        return len(self._real)
 
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):  # which unpickling asks for
             raise AttributeError(name)
-        return getattr(self._dataset, name)
+        return getattr(self._real, name)
 
     def __setattr__(self, name: str, value: object) -> None:
-        """A callback may change the dataset by way of its loader."""
-        if name in ("_key", "_dataset", "_collate"):
-            vars(self)[name] = value
-        else:
-            setattr(self._dataset, name, value)
+        setattr(self._real, name, value)
+
+
+class _Indices(list[Any]):
+    given: Any  # by the sampler, perhaps as an array
+    place: tuple[int, int]
+
+
+class NumberedBatches(_StandIn):
+    """Stands in for a loader's batch sampler, and tells the workers each batch's place.
+
+    Batches that are skipped after a stop are counted too, since the skipping is done around this.
+    """
+
+    def __init__(self, sampler: Any) -> None:
+        vars(self).update(_real=sampler)
+
+    def __iter__(self) -> Iterator[list[Any]]:
+        shard = getattr(self._real, "process_index", 0)  # the same where processes share their data
+        for number, given in enumerate(self._real):
+            indices = _Indices(given)
+            indices.given, indices.place = given, (shard, number)
+            yield indices
+
+
+class SeededBatches(_StandIn):
+    """Stands in for a loader's dataset and its `collate_fn`, and draws anew for each batch.
+
+    What it draws depends on its key and the batch's place and indices, and not on other batches.
+    """
+
+    def __init__(self, dataset: Any, collate: Any) -> None:
+        vars(self).update(_real=dataset, _collate=collate, _key=None)
+
+    def set_key(self, key: object) -> None:
+        vars(self).update(_key=key)
 
     def __getitem__(self, index: Any) -> Any:
-        return self._dataset[index]
+        return self._real[index]
 
     def __getitems__(self, indices: Any) -> Any:
-        _seed(*_seeds_of((self._key, list(indices))))
-        fetch = getattr(self._dataset, "__getitems__", None)
-        return self._collate(fetch(indices) if fetch else [self._dataset[at] for at in indices])
+        _seed(*_seeds_of((self._key, getattr(indices, "place", None), list(indices))))
+        if fetch := getattr(self._real, "__getitems__", None):
+            return self._collate(fetch(getattr(indices, "given", indices)))
+        return self._collate([self._real[at] for at in indices])
 
 
 def as_it_is(batch: Any) -> Any:
