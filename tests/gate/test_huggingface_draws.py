@@ -135,7 +135,8 @@ def test_a_stop_changes_nothing_that_evaluation_s_workers_draw(tmp_path: Path) -
     options |= {"eval_strategy": "epoch", "dataloader_persistent_workers": True, **WORKERS}
     runs: list[list[float]] = []
     for stop_at in 0, SAMPLES:
-        runs.append(seen := [])
+        seen: list[float] = []
+        runs.append(seen)
         for _ in range(2):
             arguments = TrainingArguments(folder := tmp_path / str(stop_at), **options)
             data = Augmented()

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 
 from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
-from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
+from tests.gate.test_lightning_settings import Stream, seed_forgotten  # noqa: F401
 from tests.installed import needs
 
 pytestmark = [needs("lightning"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -53,6 +53,11 @@ class Resumable:
         self.at = state["at"]
 
 
+class AugmentedStream(Stream):
+    def __iter__(self) -> Iterator[Any]:
+        return (at + random.random() for at in super().__iter__())
+
+
 def loaders_of(case: str) -> tuple[Any, Any]:
     """For training, and for validation."""
     from torch.utils.data import DataLoader, RandomSampler
@@ -67,12 +72,14 @@ def loaders_of(case: str) -> tuple[Any, Any]:
         "cycled": [DataLoader(plain), short],
         "no length": [Unsized()],
         "workers with a state": [Resumable()],
+        "stream with a state": [AugmentedStream()],
+        "some with a state": [AugmentedStream(), DataLoader(plain)],
     }
     validation = lasting if case == "persistent validation" else DataLoader(plain[:1])
     return training.get(case, [DataLoader(plain)]), validation
 
 
-def train(path: Path, signals_at: range, case: str) -> list[object]:  # noqa: C901
+def train(path: Path, signals_at: range, case: str, *trusted: str) -> list[object]:  # noqa: C901
     import lightning
     import torch
 
@@ -129,7 +136,7 @@ def train(path: Path, signals_at: range, case: str) -> list[object]:  # noqa: C9
     quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
     while True:
         lightning.seed_everything(0)
-        callbacks = [counter := Counter(), SaveOnSignal(path)]
+        callbacks = [counter := Counter(), SaveOnSignal(path, trusted)]
         trainer = lightning.Trainer(callbacks=callbacks, max_epochs=EPOCHS, **quiet)
         model, (training, validation) = Model(), loaders_of(case)
         try:
@@ -151,12 +158,28 @@ def test_a_stopped_run_is_that_of_one_never_stopped(tmp_path: Path, case: str) -
         assert train(tmp_path / str(first), range(first, len(expected), gap), case) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint holds this state")
-@pytest.mark.parametrize("case", ["earlier epoch", "workers with a state"])
+@pytest.mark.parametrize("case", ["earlier epoch", "stream with a state"])
 def test_a_stop_keeps_state_that_is_outside_the_checkpoint(tmp_path: Path, case: str) -> None:
-    assert train(tmp_path / "stopped", range(7, 8), case) == train(
-        tmp_path / "whole", range(0), case
-    )
+    expected = train(tmp_path / "whole", range(0), case)
+    assert train(tmp_path / "stopped", range(7, 8), case) == expected
+    assert train(tmp_path / "often", range(1, len(expected)), case) == expected
+
+
+@pytest.mark.parametrize(
+    ("case", "named"),
+    [("workers with a state", "Resumable's workers"), ("some with a state", "a state, or none")],
+)
+def test_loaders_that_a_stop_would_change_are_refused_at_the_start(
+    tmp_path: Path, case: str, named: str
+) -> None:
+    with pytest.raises(ValueError, match=named):
+        train(tmp_path / "last", range(0), case)
+
+
+def test_a_loader_whose_workers_are_trusted_finds_its_own_place(tmp_path: Path) -> None:
+    run: Any = train(tmp_path / "last", range(7, 8), "workers with a state", "train_dataloader")
+    samples = [int(batch.removeprefix("[tensor([")[0]) for batch, *_ in run[:-2]]
+    assert samples == [*range(SAMPLES)] * EPOCHS
 
 
 def test_each_epoch_s_data_draws_anew(tmp_path: Path) -> None:

@@ -21,7 +21,7 @@ SAMPLES = 4
 class Stream:
     """A loader with a state and no length."""
 
-    at = 0
+    at = num_workers = 0
 
     def __iter__(self) -> Iterator[int]:
         while self.at < SAMPLES:

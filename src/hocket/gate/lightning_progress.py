@@ -1,13 +1,15 @@
 """What one process of a Lightning run has done in its epoch, which Lightning's checkpoint lacks.
 
-That is its place in the data, the random generators, and the metrics that schedulers and early
-stopping watch. The place is found again by iterating the loader with the generators as they were at
-the epoch's start, and dropping the batches that were done. A loader with a state finds its own.
+That is its place in the data, the random generators, the metrics that schedulers and early stopping
+watch, and `lightning_attributes`. The place is found again by iterating the loader with the
+generators as they were at the epoch's start, and dropping the batches that were done. A loader with
+a state finds its own.
 
 A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
 """
 
 from copy import deepcopy
+from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -21,6 +23,7 @@ from hocket.gate.draws import (
     renew_workers,
     set_draws,
 )
+from hocket.gate.lightning_attributes import Attributes, Key, differing, is_dataset
 
 _BATCHES_COMPARED = 100
 
@@ -35,10 +38,19 @@ class Progress:
         self._is_first_epoch = True
         self._draws_at_start: Any = saved and saved["draws_at_start"]
         self._earlier_loaders: list[Any] = []
+        self._earlier_draws: Any = None
+        self._marks_at_end: dict[Key, Any] = {}
+        self._set_between_epochs: set[Key] = set()
         self._unmerged: dict[str, Any] = dict(saved["logged"]) if saved else {}
 
     def before_hooks(self) -> None:
         """Comes before an epoch's `on_train_epoch_start`, whether that is repeated or not."""
+        if self._is_first_epoch:
+            self._attributes = Attributes(self._trainer, has_datasets=not self._has_state())
+            self._attributes.restore((self._saved or {}).get("attributes_before_hooks", {}))
+        self._marks = self._attributes.marks()
+        self._attributes_before_hooks, _ = self._attributes.changes(self._marks)
+        self._fit_loop.setup_data()
         if self._is_first_epoch and self._saved:
             self._draws_before_hooks = self._saved.get("draws_before_hooks", self._draws_at_start)
             set_draws(self._generators(), self._draws_before_hooks)
@@ -49,6 +61,9 @@ class Progress:
         """Stands in for the epoch loop's `on_run_start`, which is `usual`."""
         is_first, self._is_first_epoch = self._is_first_epoch, False
         saved = self._saved if is_first else None
+        marks = self._attributes.marks()
+        self._set_by_hooks = differing(self._marks, marks)
+        self._set_between_epochs |= differing(self._marks_at_end or self._marks, marks)
         if is_first:
             self._prepare()
         renew_workers(self._loaders())
@@ -64,6 +79,11 @@ class Progress:
             for _ in range(self._done):
                 next(fetcher)
             fetcher.fetched -= self._done  # which Lightning is about to add
+        if saved and saved.get("draws_before_reading_ahead"):
+            self._fit_loop._combined_loader._load_state_dicts(saved["loaders"])
+            draws = saved["draws_before_reading_ahead"]
+            fetcher._start_profiler = partial(set_draws, self._generators(), draws)
+            iter(fetcher)
         usual(self._fit_loop.epoch_loop, fetcher)
         if swap:
             start, stop = fetcher._start_profiler, fetcher._stop_profiler
@@ -81,6 +101,7 @@ class Progress:
     def before_batch(self) -> None:
         if self._is_read_ahead():
             self._earlier_loaders = deepcopy(self._fit_loop._combined_loader._state_dicts())
+            self._earlier_draws = self._has_state() and get_draws(self._generators())
 
     def after_batch(self) -> None:
         """Adds what was logged before the stop to the epoch's metrics, as each of them appears."""
@@ -96,10 +117,16 @@ class Progress:
                 metric.cumulated_batch_size = metric.cumulated_batch_size + count
         if self._fit_loop.epoch_loop.batch_progress.is_last_batch:
             self._unmerged.clear()
+            self._marks_at_end = self._attributes.marks()
 
     def state(self) -> Any:
         loaders = self._fit_loop._combined_loader._state_dicts()
+        attributes, lost = self._attributes.changes(self._attributes.marks())
         state = {
+            "attributes_before_hooks": self._attributes_before_hooks,
+            "attributes": attributes,
+            "lost": [".".join(key) for key in lost if not self._is_made_again(key)],
+            "draws_before_reading_ahead": self._is_read_ahead() and self._earlier_draws,
             "draws_before_hooks": self._draws_before_hooks,
             "draws_at_start": self._draws_at_start,
             "draws": get_draws(self._generators()),
@@ -115,6 +142,7 @@ class Progress:
     def _restore(self, saved: Any) -> None:
         trainer, device = self._trainer, self._trainer.strategy.root_device
         set_draws(self._generators(), saved["draws"])
+        self._attributes.restore(saved.get("attributes", {}))
         trainer.accumulate_grad_batches = saved["accumulation"]
         for name, each in self._parameters().items():
             each.requires_grad_(saved.get("is_trained", {}).get(name, each.requires_grad))
@@ -125,6 +153,11 @@ class Progress:
         for name, metric in self._metrics().items():
             for part, value in metrics.get(name, {}).items():
                 setattr(metric, part, value)
+
+    def _is_made_again(self, key: Key) -> bool:
+        """By the hooks that are repeated, or by a dataset as it loads, such as an open file."""
+        by_loading = is_dataset(key) and key not in self._set_between_epochs
+        return by_loading or key in self._set_by_hooks
 
     def _prepare(self) -> None:
         """Refuses a sampler whose order cannot be made again."""
@@ -172,9 +205,8 @@ class Progress:
         return dict(self._trainer.lightning_module.named_parameters())
 
     def _metrics(self) -> dict[str, Any]:
-        """Those of torchmetrics."""
         modules = self._trainer.lightning_module.named_modules()
-        return {name: module for name, module in modules if hasattr(module, "metric_state")}
+        return {name: module for name, module in modules if _is_metric(module)}
 
     def _logged(self) -> dict[str, Any]:
         return {
@@ -183,6 +215,11 @@ class Progress:
             if metric.is_tensor and metric.meta.on_epoch and not metric.has_reset
             if metric.meta.fx != "on_train_epoch_start"  # which is called again
         }
+
+
+def _is_metric(module: object) -> bool:
+    """Of torchmetrics. A collection has a `metric_state` too, which only repeats its members'."""
+    return hasattr(module, "metric_state") and hasattr(module, "add_state")
 
 
 def _samplers(loader: Any) -> list[Any]:
