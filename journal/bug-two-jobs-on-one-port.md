@@ -17,5 +17,6 @@ two rules are behind new last fields of `Decided` and `RemoveServer`.
 that begins on that server then has one chance in 128 of getting its port, and no job there is kept from binding it.
 Agents would have to report their orphans' ports, which we have not built, and all of them would have to be heard first.
 
-**The tests.** All of `tests/scheduler/core/test_gang_ports.py`. `test_a_gang_that_a_restore_forgot_keeps_its_port` is
+**The tests.** All of `tests/scheduler/core/test_gang_ports.py`.
+For `srun`, `tests/slurm/test_scripts.py::test_srun_in_a_shell_meets_at_the_gang_s_own_port_on_the_first_server`. `test_a_gang_that_a_restore_forgot_keeps_its_port` is
 expected to fail.

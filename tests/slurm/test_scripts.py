@@ -49,6 +49,14 @@ def test_srun_in_a_shell_gives_each_task_its_own_rank(client: Client) -> None:
     assert output(client, job) == ["unset"]
 
 
+def test_srun_in_a_shell_meets_at_the_gang_s_own_port_on_the_first_server(client: Client) -> None:
+    ports = "printenv MASTER_PORT PET_MASTER_PORT </dev/null"
+    Path("typed").write_text(f"echo $MASTER_PORT $HOCKET_PORTS; srun -n2 {ports}")
+    own, of_slots, *of_tasks = printed("hocket shell -n 16 sh <typed").split()
+    assert own not in of_slots.split(",")
+    assert of_tasks == [own] * 4
+
+
 def test_the_script_runs_once_and_srun_runs_its_tasks(
     client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
