@@ -155,3 +155,39 @@ def test_the_dataset_s_stand_in_passes_changes_on_and_can_go_to_a_worker() -> No
     batches.strength = 2
     assert dataset.strength == batches.strength == 2
     assert pickle.loads(pickle.dumps(batches)).__getitems__([1]) == batches.__getitems__([1])
+
+
+def test_a_callback_may_use_the_loader_as_it_would_without_ours(tmp_path: Path) -> None:
+    import torch
+    from transformers import Trainer, TrainerCallback, TrainingArguments, default_data_collator
+
+    from hocket.gate.huggingface_saving import SaveOnSignal
+
+    labels_seen, draws = [], set()
+
+    class Model(torch.nn.Linear):  # type: ignore[misc]
+        def forward(self, x: Any, labels: Any) -> Any:
+            labels_seen.append(labels.item())
+            draws.add(torch.rand(()).item())
+            return {"loss": self.weight.square().sum()}
+
+    class Collator:
+        label = 0.0
+
+        def __call__(self, rows: Any) -> Any:
+            return default_data_collator(rows) | {"labels": torch.tensor([self.label])}
+
+    class Curious(TrainerCallback):  # type: ignore[misc]
+        def on_step_begin(self, *unused: object, train_dataloader: Any, **more: object) -> None:
+            next(iter(train_dataloader.base_dataloader))
+
+        def on_epoch_end(self, *unused: object, train_dataloader: Any, **more: object) -> None:
+            train_dataloader.collate_fn.label = 1.0
+
+    options: Any = {"per_device_train_batch_size": 1, "use_cpu": True, "disable_tqdm": True}
+    arguments = TrainingArguments(tmp_path, num_train_epochs=2, **options)
+    trainer = Trainer(Model(1, 1), arguments, Collator(), Augmented(), callbacks=[Curious()])
+    trainer._get_collator_with_removed_columns = lambda collator, **unused: collator
+    trainer.add_callback(SaveOnSignal())
+    trainer.train()
+    assert (len(draws), labels_seen) == (2 * SAMPLES, [0] * SAMPLES + [1] * SAMPLES)

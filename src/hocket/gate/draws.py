@@ -3,7 +3,7 @@
 import random
 import sys
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
@@ -32,8 +32,8 @@ class _StandIn:
 
     _real: Any
 
-    def __len__(self) -> int:
-        return len(self._real)
+    def __init__(self, real: Any) -> None:
+        vars(self).update(_real=real)
 
     def __getattr__(self, name: str) -> Any:
         if name.startswith("_"):  # which unpickling asks for
@@ -55,8 +55,8 @@ class NumberedBatches(_StandIn):
     Batches that are skipped after a stop are counted too, since the skipping is done around this.
     """
 
-    def __init__(self, sampler: Any) -> None:
-        vars(self).update(_real=sampler)
+    def __len__(self) -> int:
+        return len(self._real)
 
     def __iter__(self) -> Iterator[list[Any]]:
         shard = getattr(self._real, "process_index", 0)  # the same where processes share their data
@@ -67,7 +67,7 @@ class NumberedBatches(_StandIn):
 
 
 class SeededBatches(_StandIn):
-    """Stands in for a loader's dataset and its `collate_fn`, and draws anew for each batch.
+    """Stands in for a loader's dataset, and draws anew for each batch that it loads and collates.
 
     What it draws depends on its key and the batch's place and indices, and not on other batches.
     """
@@ -78,18 +78,33 @@ class SeededBatches(_StandIn):
     def set_key(self, key: object) -> None:
         vars(self).update(_key=key)
 
+    def __len__(self) -> int:
+        return len(self._real)
+
     def __getitem__(self, index: Any) -> Any:
         return self._real[index]
 
-    def __getitems__(self, indices: Any) -> Any:
+    def __getitems__(self, indices: Any) -> "_Collated":
+        """It leaves the generators as they were, since a callback may load beside the model."""
+        before = get_draws([torch.default_generator])
         _seed(*_seeds_of((self._key, getattr(indices, "place", None), list(indices))))
-        if fetch := getattr(self._real, "__getitems__", None):
-            return self._collate(fetch(getattr(indices, "given", indices)))
-        return self._collate([self._real[at] for at in indices])
+        try:
+            if fetch := getattr(self._real, "__getitems__", None):
+                return _Collated(self._collate(fetch(getattr(indices, "given", indices))))
+            return _Collated(self._collate([self._real[at] for at in indices]))
+        finally:
+            set_draws([torch.default_generator], before)
 
 
-def as_it_is(batch: Any) -> Any:
-    return batch
+class _Collated(NamedTuple):
+    batch: Any
+
+
+class CollateOnce(_StandIn):
+    """Stands in for the `collate_fn` of a loader whose dataset is a `SeededBatches`."""
+
+    def __call__(self, rows: Any) -> Any:
+        return rows.batch if isinstance(rows, _Collated) else self._real(rows)
 
 
 def _drawn_seeds() -> list[int]:
