@@ -4,6 +4,7 @@ import pickle
 import random
 import signal
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -27,7 +28,12 @@ class Augmented:
 
 
 def train(
-    folder: Path, signals_at: range, is_stream: bool = False, order: Any = None, **options: Any
+    folder: Path,
+    signals_at: range,
+    is_stream: bool = False,
+    order: Any = None,
+    loader: Any = None,
+    **options: Any,
 ) -> list[float]:
     """What the model is given and draws, in a run that is started again whenever it is stopped."""
     import torch
@@ -61,6 +67,8 @@ def train(
         arguments = TrainingArguments(folder, max_steps=STEPS, eval_strategy="epoch", **options)
         data, held_out = Stream() if is_stream else Augmented(), [{"x": 0.0, "labels": 0.0}]
         trainer = Trainer(Model(), arguments, collate, data, held_out, callbacks=[SaveOnSignal()])
+        if loader:
+            trainer.get_train_dataloader = partial(loader, data, collate_fn=collate)
         if order:
             trainer._get_train_sampler = lambda *unused: order
         with suppress(SystemExit):
@@ -93,6 +101,17 @@ def test_a_batch_that_comes_twice_in_an_epoch_is_augmented_anew(
     assert len(set(expected)) == 3 * STEPS
     stopped = train(tmp_path / "stopped", range(1, STEPS, 2), order=[0] * SAMPLES, **settings)
     assert stopped == expected
+
+
+def test_a_loader_of_the_script_s_own_is_seeded_or_refused(tmp_path: Path) -> None:
+    from torch.utils.data import BatchSampler, DataLoader
+
+    own = type("Own", (DataLoader,), {})
+    expected = train(tmp_path / "whole", range(0), loader=own)
+    assert train(tmp_path / "stopped", range(2, STEPS, 4), loader=own) == expected
+    unbatched = partial(DataLoader, batch_size=None, sampler=BatchSampler([0], 1, False))
+    with pytest.raises(ValueError, match="batch_size=None"):
+        train(tmp_path / "refused", range(0), loader=unbatched)
 
 
 def test_processes_that_get_the_same_indices_augment_them_apart() -> None:
