@@ -10,6 +10,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.timeouts import CHECKPOINT_SCAN_S
 from hocket.model.messages import Exit, Launch, Peer
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
@@ -422,3 +423,27 @@ def test_the_checkpoint_is_looked_at_through_the_launcher_however_slow_that_is(
     unstarted.start(scheduler, f"--launcher={launcher}")
     assert has_saved(stop(scheduler, tmp_path, TRAIN, save_limit_s=24))
     assert looks.read_text() == "\n\n"
+
+
+@pytest.mark.slow
+def test_a_slow_look_at_the_checkpoint_still_shows_that_what_is_left_is_no_trainer(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    slow = f'case "$*" in *newerct*) sleep {CHECKPOINT_SCAN_S + 1};; esac'
+    launcher = shlex.join(["sh", "-c", f'{slow}; exec "$@"', "launcher"])
+    unstarted.start(scheduler, f"--launcher={launcher}")
+    script = f"{TRAIN} & tail --pid=$! -f /dev/null; touch published"
+    assert has_saved(stop(scheduler, tmp_path, script))
+
+
+@pytest.mark.slow
+def test_a_slow_look_at_the_checkpoint_disregards_what_is_written_meanwhile(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """As by a trainer with no handler, beside a service that has left."""
+    writes = f"""case "$*" in *'! -newerct'*) sleep 0.1; touch {tmp_path}/saves;; esac"""
+    launcher = shlex.join(["sh", "-c", f'{writes}; exec "$@"', "launcher"])
+    unstarted.start(scheduler, f"--launcher={launcher}")
+    script = f"{TRAIN} 'sys.exit()' & sleep 600; touch published"
+    assert stop(scheduler, tmp_path, script, save_limit_s=45).save == "too_late"
+    assert (tmp_path / "saves").exists()

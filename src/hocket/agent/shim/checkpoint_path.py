@@ -20,7 +20,7 @@ files() {{ find -H "$0" -type f "$@"; }}
 echo "newest: $({})"
 """
 _NEWEST = _FILES.format("""{ echo 0; files "$@" -printf '%C@\\n'; } | sort -n | tail -n 1""")
-_NEWER = _FILES.format("""files "$@" -newerct @{since} -printf 1 -quit""")
+_NEWER = _FILES.format("""files "$@" {when} -printf 1 -quit""")
 _ANSWER = re.compile(r"^newest: ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
 
 
@@ -32,8 +32,10 @@ class CheckpointPath:
         now = f"{time.time():.6f}"
         self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S)) or now
 
-    def has_changed(self, limit_s: float) -> bool:
-        script = _NEWER.replace("{since}", self._since)
+    def has_changed(self, limit_s: float, until_s: float | None = None) -> bool:
+        """What was written after `until_s`, by this server's clock, does not count."""
+        not_later = "" if until_s is None else f" ! -newerct @{until_s:.6f}"
+        script = _NEWER.replace("{when}", f"-newerct @{self._since}{not_later}")
         self._has_changed = self._has_changed or bool(self._look(script, limit_s))
         return self._has_changed
 

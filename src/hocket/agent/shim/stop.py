@@ -103,10 +103,11 @@ class Stop:
     def _await_trainers(self, checkpoint: CheckpointPath) -> bool:
         """Whether they have left in time.
 
-        If what is left may be a trainer that is still starting, the checkpoint decides. That is
-        asked only briefly, since such a process might later be in the middle of writing it.
+        If what is left may be a trainer that is still starting, the checkpoint decides. Only what
+        is written soon counts, since such a process might later be in the middle of writing it.
+        The last look is for a folder too large for the brief ones.
         """
-        save, doubt_ends_s = self._save, math.inf
+        save, doubt_ends_s, has_looked_long = self._save, math.inf, False
         while self._advance(may_signal=True):
             if save.is_over:
                 return True
@@ -115,6 +116,10 @@ class Stop:
                 left_s = min(doubt_ends_s - time.monotonic(), self._waiting.left_s())
                 if left_s > 0 and checkpoint.has_changed(left_s):
                     return True
+                if left_s <= 0 and not has_looked_long:
+                    has_looked_long, until_s = True, time.time() + doubt_ends_s - time.monotonic()
+                    if checkpoint.has_changed(self._waiting.left_s() / 2, until_s):
+                        return True
             self._waiting.pause()
         return False
 
