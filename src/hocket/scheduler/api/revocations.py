@@ -1,14 +1,49 @@
 """Keeps a replica's revocations and the log's the same, by adding each to the other."""
 
 import asyncio
+import logging
 from contextlib import suppress
 from itertools import islice
 
 from hocket.scheduler.core.commands import Refused, Revoke
 from hocket.scheduler.replica import Replica
 from hocket.site.authenticator import REREAD_S, Authenticator
+from hocket.site.config import Site
+from hocket.site.tls import store_context
+from hocket.store.gateway import Gateway
+from hocket.store.managed.peers import Supervisors
+from hocket.store.managed.rules import majority
 
 MOST_A_COMMAND = 1_000
+
+log = logging.getLogger(__name__)
+
+
+async def learn_from_most(site: Site, me: int, authenticator: Authenticator) -> None:
+    """Returns once it knows the files of a majority of the replicas, and of all that answered.
+
+    A restored log may lack a revocation, and so may this replica's own disk. The others tell the
+    log again, but that takes a leader, and until then this one would serve the revoked.
+    """
+    count, has_warned = len(site.replicas), False
+    unheard = [member for member in range(count) if member != me]
+    async with (session := Gateway(store_context(site, me)).session):
+        supervisors = Supervisors(session, site)
+        while True:
+            files = await asyncio.gather(*map(supervisors.revocations, unheard))
+            for revoked_ms in filter(None, files):
+                authenticator.learn(revoked_ms)
+            unheard = [member for member, file in zip(unheard, files, strict=True) if file is None]
+            if count - len(unheard) >= majority(count):
+                return
+            if not has_warned:
+                has_warned = True
+                log.warning(
+                    "Serving nothing until most replicas have said whom they have revoked, since "
+                    "the store was once restored. Replica %s has not.",
+                    " and ".join(map(str, unheard)),
+                )
+            await asyncio.sleep(REREAD_S / 4)
 
 
 class Revocations:

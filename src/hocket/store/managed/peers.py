@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from http import HTTPStatus
 from pathlib import Path
 from typing import BinaryIO
 
@@ -106,6 +107,18 @@ class Supervisors:
                 self._of_another_release.add(member)
                 log.error("Replica %d counts as missing, because %s.", member, mismatch)
             return None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            return None
+
+    async def revocations(self, member: int) -> dict[str, int] | None:
+        """What that replica's `revoked.toml` says, if it answers. An earlier release tells none."""
+        url = f"{self._urls[member]}/revoked"
+        try:
+            async with asyncio.timeout(SUPERVISOR_S), self._session.get(url) as answer:
+                if answer.status == HTTPStatus.NOT_FOUND:
+                    return {}
+                answer.raise_for_status()
+                return msgspec.json.decode(await answer.read(), type=dict[str, int])
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return None
 

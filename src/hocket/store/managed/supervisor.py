@@ -15,7 +15,9 @@ from msgspec import structs
 
 from hocket.model.errors import HocketError
 from hocket.model.formats import SUPERVISORS, FormatMismatch
+from hocket.site.authenticator import read_revoked
 from hocket.site.config import Site
+from hocket.site.files import BadFile
 from hocket.site.tls import supervisor_context
 from hocket.store import metrics
 from hocket.store.gateway import Gateway, OutcomeUnknown
@@ -85,6 +87,7 @@ class Supervisor:
         app = web.Application(client_max_size=2**14)
         app.router.add_get("/report", self._serve_report)
         app.router.add_get("/seeds/{proposal}", self._serve_seed)
+        app.router.add_get("/revoked", self._serve_revoked)
         app.router.add_post("/order", self._serve_order)
         app.router.add_post("/restore", self._serve_restore)
         runner = web.AppRunner(app, access_log=None, shutdown_timeout=0.1)
@@ -433,6 +436,12 @@ class Supervisor:
             self.status, self.note, time.time(), self._gossip, self._fault(), stalled
         )
         return web.Response(body=SUPERVISORS.encode(report))
+
+    async def _serve_revoked(self, _: web.Request) -> web.Response:
+        try:
+            return web.json_response(await asyncio.to_thread(read_revoked, self._site))
+        except (BadFile, OSError):
+            raise web.HTTPServiceUnavailable from None
 
     async def _serve_seed(self, request: web.Request) -> web.StreamResponse:
         current = self._disk.current()
