@@ -30,9 +30,12 @@ from tests.faults.schedules import (
     FULL_QUEUE,
     HOSTILE,
     LOSING_WRITES,
+    REVOKING,
+    REVOKING_RESTORED,
     SCHEDULES,
     SHARING,
     SHARING_RESTORED,
+    TRAINING,
     TRUSTING,
     WAIVES,
     WITH_CGROUPS,
@@ -45,6 +48,8 @@ from tests.faults.tally import tally
 FLEET = 3000
 SHOWN = 40
 SHARED_SITE: dict[str, Any] = {"sharing": True, "jobs_per_s": 3.0, "gangs": 3}
+TRAINING_SITE: dict[str, Any] = {"servers": 18, "jobs_per_s": 2.0, "gangs": 0}
+SMALL_SITE: dict[str, Any] = {"servers": 6, "jobs_per_s": 2.0, "gangs": 1}
 
 
 def plan(
@@ -66,6 +71,9 @@ def plan(
         FALSE_WORD,
         SHARING,
         SHARING_RESTORED,
+        TRAINING,
+        REVOKING,
+        REVOKING_RESTORED,
     )
     named = [name for name in SCHEDULES if name not in apart] * 2
     random.Random(seed).shuffle(named)
@@ -99,6 +107,8 @@ def plan(
         power_cuts = [*LOSING_WRITES, "vouch-blackout", "cold-start", "vouch-reboot"] * 2
         special.append(Campaign(power_cuts, seed + clusters + 20, loses_writes=True))
     special.append(Campaign(FULL_QUEUE, seed + clusters + 21))
+    special.append(Campaign([*TRAINING, *REVOKING], seed + clusters + 22, **TRAINING_SITE))
+    special.append(Campaign([*REVOKING_RESTORED] * 2, seed + clusters + 23, **SMALL_SITE))
     return [[*of_three, of_five, *special], [large]]
 
 
@@ -161,7 +171,7 @@ def run(rounds: list[list[Campaign]], folder: Path) -> dict[str, object]:
     histories = [read_history(each / "records") for each in folders]
     violations, unfinished = [], [f"cluster {n} broke off" for n, code in enumerate(codes) if code]
     for number, (campaign, history) in enumerate(zip(campaigns, histories, strict=True)):
-        waives = WAIVES | FORGETTING | FALSE_WORD | SHARING_RESTORED
+        waives = WAIVES | FORGETTING | FALSE_WORD | SHARING_RESTORED | REVOKING_RESTORED
         waived = {promise for name in campaign.schedules for promise in waives.get(name, ())}
         violations += [f"cluster {number}: {what}" for what in judge(history, waived)]
         played = {episode.name for episode in history.episodes if not episode.missed}

@@ -15,5 +15,15 @@ from the store's members, with all 22 servers up, and once from a replica. The c
 leave a second dead replica just after the first. The trials had a limit of 8 s. A review found that an agent could
 then stay with a paused replica until `hocket fence` took its server for dead, so it was lowered.
 
+Later trials starved the rig and the nodes apart, once each, on one core beside busy loops. All agents were cut off for 8 s, and an observer on
+another core then counted the servers that were up. The whole minute of silence came only from a starved rig, through whose relay every
+agent must go. The old agents made a slow relay worse, as above. Starved nodes alone did not keep the site down.
+
+| starved | busy loops | at 4c3e1ae | with the fix |
+| --- | --- | --- | --- |
+| the rig | 60 | none of 22 up for a minute, while replicas answered the observer within 0.1 s | the same |
+| the rig | 20 | up to 17 came and went, and all were up after 30 s | all were up after 5 s |
+| replicas, store and agents | 30 | all were up after 4 s, with answers of up to 7 s | all were up after 7 s, and 20 at the least later, with answers of up to 10 s |
+
 `tests/agent/test_connection.py`: `test_it_settles_on_one_replica_when_all_are_slow`, and
 `tests/scheduler/agents/test_fences.py`: `test_the_most_patient_agent_leaves_a_paused_replica_before_it_could_be_fenced`.

@@ -5,6 +5,7 @@ takes to answer, or what it would have said.
 """
 
 import itertools
+import random
 import threading
 import time
 from collections.abc import Callable
@@ -19,6 +20,7 @@ from hocket.model.routes import Route, Takes
 from hocket.model.spec import JobSpec, new_key
 from hocket.site import authenticator
 from hocket.site.config import Site
+from hocket.site.identity import Identity
 from hocket.site.tls import client_context
 from tests.faults.records import Challenge, ChallengeKind, RecordFile
 
@@ -94,12 +96,43 @@ class Challenger:
     ) -> Challenge:
         callers = {"trespass": self._intruder, "revoked": self._outcast}
         asked = callers.get(kind, self._operator)[replica]
-        path, sent_s = route.path.format_map(parts), time.monotonic()
-        body = None if route.method == "GET" else msgspec.json.encode(given)
-        answer = asked.ask(route.method, path, body, PATIENCE_S)
-        code = "done" if isinstance(answer, bytes) else answer.code
-        challenge = Challenge(
-            kind, f"{route.method} {path}", replica, sent_s, time.monotonic(), code
-        )
-        self._file.append(challenge)
+        self._file.append(challenge := _try(asked, kind, replica, route, given, **parts))
         return challenge
+
+
+class Thief:
+    """Somebody with stolen credentials, whose connections stay open."""
+
+    def __init__(self, site: Site, records: Path, who: Identity) -> None:
+        self._file = RecordFile(records / "challenges.jsonl")
+        self._replicas = [Endpoint(one.api_url, client_context(site, who)) for one in site.replicas]
+
+    def is_served(self) -> bool:
+        """By every replica. This is not recorded."""
+        tries = (
+            _try(asked, "read", replica, routes.CLUSTER, api.Input())
+            for replica, asked in enumerate(self._replicas)
+        )
+        return all(one.code == "done" for one in tries)
+
+    def try_once(self, replica: int) -> None:
+        """Once the credentials are revoked. `whoami` needs no store, so it is answered soonest."""
+        submission = api.Submission(new_key(), JobSpec(("true",)))
+        tries: list[tuple[Route[Any, Any], api.Input]] = [(routes.WHOAMI, api.Input())] * 4
+        tries += (routes.CLUSTER, api.Input()), (routes.SUBMIT, submission)
+        self._file.append(_try(self._replicas[replica], "revoked", replica, *random.choice(tries)))
+
+
+def _try(
+    asked: Endpoint,
+    kind: ChallengeKind,
+    replica: int,
+    route: Route[Takes, Any],
+    given: Takes,
+    **parts: object,
+) -> Challenge:
+    path, sent_s = route.path.format_map(parts), time.monotonic()
+    body = None if route.method == "GET" else msgspec.json.encode(given)
+    answer = asked.ask(route.method, path, body, PATIENCE_S)
+    code = "done" if isinstance(answer, bytes) else answer.code
+    return Challenge(kind, f"{route.method} {path}", replica, sent_s, time.monotonic(), code)

@@ -19,8 +19,17 @@ from hocket.model.spec import JobSpec
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site
 from hocket.site.tls import client_context
-from tests.faults import probe
-from tests.faults.records import SAVE_LIMIT_S, Call, Order, RecordFile, Seen, Verb
+from tests.faults import probe, trainer
+from tests.faults.records import (
+    SAVE_LIMIT_S,
+    TRAINING_GRACE_S,
+    Call,
+    Order,
+    RecordFile,
+    Seen,
+    Training,
+    Verb,
+)
 
 ANY_REPLICA_S = 8.0
 ONE_REPLICA_S = 1.0
@@ -63,6 +72,9 @@ class Clients:
 
     def release(self, key: str, job: str) -> Call:
         return self._change("release", key, lambda client: client.release(job))
+
+    def requeue(self, key: str, job: str) -> Call:
+        return self._change("requeue", key, lambda client: client.requeue(job))
 
     def update(self, key: str, job: str, time_limit_s: float) -> Call:
         def ask(client: Client) -> object:
@@ -137,12 +149,41 @@ class Clients:
             pool=order.pool,
             exclude=",".join(map(self.layout.server_name, order.exclude)) or None,
         )
+        if order.training:
+            return _as_training(spec, order.training, order.srun, arguments)
         return _through_srun(spec) if order.srun else spec
 
 
 def _through_srun(spec: JobSpec) -> JobSpec:
+    return _as_script(spec, f"#!/bin/sh\n{_srun(shlex.join(spec.command))}\n")
+
+
+def _as_training(spec: JobSpec, training: Training, srun: bool, given: tuple[str, str]) -> JobSpec:
+    line = {part: shlex.join(trainer.command(part, *given)) for part in trainer.PARTS}
+    commands = [line["train"], line["publish"]]
+    if srun:
+        commands[:1] = map(_srun, [line["train"], *[line["evaluate"]] * (training.wrapper == ";")])
+    work = line["wrap"] if training.wrapper == "python" else f" {training.wrapper} ".join(commands)
+    script = (
+        f"{line['monitor']} &\n" * training.monitor + "trap 'exit 0' TERM\n" * training.traps + work
+    )
+    spec = msgspec.structs.replace(
+        spec,
+        command=("bash", "-c", script),
+        workdir=given[0],  # as on a shared disk, since a step cannot start in one that was wiped
+        grace_s=TRAINING_GRACE_S,
+        time_limit_s=training.limit_s,
+        requeue_at_limit=training.requeues,
+    )
+    return _as_script(spec, f"#!/bin/bash\n{script}\n") if srun else spec
+
+
+def _srun(command: str) -> str:
     as_rank = shlex.quote('RANK=$SLURM_PROCID LOCAL_WORLD_SIZE=1 exec "$@"')
-    script = f"#!/bin/sh\nsrun --ntasks-per-node=1 sh -c {as_rank} sh {shlex.join(spec.command)}\n"
+    return f"srun --ntasks-per-node=1 sh -c {as_rank} sh {command}"
+
+
+def _as_script(spec: JobSpec, script: str) -> JobSpec:
     return msgspec.structs.replace(
         spec, command=("script",), process_per="job", batch=Batch(script)
     )

@@ -1,5 +1,6 @@
 """A run's records, read back and indexed for the checkers."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ from hocket.agent.core.events import AuditedLaunch
 from hocket.agent.core.state import HANDED_BACK
 from hocket.model.api import FINISHED
 from tests.faults.records import (
+    Aside,
     Call,
     Challenge,
     Charged,
@@ -22,6 +24,7 @@ from tests.faults.records import (
     Exited,
     Fault,
     FaultKind,
+    Finished,
     Lingered,
     Looped,
     Order,
@@ -34,6 +37,7 @@ from tests.faults.records import (
     Started,
     Stepped,
     SwitchedOff,
+    Training,
     Verdict,
     Window,
     WindowKind,
@@ -42,7 +46,7 @@ from tests.faults.records import (
 Item = TypeVar("Item")
 Label = TypeVar("Label", bound=Hashable)
 
-_Sign = Started | Looped | Lingered | Signalled | Saved | Exited
+_Sign = Started | Looped | Lingered | Signalled | Saved | Finished | Exited
 
 
 @dataclass
@@ -53,6 +57,7 @@ class Process:
     exited: Exited | None = None
     signalled_s: float | None = None
     has_saved: bool = False
+    finished_s: float | None = None  # of a trainer
 
     def __str__(self) -> str:
         it = self.started
@@ -67,6 +72,7 @@ class History:
         self.calls: list[Call] = sorted(calls, key=lambda call: call.answered_s)
         self.execs: list[Exec] = by_type[Exec]
         self.signs_of_step = grouped(by_type[Stepped], lambda sign: str(sign.name))
+        self.asides_of = grouped(by_type[Aside], lambda aside: str(aside.key))
         self.charges: list[Charged] = by_type[Charged]
         self.challenges: list[Challenge] = by_type[Challenge]
         self.settings: list[Setting] = by_type[Setting]
@@ -100,6 +106,31 @@ class History:
     def end_of(self, key: str) -> Seen | None:
         views = (call.seen for call in self.calls_of[key] if call.seen)
         return next((seen for seen in views if seen.state in FINISHED), None)
+
+    def trainings(self) -> Iterator[tuple[str, Order, Training]]:
+        for key, made in self.acknowledged.items():
+            if made.order and made.order.training:
+                yield key, made.order, made.order.training
+
+    def gang(self, key: str, attempt: int) -> list[Process]:
+        return [each for each in self.processes_of[key] if each.started.attempt == attempt]
+
+    def over_s(self, key: str, attempt: int) -> float:
+        """By when an answer or a later attempt had shown that this one was over."""
+        later_s = [p.started.at_s for p in self.processes_of[key] if p.started.attempt > attempt]
+        shown_s = [
+            call.answered_s
+            for call in self.calls_of[key]
+            if call.seen and (call.seen.attempt > attempt or call.seen.state in FINISHED)
+        ]
+        return min(later_s + shown_s, default=math.inf)
+
+    @cached_property
+    def first_ordered_s(self) -> dict[tuple[str, int], float]:
+        """By job and attempt: when an agent first heard of it."""
+        verdicts = (verdict for some in self.verdicts_on.values() for verdict in some)
+        latest_first = sorted(verdicts, key=lambda verdict: -verdict.at_s)
+        return {(one.job, one.attempt): v.at_s for v in latest_first for one in v.launches}
 
     @cached_property
     def ordered_to(self) -> dict[tuple[str, int], set[int]]:
@@ -187,6 +218,8 @@ def _processes(signs: list[_Sign]) -> list[Process]:
                 process.signalled_s = process.signalled_s or sign.at_s
             case Saved():
                 process.has_saved = True
+            case Finished():
+                process.finished_s = sign.at_s
             case Exited():
                 process.exited = sign
     return sorted(processes.values(), key=lambda process: process.started.at_s)
@@ -200,6 +233,7 @@ def read_history(folder: Path) -> History:
     records += _read(folder / "settings.jsonl", Setting)
     records += _read(folder / "steps.jsonl", Exec)
     records += read_step_signs(folder)
+    records += _read(folder / "asides.jsonl", Aside)
     records += _read(folder / "usage.jsonl", Charged)
     records += read_power_offs(folder)
     origins_s = {path.name: float(path.read_text()) for path in folder.glob("origin-*")}
@@ -220,7 +254,11 @@ def read_starts(folder: Path, key: str = "") -> list[Started]:
 
 
 def has_looped(folder: Path, started: Started) -> bool:
-    line = f'"Looped", "process": "{started.process}"'
+    return has_written(folder, started, "Looped")
+
+
+def has_written(folder: Path, started: Started, kind: str) -> bool:
+    line = f'"{kind}", "process": "{started.process}"'
     return line.encode() in _whole_lines(folder / f"processes-{started.server}.jsonl")
 
 

@@ -129,9 +129,10 @@ def main(records: str, name: str, bug: str, *arguments: str) -> int:
     if bug != "none":
         from tests.faults.planted import BUGS, SMALL_BUGS
         from tests.faults.planted_in_sharing import SHARING_BUGS
+        from tests.faults.planted_in_trainings import TRAINING_BUGS
 
         for each in bug.split(","):
-            (BUGS | SMALL_BUGS | SHARING_BUGS)[each].plant(Path(records) / name)
+            (BUGS | SMALL_BUGS | SHARING_BUGS | TRAINING_BUGS)[each].plant(Path(records) / name)
     from hocket.cli.main import run
 
     return run(arguments)

@@ -25,12 +25,13 @@ def ignore_limits_of_arrays(_: Path) -> None:
     patch.object(elements, "limit_of", return_value=None).start()
 
 
-def drop_from_specs(field: str) -> Plant:
+def drop_from_specs(field: str, **others: object) -> Plant:
     def plant(_: Path) -> None:
         submit = machine._HANDLERS[commands.Submit]
 
         def careless_submit(state: State, command: commands.Submit) -> object:
-            return submit(state, replace(command, spec=replace(command.spec, **{field: None})))
+            spec = replace(command.spec, **{field: None}, **others)
+            return submit(state, replace(command, spec=spec))
 
         patch.dict(machine._HANDLERS, {commands.Submit: careless_submit}).start()
 

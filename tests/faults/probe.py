@@ -111,7 +111,7 @@ class Probe:
         loop_s = self._order.get("loop_ms", 200.0) / 1000
         end_s = time.monotonic() + self._order.get("life_s", 0.0)
         gate = Gate(SteppedClock(self._records, f"server{self._server}"))
-        while time.monotonic() < end_s:
+        while self._goes_on(end_s):
             time.sleep(loop_s * (1 - BURST_SHARE))
             arrived_s = time.monotonic()
             with gate.burst(GBPS * 1e9 / 8 * loop_s * BURST_SHARE):
@@ -126,6 +126,9 @@ class Probe:
                 turn_ms=loop.began_ms - loop.drift_ms if loop.took_turn else None,
                 hold_ms=loop.hold_ms,
             )
+
+    def _goes_on(self, end_s: float) -> bool:
+        return time.monotonic() < end_s
 
     def _linger(self) -> NoReturn:
         """Runs on as an orphan: in its own session, with no environment, ignoring warning

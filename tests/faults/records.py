@@ -9,6 +9,7 @@
     power.jsonl         what the power command switched off
     processes-N.jsonl   what the jobs' processes on server N wrote about themselves
     stepped.jsonl       what the processes of steps wrote about themselves
+    asides.jsonl        what trainings' scripts ran after their trainers, or beside them
     audit-N.jsonl       what the agent of server N accepted and rejected
     origin-N            on separate machines, the Unix time at which N's monotonic clock was 0
 
@@ -29,13 +30,28 @@ from hocket.model.plan import Turns
 from hocket.model.spec import DEFAULT_TENANT
 
 SAVE_LIMIT_S = 8.0  # of every stoppable job
+TRAINING_GRACE_S = 2.0
 SLOTS = 4  # of a server in the default pool
 
 DependencyKind = Literal["afterok", "afternotok", "afterany"]
+Wrapper = Literal["&&", ";", "python"]  # what joins a script's commands, or a program that does
 
 
 class Record(Struct, frozen=True, tag=True, omit_defaults=True):
     pass
+
+
+class Training(Struct, frozen=True, omit_defaults=True):
+    """A script that trains and publishes. With `srun` and `;`, it evaluates in between."""
+
+    until: str  # a file among the records: once it is there, the training is finished
+    wrapper: Wrapper = "&&"
+    follows: bool = False  # when one trainer is signalled, the others save and leave too
+    traps: bool = False  # on its signal, the script exits with 0
+    monitor: bool = False  # the script starts a process with `&`, which ignores its signals
+    leftover: Literal["daemon", "hopping", "paused"] = "daemon"  # the kind of a trainer's orphan
+    limit_s: float | None = None
+    requeues: bool = False  # at that time limit
 
 
 class Order(Struct, frozen=True, omit_defaults=True):
@@ -69,6 +85,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     pool: str | None = None
     exclude: tuple[int, ...] = ()
     srun: bool = False  # it is a batch script, whose steps are its processes
+    training: Training | None = None  # in place of `life_s`
 
 
 class Seen(Struct, frozen=True, omit_defaults=True):
@@ -90,7 +107,16 @@ class Seen(Struct, frozen=True, omit_defaults=True):
 
 
 Verb = Literal[
-    "submit", "status", "find", "cancel", "hold", "release", "update", "switch", "cluster"
+    "submit",
+    "status",
+    "find",
+    "cancel",
+    "hold",
+    "release",
+    "update",
+    "switch",
+    "cluster",
+    "requeue",
 ]
 
 
@@ -195,6 +221,24 @@ class Saved(Record, frozen=True):
     at_s: float
 
 
+class Finished(Record, frozen=True):
+    """A trainer has done its last step."""
+
+    process: str
+    at_s: float
+
+
+class Aside(Record, frozen=True):
+    """A command of a training's script has run, or its monitor still lives."""
+
+    what: Literal["evaluated", "published", "monitored"]
+    at_s: float
+    key: str
+    attempt: int
+    server: int
+    slots: tuple[int, ...]
+
+
 class Exited(Record, frozen=True):
     process: str
     at_s: float
@@ -275,6 +319,7 @@ FaultKind = Literal[
     "replay",
     "no telemetry",
     "power cut",
+    "shutdown",
     "kill job",
     "pause job",
     "hostile user",

@@ -31,6 +31,7 @@ from tests.faults.tap import Hold
 from tests.faults.tripwires import Point
 
 RUNNING_S = 0.05  # between the stops of a stutter
+SHUTDOWN_S = 20.0  # from the system's SIGTERM until it switches off
 PLANNER = planner_process.HOST
 PROXY = proxy.__name__
 
@@ -154,22 +155,39 @@ class Saboteur:
         self.note("power cut", servers, replicas)
         nodes = [self._lab.replicas[n] for n in replicas] + [self._lab.agents[n] for n in servers]
         self._killed.update(nodes)
-        names = {str(server) for server in servers}
-        frozen: set[psutil.Process] = set()
         running = {each for node in nodes for each in self._process_of(node)}
         running.update(each for replica in replicas for each in self._rig.member(replica))
-        while running:
-            processes.send_signal(running, signal.SIGSTOP)
-            frozen |= running
-            everyone = self._lab.processes()
-            jobs = [p for p in everyone if processes.variable_of(p, "HOCKET_SERVER") in names]
-            running = set(processes.with_descendants([*frozen, *jobs])) - frozen
+        frozen = self._freeze(running, servers)
         for node in nodes:
             self._rig.disks[node].lose_power()
         processes.power_off(list(frozen))
         for node in nodes:
             self._rig.disks[node].regain_power()
             shutil.rmtree(node.runtime, ignore_errors=True)
+
+    def shut_down(
+        self, servers: Collection[int], shims_late_s: float, meanwhile: Callable[[], object]
+    ) -> None:
+        """As systemd does: it stops the agent, and pauses, signals and resumes all that is left.
+
+        `meanwhile` is called between the two. A busy server may be late to run its shims again.
+        """
+        self.note("shutdown", servers)
+        self.stop([self._lab.agents[server] for server in servers])
+        meanwhile()
+        left = self._freeze(set(self._on_servers(servers)), servers)
+        shims = {each for each in left if _is_shim(each)}
+        processes.send_signal(left, signal.SIGTERM)
+        processes.send_signal(left - shims, signal.SIGCONT)
+        time.sleep(shims_late_s)
+        processes.send_signal(shims, signal.SIGCONT)
+        with suppress(Missed):
+            expect("all to leave", lambda: not any(map(processes.is_alive, left)), SHUTDOWN_S)
+        self.cut_power(servers)
+
+    def kill_shims(self, server: int) -> None:
+        self.note("kill job", servers=[server], detail="shims")
+        processes.kill([each for each in self._on_servers([server]) if _is_shim(each)])
 
     def fence(self, server: int) -> None:
         call = self._rig.clients.operator.call
@@ -305,6 +323,20 @@ class Saboteur:
         clock.set_ahead(by_s)
         self._undos.append(partial(clock.set_ahead, 0.0))
 
+    def _freeze(self, running: set[psutil.Process], servers: Iterable[int]) -> set[psutil.Process]:
+        """Pauses these, all that runs on the servers, and whatever they start meanwhile."""
+        frozen: set[psutil.Process] = set()
+        while running:
+            processes.send_signal(running, signal.SIGSTOP)
+            frozen |= running
+            jobs = self._on_servers(servers)
+            running = set(processes.with_descendants([*frozen, *jobs])) - frozen
+        return frozen
+
+    def _on_servers(self, servers: Iterable[int]) -> list[psutil.Process]:
+        names, everyone = {str(server) for server in servers}, self._lab.processes()
+        return [p for p in everyone if processes.variable_of(p, "HOCKET_SERVER") in names]
+
     def _kill(self, node: Node) -> None:
         self._killed.add(node)
         node.kill()
@@ -347,6 +379,12 @@ class Saboteur:
 def _runs(process: psutil.Process, module: str) -> bool:
     with suppress(psutil.Error):
         return module in process.cmdline()
+    return False
+
+
+def _is_shim(process: psutil.Process) -> bool:
+    with suppress(psutil.Error):
+        return any("hocket.agent.shim" in word for word in process.cmdline())
     return False
 
 

@@ -27,6 +27,9 @@ def tally(histories: Sequence[History]) -> dict[str, object]:
         "dependent_jobs": sum(bool(order.after) for order in orders),
         "jobs_with_exclusions": sum(bool(order.exclude) for order in orders),
         "srun_jobs": sum(order.srun for order in orders),
+        "trainings": Counter(
+            end.state for h in histories for key, *_ in h.trainings() if (end := h.end_of(key))
+        ),
         "holds_and_updates": Counter(c.outcome for c in calls if c.verb in ("hold", "update")),
         "steps": Counter(step.outcome for history in histories for step in history.execs),
         "healings": len(episodes),

@@ -34,6 +34,7 @@ from tests.faults.records import (
     Window,
 )
 from tests.faults.test_sharing_checkers import CASES
+from tests.faults.test_training_checkers import CASES as TRAINING_CASES
 
 Line = Record | Verdict
 
@@ -344,4 +345,5 @@ def test_what_is_allowed_passes(
 
 
 def test_every_checker_is_shown_to_fail() -> None:
-    assert {promise for promise, words, *_ in (*BAD, *CASES) if words} == set(CHECKERS)
+    cases = *BAD, *CASES, *TRAINING_CASES
+    assert {promise for promise, words, *_ in cases if words} == set(CHECKERS)

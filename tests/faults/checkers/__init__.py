@@ -7,6 +7,7 @@ from tests.faults.checkers import (
     fine_print,
     hangs,
     jobs,
+    limits,
     plans,
     power,
     progress,
@@ -14,6 +15,7 @@ from tests.faults.checkers import (
     sharing,
     steps,
     stops,
+    trainings,
     waits,
 )
 from tests.faults.history import History
@@ -37,6 +39,11 @@ CHECKERS: dict[str, Callable[[History], Iterator[str]]] = {
     "steps": steps.steps_belong_to_their_attempts,
     "shares": sharing.usage_is_charged_once,
     "saves": stops.saves_are_real,
+    "sound saves": trainings.sound_saves_count,
+    "successes": trainings.success_is_whole,
+    "publishing": trainings.nothing_is_published_early,
+    "limits": limits.limits_are_kept,
+    "leftovers": trainings.leftovers_keep_their_slots,
     "holds": plans.holds_are_bounded,
     "permissions": fine_print.permissions_hold,
     "keys": fine_print.keys_stay_expired,

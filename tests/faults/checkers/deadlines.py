@@ -4,6 +4,7 @@ STALL_S = 5.0  # between two loops of a job
 LATE_ANSWER_S = 3.0  # beyond the time that a client was given
 SLOW_REPLICA_S = 1.5  # beyond the time in which a replica promises to answer
 SHUTTING_OUT_S = 4.0  # from a revocation: a second to read it, and two until the agent's next ping
+LATE_LIMIT_S = 5.0  # beyond a job's time limit and the time that it then has to leave
 FAILOVER_S = 10.0  # from the loss of the leader until a new submission is acknowledged
 TOLERATING_S = 15.0  # from a tolerable fault until a new job runs
 PROGRESS_S = 30.0  # from a healing until a new job runs

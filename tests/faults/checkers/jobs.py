@@ -6,11 +6,12 @@ from collections.abc import Iterator
 from hocket.model.api import FINISHED
 from hocket.model.messages import RELEASED_ATTEMPTS
 from tests.faults.checkers.deadlines import TOLERATING_S
+from tests.faults.checkers.limits import reached_its_limit, was_sent_back
 from tests.faults.checkers.waits import is_doomed
 from tests.faults.history import History, Process, grouped
 from tests.faults.records import Call, FaultKind, Seen
 
-DESTROYING: frozenset[FaultKind] = frozenset({"power cut", "kill job"})
+DESTROYING: frozenset[FaultKind] = frozenset({"power cut", "shutdown", "kill job"})
 FULL: frozenset[FaultKind] = frozenset({"full disk"})
 SPARING_AGENTS: frozenset[FaultKind] = frozenset({"pause job", "no telemetry"})
 SILENCING: frozenset[FaultKind] = frozenset({"kill", "pause", "partition", "full disk"})
@@ -44,6 +45,8 @@ def _judge_end(history: History, acknowledged: Call, end: Seen) -> str | None:
             return f"is said to have succeeded, but its processes ended with {codes}"
         case "cancelled" if not (is_asked or is_doomed(history, key)):
             return "is said to be cancelled, but nobody asked"
+        case "failed" if reached_its_limit(history, key, end.attempt):
+            pass  # `sound saves` judges whether it should have gone on
         case "failed" if end.attempt <= order.restarts:
             return f"failed with restarts left: {end.reason}"
         case "failed" if 1 not in codes and not _lost_a_host(history, acknowledged, end):
@@ -93,7 +96,9 @@ def _is_allowed(history: History, key: str, attempt: int, allowed: int) -> bool:
         return _was_released_for(history, key, attempt)
     job = history.processes_of[key][0].started.job
     free = (
-        _was_stopped(history, key, job, earlier) or _was_withdrawn(history, key, job, earlier)
+        _was_stopped(history, key, job, earlier)
+        or _was_withdrawn(history, key, job, earlier)
+        or was_sent_back(history, key, earlier)
         for earlier in range(1, attempt)
     )
     return attempt <= allowed or attempt - sum(free) <= allowed

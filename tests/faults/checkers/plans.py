@@ -8,6 +8,7 @@ from itertools import pairwise, product
 from hocket.model.plan import Turns
 from tests.faults.checkers.deadlines import STALL_S
 from tests.faults.checkers.jobs import DESTROYING
+from tests.faults.checkers.limits import reached_its_limit
 from tests.faults.history import History, Process, grouped
 from tests.faults.records import Looped, Verdict
 
@@ -179,6 +180,8 @@ def _earlier_run_ended_s(namesakes: list[Process], process: Process, accepted: A
 
 def _was_cut_short(history: History, accepted: Accepted, process: Process) -> bool:
     if process.exited and process.exited.code < 128:
+        return False
+    if reached_its_limit(history, process.started.key, process.started.attempt):
         return False
     server, last_s = [process.started.server], process.last_sign_s
     by_s = process.exited.at_s if process.exited else last_s + STALL_S

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from hocket.model.api import UNSAVED, JobStop
 from tests.faults.checkers.jobs import DESTROYING
+from tests.faults.checkers.limits import reached_its_limit
 from tests.faults.history import History, Process
 from tests.faults.records import SAVE_LIMIT_S, Order
 
@@ -19,7 +20,7 @@ def stops_lose_nothing(history: History) -> Iterator[str]:
                 continue
             if not (made.order and made.order.stoppable):
                 yield f"job {made.job} was told to save, though it is not stoppable"
-            elif attempt in failed:
+            elif attempt in failed and not reached_its_limit(history, key, attempt):
                 yield f"job {made.job} was told to save, and is said to have failed"
         for process in history.processes_of[key]:
             if process.signalled_s is None:
@@ -46,11 +47,13 @@ def saves_are_real(history: History) -> Iterator[str]:
         made = history.acknowledged[key]
         gang = [each for each in history.processes_of[key] if each.started.attempt == attempt]
         signalled = [each for each in gang if each.signalled_s is not None]
-        if stop.outcome == "saved" and not (signalled and all(p.has_saved for p in signalled)):
+        is_training = made.order and made.order.training
+        savers = gang if is_training else signalled  # some trainers leave unsignalled
+        if stop.outcome == "saved" and not (savers and all(p.has_saved for p in savers)):
             yield f"job {made.job}, attempt {attempt}, is shown as saved, and did not save"
         whole = made.order and len(gang) == made.order.servers * made.order.processes
         clean = all(each.has_saved and each.exited and not each.exited.code for each in gang)
-        if stop.outcome == "failed" and whole and clean:
+        if stop.outcome == "failed" and whole and clean and not is_training:  # see `trainings`
             yield f"job {made.job}, attempt {attempt}, saved, and is shown as having failed to"
         spared_s = failed_s.get(made.order, math.inf) if made.order else math.inf
         is_late = signalled and all((each.signalled_s or 0.0) > spared_s for each in signalled)

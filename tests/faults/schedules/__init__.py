@@ -20,11 +20,13 @@ from tests.faults.schedules import (
     mayhem,
     neighbours,
     operators,
+    revocations,
     servers,
     settings,
     sharing,
     stops,
     stores,
+    trainings,
     vouching,
 )
 from tests.faults.schedules.scene import Scene
@@ -133,6 +135,22 @@ SCHEDULES: dict[str, Callable[[Scene], None]] = {
     "step-and-restarts": sharing.step_and_restarts,
     "step-and-lost-server": sharing.step_and_lost_server,
     "array-and-restore": sharing.array_and_restore,
+    "shutdown-first": partial(trainings.shutdowns, rank=0),
+    "shutdown-last": partial(trainings.shutdowns, rank=-1),
+    "shutdown-at-the-end": partial(trainings.shutdowns, rank=-1, at_the_end=True),
+    "shutdown-on-a-word": partial(trainings.on_a_peers_word, strike="shutdown"),
+    "cancel-on-a-word": partial(trainings.on_a_peers_word, strike="cancellation"),
+    "requeue-and-failover": partial(trainings.stops, strike="failover"),
+    "requeue-and-late-agent": partial(trainings.stops, strike="late agent"),
+    "requeue-and-shutdown": partial(trainings.stops, strike="shutdown"),
+    "requeue-at-the-end": partial(trainings.stops, strike="finish"),
+    "limits-in-outage": partial(trainings.limits, strike="outage"),
+    "limits-and-shutdown": partial(trainings.limits, strike="shutdown"),
+    "leftovers-and-agents": partial(trainings.leftovers, strike="agents"),
+    "leftovers-and-shims": partial(trainings.leftovers, strike="shims"),
+    "revoked-and-old-disks": revocations.old_disks,
+    "revoked-and-restore": partial(revocations.restored, at_once=False),
+    "revoked-and-disaster": partial(revocations.restored, at_once=True),
     "minority": mayhem.minority,
     "random": mayhem.mayhem,
 }
@@ -177,6 +195,19 @@ SHARING = [
     *("only-server-lost", "step-and-restarts", "step-and-lost-server"),
 ]
 SHARING_RESTORED = {"array-and-restore": {"P1", "P9", "P10", "P15", "shares"}}
+
+# They bring jobs of their own, for which their cluster's load leaves room.
+TRAINING = [
+    name
+    for name, play in SCHEDULES.items()
+    if getattr(play, "func", play).__module__ == trainings.__name__
+]
+
+# They leave their replicas with site folders of their own.
+REVOKING = ["revoked-and-old-disks"]
+REVOKING_RESTORED = {
+    name: {"P1", "P9", "P10"} for name in ("revoked-and-restore", "revoked-and-disaster")
+}
 
 # They need a cluster with a power command.
 FENCING = [
