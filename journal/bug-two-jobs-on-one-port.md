@@ -11,12 +11,15 @@ to 29927 (`scheduler/core/gang_ports.py`). Jobs of one server and steps keep the
 29500. Firewalls between servers must allow the new range. Jobs, servers and launches each have a new field. Entries of
 format 1 keep the old port. If 128 live jobs began on one server, further ones get ports from 29938 up. A server
 cannot be removed while a live job has its port there, since it would have another number if it were added again. Those
-two rules are behind new last fields of `Decided` and `RemoveServer`.
+two rules are behind new last fields of `Decided` and `RemoveServer`. An agent that registers says where its job meets
+(`Status.meeting`, `Server.orphans_meeting`), so a job that a restore forgot keeps its port too.
 
-**Still open.** A restore may forget a job whose first task has ended while others live on. A new job of several servers
-that begins on that server then has one chance in 128 of getting its port, and no job there is kept from binding it.
-Agents would have to report their orphans' ports, which we have not built, and all of them would have to be heard first.
+**Still open.** Such a job's port is unknown while none of the servers on which it lives on has been heard since the
+restore, or if an earlier release started it and its agent has restarted. If its first task has ended, a new job of several
+servers that begins there has one chance in 128 of getting its port. A server that is unheard with such a job looks just like
+one without. The only safe answer would be to start no job until every server is heard or fenced, and we did not take it.
 
-**The tests.** All of `tests/scheduler/core/test_gang_ports.py`.
-For `srun`, `tests/slurm/test_scripts.py::test_srun_in_a_shell_meets_at_the_gang_s_own_port_on_the_first_server`. `test_a_gang_that_a_restore_forgot_keeps_its_port` is
-expected to fail.
+**The tests.** All of `tests/scheduler/core/test_gang_ports.py`, where the unheard case of
+`test_a_gang_that_a_restore_forgot_keeps_its_port` is expected to fail, and
+`test_a_new_agent_says_where_a_job_that_it_adopts_meets` in `tests/agent/test_inheritance.py`.
+For `srun`, `tests/slurm/test_scripts.py::test_srun_in_a_shell_meets_at_the_gang_s_own_port_on_the_first_server`.

@@ -1,6 +1,7 @@
 """What a hostile job tries against its own agent and shim, and against the jobs that follow it."""
 
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -195,9 +196,11 @@ def test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
     if (cores := os.sched_getaffinity(job)) == os.sched_getaffinity(0):
         pytest.skip("the job is not kept to some of the cores")
     [cgroup] = server.job_cgroups()
-    if not (twin := cgroup.twins().get("cpu")) and not (cgroup.folder / "cpu.weight").exists():
-        assert "cpu" not in cgroup.parent.read("cgroup.controllers").split()
+    twin = cgroup.twins().get("cpu")
+    is_of_version_1 = re.search(r"[:,]cpu[:,]", Path("/proc/self/cgroup").read_text())
+    if not (is_of_version_1 or "cpu" in cgroup.parent.read("cgroup.controllers").split()):
         pytest.skip("it needs the cpu controller")
+    assert twin or (cgroup.folder / "cpu.weight").exists()
     threads = psutil.Process(shim).threads()
     assert all(os.sched_getaffinity(thread.id) == cores for thread in threads)
     assert (twin or cgroup).pids() == {job}, "or each of the job's threads would rival the shim"

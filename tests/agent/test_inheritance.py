@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hocket.agent.executor.limits import can_guard_ports
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.workdir import make_work_folder
-from hocket.model.messages import Launch, Peer
+from hocket.model.messages import FromAgent, Launch, Meeting, Peer
 from hocket.site.config import Site
 from hocket.site.create import local_replicas
 from tests.agent.launches import launch
@@ -245,3 +245,23 @@ def test_no_job_can_take_the_port_of_one_that_lives_on_elsewhere(
     scheduler.desire(replace(launch("1", command=python(take)), taken_ports=(port,)))
     assert scheduler.exit_of("1").code == 1
     assert "PermissionError" in scheduler.log("1")
+
+
+def test_a_new_agent_says_where_a_job_that_it_adopts_meets(
+    agent: AgentProcess, scheduler: Scheduler, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A restored scheduler may not know."""
+    heard, hear = list[FromAgent](), scheduler._hear
+
+    def note(message: FromAgent) -> None:
+        heard.append(message)
+        hear(message)
+
+    monkeypatch.setattr(scheduler, "_hear", note)
+    peers = Peer(7, "127.0.0.1", 9000), Peer(0, "127.0.0.2", 9000)
+    job = launch("1", "echo ready; exec sleep 600", peers=peers)
+    scheduler.desire(replace(job, node_rank=1, gang_port=9300))
+    eventually(lambda: scheduler.log("1"))
+    agent.kill()
+    agent.start(scheduler)
+    eventually(lambda: any(getattr(each, "meeting", None) == Meeting(7, 9300) for each in heard))

@@ -68,6 +68,13 @@ class Peer(Struct, frozen=True, array_like=True, gc=False):
     rack: int = 0
 
 
+class Meeting(Struct, frozen=True, array_like=True, gc=False):
+    """Where a job of several servers meets."""
+
+    server: Natural
+    port: Annotated[int, Meta(ge=1, le=65_535)]
+
+
 class Launch(Struct, frozen=True, gc=False):
     """One task of one attempt. The agent itself enforces the spec's time limit."""
 
@@ -93,6 +100,10 @@ class Launch(Struct, frozen=True, gc=False):
     hold: bool = False  # with `save`: only hold its wrappers, until every server has
     gang_port: int = 0  # where a job of several servers meets, on the first
     taken_ports: tuple[int, ...] = ()  # on this server, where other such jobs may still meet
+
+    @property
+    def meeting(self) -> Meeting | None:
+        return Meeting(self.peers[0].server, self.gang_port) if self.gang_port else None
 
     @property
     def master_port(self) -> int:
@@ -233,6 +244,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     released: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_RELEASED)] = ()
     machine: Machine = UNMEASURED  # likewise only until then
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
+    meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it
 
 
 class Ping(Struct, frozen=True, tag=True):

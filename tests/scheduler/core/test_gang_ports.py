@@ -1,10 +1,13 @@
 """No two live jobs are told to meet at one address and port."""
 
 import pytest
+from msgspec.structs import replace
 
+from hocket.agent.core.state import AgentState
 from hocket.agent.executor.environment import job_variables
 from hocket.agent.executor.ports import GUARDED_OFFSET, ports_of_others
 from hocket.model.cluster import Cluster
+from hocket.model.messages import Status
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core import commands, presence
@@ -74,18 +77,31 @@ def test_a_server_is_not_removed_while_a_gang_has_its_port_there() -> None:
     assert site.refusal(remove) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="agents report no orphan's port")
-def test_a_gang_that_a_restore_forgot_keeps_its_port() -> None:
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody else knows its port")
+
+
+@pytest.mark.parametrize("is_heard", [True, pytest.param(False, marks=UNKNOWN)])
+def test_a_gang_that_a_restore_forgot_keeps_its_port(is_heard: bool) -> None:
     before, restored = Driver(), Driver()
     while before.state.ledger.position % 128:
         before.do()
     leave_a_late_rank(before, 1)
+    agent = AgentState("boot", "host1", 9000)
+    wanted = presence.desired(before.state, 1)
+    agent.handle(replace(wanted, incarnation=agent.incarnation))
     restored.do(commands.Restored(int(restored.now_s)))
-    for number, server in enumerate(restored.state.servers):
-        orphan = before.state.servers[1].tasks[0].job if number == 1 else None
-        restored.report(number, orphan, replaces=server.incarnation)
+    for number in 0, 2, 3:
+        restored.report(number, replaces=restored.state.servers[number].incarnation)
+    *_, status = agent.handle(replace(presence.desired(restored.state, 1), epoch=2))
+    assert isinstance(status, Status)
+    if is_heard:
+        restored.do(commands.Reported(1, 0, status))
     while restored.state.ledger.position % 128:
         restored.do()
     restored.state.ledger.keys_in_doubt = False
     restored.run(PAIR, 0, 2)
     assert meeting_place(restored, 0) != meeting_place(before, 1)
+    [launch] = presence.desired(restored.state, 0).launches
+    assert launch.taken_ports == (meeting_place(before, 1)[1],)
+    restored.do(commands.Reported(1, 0, replace(status, tasks=())))
+    assert not presence.desired(restored.state, 0).launches[0].taken_ports

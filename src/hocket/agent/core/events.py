@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, Status
+from hocket.model.messages import Desired, Exit, Launch, Meeting, NewEpoch, Pong, Status
 from hocket.model.plan import Turns
 
 
@@ -26,6 +26,7 @@ class Survivor(Struct, frozen=True):
     version: int = 0  # of the plan that its gates have
     exit: Exit | None = None
     stalled_s: float = 0.0  # as the last agent reported it
+    meeting: Meeting | None = None
 
 
 class Disconnected(Struct, frozen=True):

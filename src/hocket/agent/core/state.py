@@ -50,6 +50,7 @@ from hocket.model.messages import (
     Desired,
     Exit,
     Launch,
+    Meeting,
     NewEpoch,
     Pong,
     Status,
@@ -66,6 +67,7 @@ class _Task:
     slots: tuple[int, ...]
     version: int
     exit: Exit | None = None
+    meeting: Meeting | None = None
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
@@ -110,7 +112,12 @@ class AgentState:
         """Takes over the tasks of an earlier agent. Call it before the first event."""
         for found in survivors:
             self._tasks[found.task] = _Task(
-                found.slots, found.version, found.exit, planned=False, stalled_s=found.stalled_s
+                found.slots,
+                found.version,
+                found.exit,
+                found.meeting,
+                planned=False,
+                stalled_s=found.stalled_s,
             )
 
     def note_begun(self, names: Iterable[TaskId]) -> None:
@@ -247,7 +254,13 @@ class AgentState:
             elif not launch.standby and self._may_start(launch):
                 if len(launch.peers) == 1 and not self._ramp_up.admit(name):
                     continue
-                self._tasks[name] = _Task(launch.slots, launch.version, starting=True, listed=False)
+                self._tasks[name] = _Task(
+                    launch.slots,
+                    launch.version,
+                    meeting=launch.meeting,
+                    starting=True,
+                    listed=False,
+                )
                 self.note_begun([name])
                 yield StartTask(launch)
 
@@ -287,6 +300,7 @@ class AgentState:
             if task.listed
         )
         standby = () if self._unready else (one for one in self.launches if one.standby)
+        meetings = (task.meeting for task in self._tasks.values() if task.meeting and not task.exit)
         status = Status(
             self.incarnation,
             self._replaces,
@@ -297,6 +311,7 @@ class AgentState:
             problem=as_line(self._unaccounted or self._unready or self._health.problem),
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
+            meeting=None if self.registered else next(meetings, None),
             machine=UNMEASURED if self.registered else self._machine,
             ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._may_start(it)),
         )

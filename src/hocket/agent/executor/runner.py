@@ -217,9 +217,9 @@ class ProcessRunner:
     async def _survivor(self, name: TaskId, exit: Exit | None) -> Survivor:
         task, note = self._tasks[name], self.stall_note(name)
         version = await task.channel.version() if task.channel else 0
-        return Survivor(
-            name, tuple(task.entry.slots), version, exit, note.stalled_s if note else 0.0
-        )
+        stalled_s = note.stalled_s if note else 0.0
+        meeting = task.shim.meeting() if task.shim else None
+        return Survivor(name, tuple(task.entry.slots), version, exit, stalled_s, meeting)
 
     def _is_live(self, tag: int) -> bool:
         return any(task.entry.tag == tag and not task.ended for task in [*self._tasks.values()])

@@ -51,7 +51,7 @@ from hocket.agent.shim.tags import (
 from hocket.agent.timeouts import KILL_AGAIN_S
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
-from hocket.model.messages import Exit
+from hocket.model.messages import Exit, Meeting
 from hocket.model.spec import as_line
 
 _ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
@@ -89,6 +89,11 @@ class ShimHandle:
     def can_hold(self) -> bool:
         """One of format 1 would die of that order. It holds its wrappers when told to save."""
         return "has_peers" in self.read_record()[0]
+
+    def meeting(self) -> Meeting | None:
+        """An earlier release's orders do not say."""
+        place = self.read_record()[0].get("meeting")
+        return Meeting(*place) if place else None
 
     def descendants(self) -> set[int]:
         found: set[int] = set()

@@ -65,6 +65,7 @@ class Orders(TypedDict):
     output_wait_s: float  # for its output files, once it has ended well
     save_limit_s: float | None  # none: the job is not stoppable
     has_peers: bool  # the job has tasks on other servers
+    meeting: list[int] | None  # then its first server and its port there, for a later agent
     checkpoint: str | None  # an absolute path that a save must change
 
 

@@ -1,6 +1,7 @@
 """Where a job of several servers meets: at a port that is its own until its last task has gone.
 
 Its first server may go to another job before then, and a late rank must not reach that one.
+Of a job that a restore forgot, the port is known from the agents that still run it.
 """
 
 from itertools import chain
@@ -22,8 +23,12 @@ def meeting_at(state: State, number: int) -> list[Job]:
 
 
 def of_others(state: State, job: Job, number: int) -> tuple[int, ...]:
-    ports = (each.gang_port for each in meeting_at(state, number))
-    return tuple(port for port in ports if port != job.gang_port)
+    return tuple(sorted(_taken(state, number) - {job.gang_port}))
+
+
+def _taken(state: State, number: int) -> set[int]:
+    of_orphans = state.orphans_ports.get(number, {}).values()
+    return {*of_orphans, *(each.gang_port for each in meeting_at(state, number))}
 
 
 def take(state: State, job: str, number: int, goes_beyond: bool) -> int:
@@ -32,9 +37,9 @@ def take(state: State, job: str, number: int, goes_beyond: bool) -> int:
     With `goes_beyond`, it is one above that for steps if all the usual ones are taken.
     """
     server, live = state.servers[number], meeting_at(state, number)
+    taken = {port - server.first_port for port in _taken(state, number)}
     state.put_server(number, replace(server, gangs=(*(each.id for each in live), job)))
-    taken = {each.gang_port - server.first_port for each in live}
-    # The choice varies, since a restored state does not know of every job that still runs.
+    # The choice varies, since after a restore some agents may not have been heard yet.
     turn = state.ledger.position % len(OFFSETS)
     beyond = range(PORT_OFFSET + 1, _LAST_PORT - server.first_port + 1) if goes_beyond else ()
     offsets = chain(OFFSETS[turn:], OFFSETS[:turn], beyond)

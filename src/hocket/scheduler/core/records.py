@@ -16,7 +16,7 @@ from hocket.model.dependencies import Dependency
 from hocket.model.job import Profile, RecipeStats, Request
 from hocket.model.job_control import JobUpdate
 from hocket.model.mesh import Mesh
-from hocket.model.messages import Peer
+from hocket.model.messages import Meeting, Peer
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
 from hocket.model.resources import UNMEASURED, Machine
@@ -343,6 +343,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     set_aside_until_s: float = 0.0
     times_set_aside: int = 0  # in a row
     gangs: tuple[str, ...] = ()  # jobs that may still have a port here; see `gang_ports`
+    orphans_meeting: Meeting | None = None  # it counts only while there are orphans
 
     @property
     def state(self) -> ServerState:

@@ -69,6 +69,7 @@ class State:
         self.silent: set[int] = set()  # servers
         self.with_power_orders: set[int] = set()  # servers
         self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
+        self.orphans_ports: dict[int, dict[int, int]] = {}  # by their server, then by who tells
         self.orphaned_elements: dict[str, Counter[str]] = {}  # by array: on how many servers
         self.counters = ServerCounters()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
@@ -194,6 +195,7 @@ class State:
         if server.orphans != old.orphans:
             self._count_orphans(old, -1)
             self._count_orphans(server, +1)
+        self._index_orphans_port(number, old, server)
         self.orphans.pop(number, None)
         if server.orphans:
             self.orphans[number] = server.orphans
@@ -271,6 +273,14 @@ class State:
                 del self.dependents[other][job.id]
                 if not self.dependents[other]:
                     del self.dependents[other]
+
+    def _index_orphans_port(self, number: int, old: Server, server: Server) -> None:
+        if old.orphans and (meeting := old.orphans_meeting):
+            del self.orphans_ports[meeting.server][number]
+            if not self.orphans_ports[meeting.server]:
+                del self.orphans_ports[meeting.server]
+        if server.orphans and (meeting := server.orphans_meeting):
+            self.orphans_ports.setdefault(meeting.server, {})[number] = meeting.port
 
     def _count_orphans(self, server: Server, sign: int) -> None:
         for job in server.orphans:
