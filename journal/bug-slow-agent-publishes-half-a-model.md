@@ -8,18 +8,9 @@ A stop had one phase: each shim signalled its trainers without knowing that the 
 Now every task first holds its wrappers and reports that, and the scheduler orders the signal once all have or are gone
 (`agent/shim/stop.py`). At a time limit the first shim to hold makes the scheduler tell the others. There it waits for a
 minute at most, since the limit must not need a scheduler. The cost: one more round through the log, and a stop waits for a
-silent server until that is back or fenced. `Launch.hold`, `TaskStatus.held`, `Task.held` and `Job.held_tasks` are new. A
-shutdown is still open: it signals one server's trainer by itself, so a peer with a handler of its own can leave before its
-script is held.
+silent server until that is back or fenced. `Launch.hold`, `TaskStatus.held`, `Task.held` and `Job.held_tasks` are new.
 
 Tests: `test_a_sample` in `tests/end_to_end/test_interruptions.py`,
 `test_a_held_task_is_not_signalled_and_a_new_agent_learns_that_it_is_held` in `tests/agent/shim/test_wrappers.py`, and
-`test_no_server_signals_until_each_holds_its_wrappers_or_is_gone` in `tests/scheduler/core/test_stops.py`. The shutdown has
-an expected failure in the first file.
-
-No fix of the shutdown was written, because two phases cannot serve it. The system signals the trainer itself, together with the
-shim, so nobody can put that signal off until the others are held. The other server then sees only a trainer that exits with 0, as at
-a true end, and word of the shutdown may come any time later. Only a check with every peer before each command of every script would
-tell the two apart, and jobs must run on without their peers' agents. A shutdown that is announced, by `drain --move`, is a stop, and is
-safe. So is a trainer that leaves only on its own signal, as with `SaveSignal`. For a cancellation see
-`bug-cancellation-publishes-half-a-model.md`.
+`test_no_server_signals_until_each_holds_its_wrappers_or_is_gone` in `tests/scheduler/core/test_stops.py`. For a shutdown, see
+`bug-shutdown-publishes-half-a-model.md`.

@@ -1,8 +1,10 @@
 """Each way to wrap a trainer, interrupted in each way at each moment. What is shown is true."""
 
 import os
+import re
 import shutil
 import signal
+import subprocess
 import sys
 import sysconfig
 import time
@@ -43,12 +45,25 @@ WRAPPERS = {
 INSTALLED = {"busybox": shutil.which("busybox"), "torchrun": find_spec("torch")}
 RUDE_SHUTDOWN = "shutdown, with trainers that leave on a peer's word"
 LATE_CANCELLATION = "cancellation, with a late agent"
-ON_A_PEERS_WORD = RUDE_SHUTDOWN, LATE_CANCELLATION
-FAILURES = "shutdown", "lost server", RUDE_SHUTDOWN
-INTERRUPTIONS = "stop", "limit", "late agent", "shutdown", "lost server"
+BARE_SHUTDOWN = "shutdown that reaches the trainer before its shim"
+ON_A_PEERS_WORD = RUDE_SHUTDOWN, LATE_CANCELLATION, BARE_SHUTDOWN
+FAILURES = "shutdown", "lost server", RUDE_SHUTDOWN, BARE_SHUTDOWN
+INTERRUPTIONS = "stop", "limit", "late agent", "shutdown", "lost server", *ON_A_PEERS_WORD[:2]
 MOMENTS = "starting", "training", "saving", "ending"
 LIMIT_S = 5.0
 LATE_S = 1.0  # time enough for a trainer that was signalled too soon to save
+
+
+def end_jobs_for_a_shutdown(data: Path) -> None:
+    """What the jobs' unit does before the system signals anything, for one agent's jobs."""
+    unit = (Path(__file__).parents[2] / "deploy/hocket-jobs.service").read_text()
+    (module,) = re.findall(r"^ExecStop=.*/python -m ([\w.]+);", unit, re.MULTILINE)
+    subprocess.run([sys.executable, "-m", module, data], check=True, timeout=300)
+
+
+def processes_of_jobs(agent: psutil.Process) -> list[psutil.Process]:
+    shims = agent.children()
+    return [each for each in agent.children(recursive=True) if each not in shims]
 
 
 class Trial:
@@ -84,11 +99,12 @@ class Trial:
             spec = batch_job(folder / "job.sh", self._client.pools())
         path = os.pathsep.join([str(Path(sys.executable).parent), sysconfig.get_path("scripts")])
         has_limit = self._interruption == "limit"
+        leaves_if_warned = self._moment == "training" and wrapper != "leftover"
         return replace(
             spec,
             workdir=str(folder),
             env=spec.env | {"PATH": path + os.pathsep + os.defpath, "SLURM_EXPORT_ENV": "ALL"},
-            grace_s=60.0 if self._interruption in ON_A_PEERS_WORD else 1.0,
+            grace_s=60.0 if self._interruption in ON_A_PEERS_WORD and leaves_if_warned else 1.0,
             stoppable=True,
             save_limit_s=8.0 if self._interruption in FAILURES else 300.0,
             checkpoint="run",
@@ -111,11 +127,16 @@ class Trial:
         if self._interruption == "limit":
             time.sleep(LIMIT_S + LATE_S if self._moment != "saving" else 0)
             return
-        first, second = (self._lab.agents[task.server].process for task in self._status().tasks)
+        nodes = [self._lab.agents[task.server] for task in self._status().tasks]
+        first, second = (node.process for node in nodes)
         assert first and second
         if self._interruption in ("late agent", *ON_A_PEERS_WORD):
             first.suspend()
         try:
+            if self._interruption == RUDE_SHUTDOWN:
+                end_jobs_for_a_shutdown(nodes[1].data)
+            if self._interruption == BARE_SHUTDOWN:
+                self._signal_before_the_shim(second, first)
             if self._interruption in FAILURES:
                 self._strike(second)
             elif self._interruption == LATE_CANCELLATION:
@@ -123,14 +144,25 @@ class Trial:
             elif self._moment != "saving":
                 self._client.requeue(self._job)
             if self._interruption in ON_A_PEERS_WORD:
-                until_s = time.monotonic() + 30
-                eventually(lambda: self._published() or time.monotonic() > until_s)
+                eventually(lambda: not processes_of_jobs(second))
+            if self._interruption in ON_A_PEERS_WORD and self._moment == "training":
+                eventually(lambda: not processes_of_jobs(first))
             time.sleep(LATE_S)
         finally:
             first.resume()
 
     def _published(self) -> str:
         return file.read_text() if (file := self._folder / "published").exists() else ""
+
+    def _signal_before_the_shim(self, agent: psutil.Process, other: psutil.Process) -> None:
+        (shim,) = (each for each in agent.children() if each.children())
+        shim.suspend()
+        try:
+            for process in processes_of_jobs(agent):
+                process.terminate()
+            eventually(lambda: not processes_of_jobs(other))
+        finally:
+            shim.resume()
 
     def _strike(self, agent: psutil.Process) -> None:
         """The shim comes first. A lost server's processes all go at once."""
@@ -152,6 +184,8 @@ class Trial:
         for stop in job.stops:
             saves = list(folder.glob(f"saved-{stop.attempt}-*"))
             assert stop.outcome != "saved" or len(saves) == 2, story
+        if self._interruption in FAILURES and self._moment == "saving":
+            assert job.state == "succeeded", story
         if self._interruption not in (*FAILURES, LATE_CANCELLATION):
             assert set(outcomes) <= {"saved", "finished", "unstarted"}, story
             assert job.state == "succeeded" or outcomes[-2:] == ["unstarted"] * 2, story
@@ -205,14 +239,19 @@ def test_a_sample(
     cross(small_lab, tmp_path, wrappers, interruption, moment)
 
 
-@pytest.mark.xfail(strict=True, reason="a shutdown signals one server before the others are held")
 def test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_word(
     small_lab: Lab, tmp_path: Path
 ) -> None:
     cross(small_lab, tmp_path, ["bash"], RUDE_SHUTDOWN, "training")
 
 
-@pytest.mark.xfail(strict=True, reason="a cancellation signals without holding the others first")
+@pytest.mark.xfail(strict=True, reason="without the jobs' unit, a trainer hears before its shim")
+def test_nor_does_a_shutdown_that_signals_the_trainers_itself(
+    small_lab: Lab, tmp_path: Path
+) -> None:
+    cross(small_lab, tmp_path, ["bash"], BARE_SHUTDOWN, "training")
+
+
 def test_a_cancellation_lets_no_script_go_on_though_its_agent_is_late(
     small_lab: Lab, tmp_path: Path
 ) -> None:

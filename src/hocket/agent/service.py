@@ -139,6 +139,7 @@ def _host(settings: AgentSettings, tls: ssl.SSLContext) -> Host:
         private_shm=settings.private_shm and _can_mount(),
         accounts=_accounts(settings),
         launcher=find_launcher(settings.launcher),
+        enter_network=settings.enter_network,
         container_runtime=_container_runtime(settings),
     )
 

@@ -93,13 +93,14 @@ class Launch(Struct, frozen=True, gc=False):
     steered: bool = False  # the plan's pins are for the agent to carry out, by source ports
     save: bool = False  # give it the spec's `save_limit_s` to write a checkpoint, and end it
     flows_seen: bool = True  # false: the agent reads no sockets, and neither probes nor steers
-    step_secret: bytes = b""  # of this attempt, if its own processes may start steps
+    step_secret: bytes = b""  # of this attempt, if it has several shims or may start steps
     size: ServerSize = ServerSize()  # of this server, as its pool declares it
     spare_slots: int = 0  # the last of `slots`, which it holds only for their cores or memory
     standby: bool = False  # do not start it yet, but list it in `Status.ready` while it could be
     hold: bool = False  # with `save`: only hold its wrappers, until every server has
     gang_port: int = 0  # where a job of several servers meets, on the first
     taken_ports: tuple[int, ...] = ()  # on this server, where other such jobs may still meet
+    awaits_peers: bool = False  # its processes start once every server has started its task
 
     @property
     def meeting(self) -> Meeting | None:
@@ -200,6 +201,9 @@ class Exit(Struct, frozen=True, omit_defaults=True):
         | None
     ) = None
     lost_peer: Natural = 0
+    ended_by: Natural | None = (
+        None  # the node rank whose shim told it to end, for a cause of its own
+    )
     left_steps: bool = False  # the job had started steps, and had not seen them all end
     lost_output: Line = ""  # why some of what it printed is not in its log or its output file
     short_log: bool = False  # the end of its log may be missing

@@ -102,7 +102,7 @@ class Driver:
     ) -> None:
         tasks = (TaskStatus(job, attempt, end),) if job else ()
         status = Status(boot, replaces, f"host{server}", 9000, tasks, problem=problem)
-        self.do(commands.Reported(server, 0, status))
+        self.do(commands.Reported(server, 0, status, in_any_order=True))
 
     def ready(self, job: str, *servers: int) -> None:
         """These servers say that they could start their tasks of the job."""

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from hocket.model.messages import NOT_CHECKED_YET, Exit, Status
+from hocket.model.messages import NOT_CHECKED_YET, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
@@ -15,6 +15,10 @@ PAIR = JobSpec(("train",), 16)
 
 def on_standby(site: Driver) -> list[bool]:
     return [launch.standby for n in range(4) for launch in desired(site.state, n).launches]
+
+
+def await_peers(site: Driver) -> list[bool]:
+    return [launch.awaits_peers for n in range(4) for launch in desired(site.state, n).launches]
 
 
 def fall_silent(site: Driver) -> None:
@@ -111,7 +115,6 @@ def test_an_agent_that_cannot_register_is_not_ready_on_the_word_of_the_last(site
     assert on_standby(site) == [True, True]
 
 
-@pytest.mark.xfail(strict=True, reason="an order to start cannot reach all agents or none")
 def test_no_trainer_waits_for_a_peer_whose_agent_left_after_it_was_ready(site: Driver) -> None:
     """A trainer gives up on its peers after some minutes, and that fails the job."""
     site.place(job := site.submit(PAIR), 0, 1)
@@ -119,6 +122,7 @@ def test_no_trainer_waits_for_a_peer_whose_agent_left_after_it_was_ready(site: D
     site.report(0, job)
     fall_silent(site)
     site.wait(600)
-    site.report(0, job, Exit("exited", 1, "RANK 0 exited with 1"))
-    site.report(1, job, Exit("unstarted"))
-    assert site.state_of(job) != "failed"
+    site.do(commands.AbortGang(job, 1))
+    assert (site.state_of(job), await_peers(site)) == ("starting", [True, True])
+    site.report(1, job)
+    assert await_peers(site) == [False, False] and site.state.changes.servers == {0, 1}

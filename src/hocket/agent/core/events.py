@@ -102,6 +102,12 @@ class CallOffStart(Struct, frozen=True):
     task: TaskId
 
 
+class LetBegin(Struct, frozen=True):
+    """Every server of the job has started its task, so the shim need not wait for them."""
+
+    task: TaskId
+
+
 class ApplyPlan(Struct, frozen=True):
     launch: Launch
 
@@ -150,5 +156,5 @@ class Audit(Struct, frozen=True):
     why: str = ""
 
 
-TaskInstruction = StartTask | CallOffStart | ApplyPlan | StopTask | ForgetTask
+TaskInstruction = StartTask | CallOffStart | LetBegin | ApplyPlan | StopTask | ForgetTask
 Instruction = TaskInstruction | CheckHealth | Status | Leave | Audit  # a status is to be sent

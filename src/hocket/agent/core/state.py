@@ -29,6 +29,7 @@ from hocket.agent.core.events import (
     ForgetTask,
     Instruction,
     Leave,
+    LetBegin,
     StartTask,
     StopTask,
     Survivor,
@@ -72,6 +73,7 @@ class _Task:
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
     called_off: bool = False
+    may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
     stalled_s: float = 0.0
     saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
@@ -267,6 +269,9 @@ class AgentState:
     def _steer(
         self, name: TaskId, task: _Task, launch: Launch | None, spared: bool
     ) -> Iterator[Instruction]:
+        if launch and task.may_await_peers and launch.peers[1:] and not launch.awaits_peers:
+            task.may_await_peers = False
+            yield LetBegin(name)
         least_version = task.version + 1 if task.planned else task.version
         if launch and launch.version >= least_version:
             task.version, task.planned = launch.version, True

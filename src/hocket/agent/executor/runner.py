@@ -22,6 +22,7 @@ from hocket.agent.core.events import (
     CallOffStart,
     Event,
     ForgetTask,
+    LetBegin,
     StartTask,
     StopTask,
     Survivor,
@@ -46,7 +47,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
 from hocket.agent.shim.orders import HELD, Orders
-from hocket.agent.shim.signals import HOLD, SAVE, STOP
+from hocket.agent.shim.signals import BEGIN, HOLD, SAVE, STOP
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
@@ -138,6 +139,8 @@ class ProcessRunner:
                 self._group.create_task(self._start(self._task_of(launch), launch))
             case CallOffStart(name):
                 self._call_off(name).set_result(None)
+            case LetBegin(name) if shim := self._tasks[name].shim:
+                shim.send(BEGIN)
             case ApplyPlan(launch):
                 task = self._tasks[TaskId(launch.job, launch.attempt)]
                 if task.channel and not task.ended:

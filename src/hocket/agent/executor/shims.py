@@ -37,7 +37,7 @@ from hocket.agent.shim.orders import (
 from hocket.agent.shim.outcome import SO_FAR
 from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.shm import new_tmpfs
-from hocket.agent.shim.signals import SIGNALS
+from hocket.agent.shim.signals import BEGIN, SIGNALS
 from hocket.agent.shim.tags import (
     SHARED_MEMORY,
     key_path,
@@ -178,7 +178,8 @@ def spawn_shim(
         files |= {TABLE: table, TMPFS: tmpfs, PLANS: planned}
         files[KEPT] = kept.fileno() if kept else errors
         if listener:
-            _write_step_key(tag, orders, tmpfs)
+            if orders["starts_steps"]:
+                _write_step_key(tag, orders, tmpfs)
             if listener.family == socket.AF_UNIX:
                 _bind_in_shm(listener, tag, orders, tmpfs)
             files[LISTENER] = listener.fileno()
@@ -214,7 +215,7 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
         {**os.environ, "PYTHONPATH": str(Path(hocket.__file__).parents[1])},
         file_actions=[(os.POSIX_SPAWN_DUP2, ours, its) for its, ours in files.items()],
         setsid=True,
-        setsigmask=SIGNALS,
+        setsigmask=(*SIGNALS, BEGIN),
     )
     try:
         return pid, os.pidfd_open(pid)

@@ -62,7 +62,7 @@ def _has_ended(process: int) -> bool:
 
 
 async def listen_for_steps(launch: Launch, open_socket: OpenSocket) -> socket.socket | None:
-    """The socket at which a job's own processes reach this task's shim, if they may.
+    """The socket at which a job's other shims and its own processes reach this task's shim.
 
     A Unix socket is bound later, once the task has its /dev/shm.
     """

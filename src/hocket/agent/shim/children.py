@@ -91,7 +91,7 @@ class Children:
                 wake_main_thread()  # for the rest
                 return True
 
-    def warn(self, warned: set[int]) -> None:
+    def warn(self, warned: set[int], continues: bool = True) -> None:
         """Gives the job's warning to each target that is not in the set yet, and adds it."""
         targets = self._but_servants(signal_targets()) - warned
         for child in self._but_servants(_children()):
@@ -101,7 +101,8 @@ class Children:
             number = self._orders["warning_signal"]
             is_relayed = (leader := read_process(abs(target))) and leader.relays_to_group(number)
             send(abs(target) if is_relayed else target, number)
-            send(target, signal.SIGCONT)
+            if continues:
+                send(target, signal.SIGCONT)
             warned.add(target)
 
     def kill_leftovers(self) -> None:
@@ -131,8 +132,9 @@ class Children:
             self._collected(pid, code)
 
     def _servants(self) -> set[int]:
-        """The container runtime and the copiers of output, which the job needs to its end."""
-        return ({self.runtime} - {0}) | (self.tees.running() if self._spares_tees else set())
+        """The container runtime, the copiers of output, and the shim's own messenger."""
+        helpers = {self.runtime, self._steps.peers.messenger} - {0}
+        return helpers | (self.tees.running() if self._spares_tees else set())
 
     def _but_servants(self, targets: set[int]) -> set[int]:
         servants = self._servants()
@@ -140,6 +142,7 @@ class Children:
 
     def _collected(self, pid: int, code: int) -> None:
         self.tees.collected(pid, code)
+        self._steps.peers.collected(pid, code)
         if pid == self.runtime:
             self.runtime, why = 0, f"its container failed ({self._container.last_words()})"
             self.failure = self.failure or ExitRecord(

@@ -53,7 +53,8 @@ class Orders(TypedDict):
     processes: list[dict[str, str]]  # what each adds to the environment; none: it waits for steps
     interactive: Json | None  # a `model.spec.Interactive`
     batch: BatchOrders | None
-    step_key: str  # with which the job's own processes start steps, if they may
+    step_key: str  # with which its shims reach each other
+    starts_steps: bool  # the job's own processes get that key too
     step_name: str  # for which they ask at its TCP port
     plan_bytes: int  # the size of each record that comes through PLANS
     kept_port: int | None  # which no job may take, since later ones need it for their steps
@@ -66,6 +67,10 @@ class Orders(TypedDict):
     save_limit_s: float | None  # none: the job is not stoppable
     has_peers: bool  # the job has tasks on other servers
     meeting: list[int] | None  # then its first server and its port there, for a later agent
+    peers: list[tuple[str, int]]  # where their shims listen, by node rank, if they can be asked
+    node_rank: int
+    awaits_peers: bool  # its processes start only once all those are there
+    enter_network: list[str]  # a command that enters the network in which they are
     checkpoint: str | None  # an absolute path that a save must change
 
 

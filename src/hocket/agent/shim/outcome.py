@@ -29,6 +29,7 @@ class Blame(TypedDict, total=False):
 class Circumstances(TypedDict, total=False):
     cut_short: str
     lost_peer: int
+    ended_by: int
     left_steps: bool
     requeue: bool
 

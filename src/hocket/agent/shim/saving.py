@@ -170,11 +170,11 @@ class Save:
         self.wrappers.end(each.branch[: each.branch.index(each.reporter) + 1] for each in awaited)
         return self.wrappers.are_gone and not awaited
 
-    def end_survivors(self, children: Iterable[int]) -> None:
+    def survivors(self, children: Iterable[int]) -> dict[Process, int]:
         """In place of all the rest, for a job that has no time to save."""
         roots = filter(None, map(read_process, children))
         found = (find_handlers((root,), self._number, lambda _: False, False) for root in roots)
-        self.wrappers.end_survivors(branch for each in found for branch in each)
+        return dict(self.wrappers.survivors(branch for each in found for branch in each))
 
     def fault(self) -> str:
         """Once it is over, why this does not look like a save. Empty if it does."""

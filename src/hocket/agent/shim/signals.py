@@ -4,6 +4,7 @@ STOP: warn the job, wait, then kill what is left. SAVE: first let its training p
 checkpoint, and say in the outcome how that went. SIGTERM, which a shutdown sends, is like STOP, but
 the job then counts as lost however well it exits, and the shim does not linger.
 HOLD: prepare for SAVE, but signal nothing yet; see `stop`.
+BEGIN: every server of the job has its shim, so its processes may start; see `peers`.
 """
 
 import os
@@ -14,6 +15,7 @@ from hocket.site.signal_wait import take_signal
 STOP = signal.SIGUSR1
 SAVE = signal.SIGUSR2
 HOLD = signal.SIGALRM
+BEGIN = signal.SIGURG  # which an earlier release's shim disregards
 SIGNALS = (signal.SIGCHLD, STOP, SAVE, HOLD, signal.SIGTERM)
 
 _taken: set[int] = set()

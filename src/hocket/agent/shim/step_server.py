@@ -6,6 +6,7 @@ which only the agent's account can do.
 A job whose command runs once may start steps on all its servers, with no scheduler in between. It
 uses TLS, where both ends must hold a key that was made for this attempt alone. That goes over TCP,
 or for a job of one server, which has neighbours, over a Unix socket in the job's own /dev/shm.
+The shims of any job of several servers reach each other in the same way: see `peers`.
 
 Standard library only, for the shim.
 """
@@ -46,6 +47,7 @@ def serving(steps: Steps, orders: Orders) -> Iterator[None]:
         servers.append(
             _Server(listener, partial(steps.answer, is_own=True), key, orders["step_name"])
         )
+    if orders["starts_steps"]:
         orders["environment"]["HOCKET_SHIM_PID"] = str(os.getpid())
     with _keeping(orders["kept_port"]):
         yield

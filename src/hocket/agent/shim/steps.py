@@ -22,6 +22,7 @@ from typing import NamedTuple
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
+from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.signals import is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import Step
@@ -58,6 +59,7 @@ class Steps:
     def __init__(self, orders: Orders) -> None:
         self.lock = threading.RLock()
         self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
+        self.peers = Peers(orders)
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
         self._orders = orders
@@ -91,6 +93,8 @@ class Steps:
         is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
         if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
             raise Refusal("not_found", "the job is not running on that server")
+        if verb == "peer" and is_own:
+            return self.peers.hear(body)
         if verb == "tell" and is_own:
             return self._hear(name, body)
         if verb == "start" and name == SHELL:

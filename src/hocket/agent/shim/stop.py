@@ -5,6 +5,7 @@
    and rings for its agent. The scheduler orders the signal once all have, or are gone. The job
    trains on meanwhile, for however long that takes. At its time limit a shim holds unasked, which
    makes the scheduler tell the others. It then waits only briefly, since the limit needs nobody.
+   Without the scheduler's order, as after a cancellation, it asks its `peers` itself.
 2. **Save.** The trainers are signalled, and have the save limit to leave.
 3. **Wind up.** Services and wrappers are ended, and the checkpoint is looked at.
 
@@ -25,10 +26,12 @@ from hocket.agent.shim.children import Children
 from hocket.agent.shim.errands import read_files
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.outcome import Saved
+from hocket.agent.shim.process_tree import Process
 from hocket.agent.shim.saving import Save, Scripts, log_end
-from hocket.agent.shim.signals import HOLD, orders_so_far
+from hocket.agent.shim.signals import HOLD, SAVE, orders_so_far
+from hocket.agent.shim.standstill import handlers, wrapped
 from hocket.agent.shim.steps import Steps
-from hocket.agent.timeouts import CHECKPOINT_SCAN_S, HOLD_AT_LIMIT_S, WATCHDOG_S
+from hocket.agent.timeouts import CHECKPOINT_SCAN_S, HOLD_AT_LIMIT_S, PEERS_WAIT_S, WATCHDOG_S
 
 
 class Waiting(NamedTuple):
@@ -61,6 +64,7 @@ class Stop:
         self._steps.signal_outsiders(number)
         if self._orders["has_peers"]:
             self._hold(limit_at_s, say_held)
+            self._await_peers()
         self._waiting.end_within(self._limit_s)
         self.signalled_at = log_end(Path(self._orders["log_folder"]))
         checkpoint = self._look_at_checkpoint()
@@ -82,9 +86,9 @@ class Stop:
         how = "in_time" if save.has_trainers else "no_trainer"
         return Saved(save=how, checkpoint_changed=has_changed)
 
-    def end_survivors(self) -> None:
+    def survivors(self) -> dict[Process, int]:
         """For a job that gets only its warning, on which its trainers will save and exit with 0."""
-        self._save.end_survivors(self._children.of_the_job())
+        return self._save.survivors(self._children.of_the_job())
 
     def _hold(self, limit_at_s: float, say_held: Callable[[], None]) -> None:
         """A server whose trainers have yet to start keeps the others waiting for half the limit."""
@@ -99,6 +103,19 @@ class Stop:
             if self._save.is_held or now_s > self._began_s + self._limit_s / 2:
                 say_held()
             self._waiting.pause()
+
+    def _await_peers(self) -> None:
+        """Only a job whose trainers have no wrappers goes on without their word."""
+        peers, number = self._steps.peers, self._orders["warning_signal"]
+        until_s = time.monotonic() + min(PEERS_WAIT_S, self._limit_s / 4)
+        with peers.asking("hold"):
+            while peers and SAVE not in orders_so_far() and self._advance(may_signal=False):
+                if self._save.is_over or peers.have_agreed():
+                    return
+                is_late = time.monotonic() > until_s
+                if is_late and not wrapped(handlers(self._children.of_the_job(), number)):
+                    return
+                self._waiting.pause()
 
     def _await_trainers(self, checkpoint: CheckpointPath) -> bool:
         """Whether they have left in time.
@@ -140,6 +157,8 @@ class Stop:
             "any" if time.monotonic() > self._began_s + self._limit_s / 10 else "likely"
         )
         self._save.advance(self._children.of_the_job(), may_signal, scripts)
+        if self._save.is_found:
+            self._steps.peers.is_held.set()
         self._steps.news.holds_back = not (self._save.has_begun and self._save.is_found)
         return True
 

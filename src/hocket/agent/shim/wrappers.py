@@ -30,7 +30,7 @@ import signal
 import stat
 import termios
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, suppress
 from itertools import pairwise
 
@@ -124,13 +124,13 @@ class Wrappers:
             _drop_output_for(wrapper, wrapper.children())
         self.readers.tend()
 
-    def end_survivors(self, branches: Iterable[Branch]) -> None:
-        """Ends those above the branches' ends that would go on after the job's plain warning."""
+    def survivors(self, branches: Iterable[Branch]) -> Iterator[tuple[Process, int]]:
+        """Those above the branches' ends that would go on after a warning, and what ends each."""
         above = {it[at].pid: it[: at + 1] for it in branches for at in range(len(it) - 1)}
         for branch in above.values():
             is_wrapper = (wrapper := branch[-1]).role not in ("launcher", "terminal")
             if is_wrapper and (number := self._last_signal(branch)) != self._warning:
-                wrapper.send(number)
+                yield wrapper, number
 
     def _let_leave(self, branch: Branch, is_first: bool) -> None:
         """It may miss the end of a child that was held. One SIGTERM has it close its record."""

@@ -85,7 +85,9 @@ def begin_at_time_limit(state: State, job: Job) -> Job:
     """
     crash = job.reason if job.stop_cause == "failure" else ""
     job = begin(state, job, "it reached its time limit")
-    return _amend(job, outcome="failed", fault=crash) if crash else job
+    outcome: StopOutcome = "failed" if crash else "finished"
+    outcome = job.early_outcome if state.changes.in_any_order else outcome
+    return _amend(job, outcome=outcome, fault=crash if outcome in UNSAVED else "")
 
 
 def is_under_way(job: Job) -> bool:
@@ -125,8 +127,7 @@ def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) 
     """Adds a task's exit to the stop's record, whose outcome is that of the first worst task."""
     job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
     job = replace(job, had_trainers=job.had_trainers or end.save == "in_time")
-    is_own_wish = verdict == "requeued" and not end.save
-    outcome = _OF_VERDICTS.get("finished" if is_own_wish else verdict) or _outcome(end)
+    outcome = _outcome_of_task(end, verdict)
     if _WORSE.index(outcome) <= _WORSE.index(job.stops[-1].outcome):
         return job
     state.changes.servers.update(job.placement.servers if outcome == "unstarted" else ())
@@ -135,11 +136,22 @@ def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) 
     return _amend(job, outcome=outcome, fault=where, output=end.output)
 
 
+def task_left_early(job: Job, end: Exit, verdict: Verdict) -> Job:
+    """Keeps the exit for the record of a stop at the time limit, in case one has begun unheard."""
+    worst = max(job.early_outcome, _outcome_of_task(end, verdict), key=_WORSE.index)
+    return replace(job, early_outcome=worst)
+
+
+def _outcome_of_task(end: Exit, verdict: Verdict) -> StopOutcome:
+    is_own_wish = verdict == "requeued" and not end.save
+    return _OF_VERDICTS.get("finished" if is_own_wish else verdict) or _outcome(end)
+
+
 def _outcome(end: Exit) -> StopOutcome:
     """Of a task whose verdict does not settle that."""
     if end.save:
         return _OUTCOMES[end.save]
-    return "failed"
+    return "failed" if end.ended_by is None else "finished"  # that other server's exit decides
 
 
 def conclude(state: State, job: Job) -> Job:

@@ -145,6 +145,7 @@ class Reported(_Command, frozen=True):
     replica: int  # the one that its agent is connected to
     status: Status
     losses: dict[str, float] = {}  # by exited job, the share of its time lost to the network
+    in_any_order: bool = False  # see `exits.shows_the_limit`; false only in older entries
 
 
 class Detached(_Command, frozen=True):

@@ -20,6 +20,14 @@ def judge(state: State, job: Job, task: Task, end: Exit, verdict: Verdict) -> Jo
     """Stops the job, or changes the cause of its stop, if this task's exit calls for that."""
     if verdict == "requeued" and may_stop(job, "requeue"):
         return stop(state, replace(job, suspect=None), "requeue", "it requeued itself")
+    if verdict == "stopped" and end.ended_by is not None and not job.stop_cause:
+        return _stop_on_a_peers_word(state, job, end.ended_by)
+    if job.awaits_cause and job.stop_cause == "failure" and _is_a_cause(end, verdict):
+        job = replace(job, awaits_cause=False, stop_cause=None)
+    return _judge_own_exit(state, job, task, end, verdict)
+
+
+def _judge_own_exit(state: State, job: Job, task: Task, end: Exit, verdict: Verdict) -> Job:
     if verdict == "finished" and job.command_finished and job.state != "starting":
         return job
     if verdict == "finished" and job.spec.runs_once and task.node_rank == 0:
@@ -32,7 +40,8 @@ def judge(state: State, job: Job, task: Task, end: Exit, verdict: Verdict) -> Jo
     if verdict in _AGAINST_ITS_WILL:
         end = replace(end, code=None, rank=None)
     job = replace(job, suspect=None) if verdict == "lost" else job
-    if end.cause == "time_limit" and ends_for_time_limit(job):
+    if shows_the_limit(state, job, end) and ends_for_time_limit(job):
+        failure = failure if end.cause == "time_limit" else "it reached its time limit"
         return stop_at_time_limit(state, replace(job, exit_code=end.code, failed=None), failure)
     is_failing = job.stop_cause == "failure" or not (job.stop_cause or end.code == 0)
     if end.out_of_memory_gib is not None and is_failing and verdict not in _AGAINST_ITS_WILL:
@@ -44,6 +53,19 @@ def judge(state: State, job: Job, task: Task, end: Exit, verdict: Verdict) -> Jo
     if job.stop_cause or verdict == "finished":
         return job
     return stop_running(state, job, number, end, verdict, failure)
+
+
+def _stop_on_a_peers_word(state: State, job: Job, node_rank: int) -> Job:
+    """That server's own exit will say why, and is then judged as if it had come first."""
+    servers = job.placement.servers
+    reason = f"it was ended on {state.server_name(servers[min(node_rank, len(servers) - 1)])}"
+    job = replace(job, awaits_cause=True, exit_code=None, failed=None)
+    return stop(state, job, "failure", reason)
+
+
+def _is_a_cause(end: Exit, verdict: Verdict) -> bool:
+    is_an_effect = end.cause == "exited" and end.cut_short in ("told", "step_refused")
+    return verdict in ("lost", "out of time", "failed") and not is_an_effect
 
 
 def stop_running(
@@ -160,6 +182,13 @@ def in_words(task: Task, server_name: str, end: Exit) -> str:
         "lost": f"{who} was lost",
     }[end.cause]
     return f"{what} ({end.detail})" if end.detail else what
+
+
+def shows_the_limit(state: State, job: Job, end: Exit) -> bool:
+    """A save that nobody ordered began at the limit, whether a peer's failure is heard of first."""
+    is_unordered = bool(end.save and job.stop_cause == "failure" and job.time_left_s)
+    counts = state.changes.in_any_order and not job.restored
+    return end.cause == "time_limit" or (is_unordered and counts)
 
 
 def ends_for_time_limit(job: Job) -> bool:

@@ -70,6 +70,8 @@ def task_started(state: State, number: int, task: Task) -> None:
     job = replace(job, started_tasks=job.started_tasks + 1, standing=None)
     if job.spec.runs_once:  # see `standby.awaits_its_peers`
         state.changes.servers.add(job.placement.servers[0])
+    elif not standby.processes_must_wait(job):
+        state.changes.servers.update(job.placement.servers)
     if state.servers[number].connected_s > job.placed_uptime_s:
         job = replace(job, late_launch_s=state.ledger.uptime_s - job.placed_uptime_s)
     if job.state == "starting" and job.started_tasks == len(job.placement.servers):
@@ -104,6 +106,8 @@ def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.
         job = exits.judge(state, exits.note_lost_output(state, job, task, end), task, end, verdict)
     if checkpoints.is_under_way(job):
         job = checkpoints.task_left(state, job, number, end, verdict)
+    elif job.spec.requeue_at_limit:
+        job = checkpoints.task_left_early(job, end, verdict)
     if job.gone_tasks < len(job.placement.servers):
         state.put_job(job)
     else:
@@ -216,7 +220,8 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
-    job = replace(job, command_finished=False, left_steps=False)
+    job = replace(job, command_finished=False, left_steps=False, awaits_cause=False)
+    job = replace(job, early_outcome="finished")
     if job.suspect is not None:  # only now is it known that no other server had died first
         bad_servers.blame(state, job, job.suspect)
         job = replace(job, suspect=None)

@@ -9,7 +9,7 @@ from typing import Literal
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
-from hocket.model.api import FINISHED, Hold, JobEvent, JobState, JobStop, ServerState
+from hocket.model.api import FINISHED, Hold, JobEvent, JobState, JobStop, ServerState, StopOutcome
 from hocket.model.arrays import split_id
 from hocket.model.cluster import Cluster
 from hocket.model.dependencies import Dependency
@@ -90,6 +90,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     suspect: int | None = None  # the server of that task, unless another has been lost since
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     stopped_uptime_s: float = 0.0  # and when
+    awaits_cause: bool = False  # it fails on the word of a shim whose own exit is still to come
     loss: float = 0.0  # the share of its time that it lost to the network
     partly_released: bool = False  # some tasks linger, and the servers of the rest are free again
     freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
@@ -99,6 +100,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
     checkpoint_changed: bool = False  # during its latest stop, as some task has seen
+    early_outcome: StopOutcome = "finished"  # of tasks that left before a limit's stop was known
     had_trainers: bool = False  # likewise, that left well
     queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint

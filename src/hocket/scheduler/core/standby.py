@@ -7,7 +7,8 @@ begun, so the attempt can be withdrawn whatever has become of its servers. A res
 proof away.
 
 An agent may still go away between its word and the order. So a command that runs once is started
-last, when every other server can take its steps. Those wait for it as long as it takes.
+last, when every other server can take its steps. Those wait for it as long as it takes. For any
+other job, each shim starts its processes only once all the shims are there: see `agent.shim.peers`.
 """
 
 from collections.abc import Iterator
@@ -33,6 +34,10 @@ def is_on_standby(state: State, job: Job) -> bool:
 def awaits_its_peers(job: Job, task: Task) -> bool:
     is_command = job.spec.runs_once and task.node_rank == 0 and not task.started
     return is_command and job.started_tasks < len(job.placement.servers) - 1
+
+
+def processes_must_wait(job: Job) -> bool:
+    return not job.spec.runs_once and job.started_tasks < len(job.peers) > 1
 
 
 def as_reported(server: Server, status: Status | None) -> tuple[Task, ...]:

@@ -39,6 +39,7 @@ class Changes:
     saves: dict[tuple[str, str], str] = field(default_factory=dict)
     resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
     of_format_1: bool = False  # then the rules of that time apply: see `format_1`
+    in_any_order: bool = False  # as the entry's `Reported` says
     side_effects: int = 0  # about how many jobs it changed that no command named
 
 

@@ -19,7 +19,7 @@ Verdict = Literal[
     "refused",  # it was being stopped, and so could not start a step
     "signalled",  # to save
     "out of time",
-    "stopped",  # it left well, but had been told to
+    "stopped",  # it left well but had been told to, or another server's shim ended it
     "failed",
 ]
 
@@ -50,6 +50,7 @@ VERDICTS: list[tuple[Callable[[Job, Exit], bool], Verdict]] = [
     (lambda _, end: end.cut_short == "step_refused" and not end.checkpoint_changed, "refused"),
     (lambda _, end: end.save is not None, "signalled"),
     (lambda _, end: end.cause == "time_limit", "out of time"),
+    (lambda _, end: end.ended_by is not None, "stopped"),
     (lambda _, end: (end.cause, end.code) != ("exited", 0), "failed"),
     (lambda _, end: end.cut_short is not None, "stopped"),
     (lambda _, end: True, "finished"),

@@ -1,0 +1,55 @@
+"""A program that gives a shim's word to the shims on its job's other servers. See `peers`.
+
+It reads what to say, and to whom, from its input. It exits with 0 once each of them has agreed or
+is known to be gone, and until then it tries again. It is a process of its own, since the network
+that jobs use may not be the shim's. It imports nothing of ours, since it may outlive an upgrade.
+"""
+
+import json
+import os
+import socket
+import ssl
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+AT_ONCE = 16
+MOST_REPLY_BYTES = 4096
+
+
+def has_agreed(errand: dict[str, Any], tls: ssl.SSLContext, peer: list[Any], wait_s: float) -> bool:
+    """A shim that does not know the request, being of an earlier release, will never agree."""
+    try:
+        with (
+            socket.create_connection((peer[0], peer[1]), wait_s) as plain,
+            tls.wrap_socket(plain, server_hostname=errand["name"]) as connection,
+            connection.makefile("rb") as lines,
+        ):
+            connection.sendall(json.dumps(errand["request"]).encode() + b"\n")
+            reply = json.loads(lines.readline(MOST_REPLY_BYTES))
+    except (OSError, ValueError) as error:
+        is_gone = isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError)
+        return (is_gone or "UNRECOGNIZED_NAME" in str(error)) and errand["may_be_gone"]
+    return "problem" in reply or reply["answer"]["agreed"]
+
+
+def main() -> None:
+    errand = json.load(sys.stdin)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname = False
+    os.write(key := os.memfd_create("hocket-step-key"), errand["key"].encode())
+    tls.load_cert_chain(f"/proc/self/fd/{key}")
+    tls.load_verify_locations(f"/proc/self/fd/{key}")
+    left, wait_s = errand["peers"], errand["wait_s"]
+    with ThreadPoolExecutor(AT_ONCE) as threads:
+        while left and os.getppid() == errand["shim"]:
+            tries = [threads.submit(has_agreed, errand, tls, peer, wait_s) for peer in left]
+            if left := [peer for peer, it in zip(left, tries, strict=True) if not it.result()]:
+                time.sleep(errand["again_s"])
+                wait_s = min(wait_s + 1, errand["most_wait_s"])
+    sys.exit(bool(left))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,109 @@
+"""The words that the shims of a job of several servers give each other, with no agent between them.
+
+A job's trainers act together, but its agents hear their orders at different times, or not at all.
+So a shim asks all the others before it does what a trainer on another server would notice:
+
+    word    the shim is about to          the other agrees once           and then it
+    begin   start its processes           it is there                     starts its own in turn
+    hold    signal its trainers to save   its wrappers are held           is in a `stop`
+    end     give the job its warning      its processes are all paused    ends its task likewise
+
+A shim that is in a stop already only agrees. The scheduler's orders to begin and to save show that
+all have agreed, and make the asking needless. A shim whose port is closed is gone, with its task.
+Standard library only, for the shim.
+"""
+
+import json
+import os
+import signal
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Literal
+
+from hocket.agent.shim.orders import LISTENER, Json, Orders
+from hocket.agent.shim.signals import BEGIN, HOLD, wake_main_thread
+from hocket.agent.timeouts import PEER_AGREES_S, PUT_OFF_S, SHIM_POLL_S, STEP_CONNECTION_S
+
+Word = Literal["begin", "hold", "end"]
+
+_MESSENGER = Path(__file__).with_name("messenger.py").read_text()
+
+
+class Peers:
+    def __init__(self, orders: Orders) -> None:
+        self.is_held = threading.Event()  # no wrapper here can go on, whatever its trainer does
+        self.ended_by: int | None = None  # the node rank of the first to say "end"
+        self.messenger = 0  # its process id
+        self._orders = orders
+        self._word: Word | None = None
+        self._have_agreed = False
+        self._again_s = 0.0
+
+    def __bool__(self) -> bool:
+        return bool(self._orders["peers"])
+
+    def hear(self, body: Json) -> Json:
+        """Takes a word, on the request's own thread."""
+        word, node_rank = body["word"], int(body["node_rank"])
+        if not 0 <= node_rank < len(self._orders["peers"]):
+            raise ValueError("the node rank is out of bounds")
+        if word == "begin":
+            return {"agreed": True}
+        os.kill(os.getpid(), BEGIN)  # since that shim has
+        if word == "hold" and self._orders["save_limit_s"] is not None:
+            os.kill(os.getpid(), HOLD)
+        elif self.ended_by is None:
+            self.ended_by = node_rank
+            wake_main_thread()
+        return {"agreed": self.is_held.wait(PEER_AGREES_S)}
+
+    @contextmanager
+    def asking(self, word: Word) -> Iterator[None]:
+        """This and all that follows is for the main thread, which must go on reaping meanwhile."""
+        self._word, self._have_agreed, self._again_s = word, False, 0.0
+        try:
+            yield
+        finally:
+            if self.messenger:
+                os.kill(self.messenger, signal.SIGKILL)
+                os.waitpid(self.messenger, 0)
+            self.messenger, self._word = 0, None
+
+    def have_agreed(self) -> bool:
+        """Asks them, unless that is under way. Call it often."""
+        if not (self._have_agreed or self.messenger) and time.monotonic() >= self._again_s:
+            self._again_s = time.monotonic() + PUT_OFF_S
+            with suppress(OSError):
+                self.messenger = self._send_messenger()
+        return self._have_agreed
+
+    def collected(self, pid: int, code: int) -> None:
+        if pid == self.messenger:
+            self.messenger, self._have_agreed = 0, code == 0
+
+    def _send_messenger(self) -> int:
+        """Each begins with the server after its own, so that they do not all call one at once."""
+        orders, own = self._orders, self._orders["node_rank"]
+        request = {"verb": "peer", "step": "peer", "job": orders["job"], "key": orders["key"]}
+        errand = {
+            "shim": os.getpid(),
+            "peers": orders["peers"][own + 1 :] + orders["peers"][:own],
+            "key": orders["step_key"],
+            "name": orders["step_name"],
+            "request": request | {"body": {"word": self._word, "node_rank": own}},
+            "wait_s": 2 * PEER_AGREES_S,
+            "most_wait_s": STEP_CONNECTION_S,
+            "again_s": SHIM_POLL_S,
+            "may_be_gone": self._word != "begin",
+        }
+        command = [*orders["enter_network"], sys.executable, "-I", "-S", "-c", _MESSENGER]
+        with os.fdopen(os.memfd_create("hocket-errand"), "w+") as file:
+            json.dump(errand, file)
+            file.seek(0)
+            files = [(os.POSIX_SPAWN_DUP2, file.fileno(), 0), (os.POSIX_SPAWN_DUP2, 2, 1)]
+            closed = [(os.POSIX_SPAWN_CLOSE, number) for number in range(3, LISTENER + 1)]
+            return os.posix_spawnp(command[0], command, os.environ, file_actions=[*files, *closed])

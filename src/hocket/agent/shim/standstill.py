@@ -1,0 +1,49 @@
+"""Pausing all of a task, while its shim makes sure that the job's other servers do the same.
+
+A trainer that gets the job's warning tells its peers, and all save and exit with 0. A script on a
+server that had not heard yet would take that for the end of training. So each task stands still
+until all do, and is then signalled before it is continued. Standard library only, for the shim.
+"""
+
+import signal
+from collections.abc import Iterable, Mapping
+
+from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
+
+MOST_PROCESSES = 10_000
+
+
+def pause_all(children: Iterable[int]) -> list[Process]:
+    """Parents come first, so that none sees its child pause."""
+    paused = list(filter(None, map(read_process, children)))
+    for process in paused:  # which grows
+        process.send(signal.SIGSTOP)
+        if len(paused) < MOST_PROCESSES:
+            paused += process.children()
+    return paused
+
+
+def continue_all(paused: list[Process], last_signals: Mapping[Process, int]) -> None:
+    """Children come first: the kernel hangs up on a paused group whose parent dies."""
+    left = {process.pid: (process, number) for process, number in last_signals.items()}
+    for process in reversed(paused):
+        if process.pid in left:
+            process.send(left.pop(process.pid)[1])
+        process.send(signal.SIGCONT)
+    for process, number in left.values():
+        process.send(number)
+
+
+def handlers(children: Iterable[int], number: int) -> list[Branch]:
+    """The processes that could act on this signal, and so tell another server of it."""
+    roots = filter(None, map(read_process, children))
+    return [it for root in roots for it in find_handlers((root,), number, lambda _: False, True)]
+
+
+def wrapped(branches: Iterable[Branch]) -> list[Process]:
+    """The trainers among them that have a wrapper, as their like on other servers then have too."""
+    return [
+        trainer
+        for *above, trainer in branches
+        if trainer.role == "program" and any(each.role != "launcher" for each in above)
+    ]

@@ -1,0 +1,241 @@
+"""The shims of a job begin and end together, whatever becomes of their agents."""
+
+import shutil
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hocket.client import Client, JobSpec
+from hocket.lab.lab import Lab, lab_cluster
+from hocket.model.api import JobDetail
+from tests.end_to_end import counting_trainer
+from tests.end_to_end.test_interruptions import end_jobs_for_a_shutdown, processes_of_jobs
+from tests.waiting import eventually
+
+TRAIN = f"{sys.executable} train.py"
+WRAPPED = f"{TRAIN} && cat run/0 >>published"
+# The agent pauses itself when it is told to start a task, or just after it has, if a file says so.
+LEAVES = """
+import os, signal
+from hocket.agent.executor.runner import ProcessRunner
+from hocket.cli.main import main
+spawn = ProcessRunner._spawn
+def leave(launch, moment):
+    if os.path.exists(f"{launch.spec.workdir}/leaves-{moment}-{launch.node_rank}"):
+        signal.raise_signal(signal.SIGSTOP)
+def spawn_and_leave(self, task, launch, *rest):
+    leave(launch, "before")
+    shim = spawn(self, task, launch, *rest)
+    leave(launch, "after")
+    return shim
+ProcessRunner._spawn = spawn_and_leave
+main()
+"""
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
+    cluster = lab_cluster(1, 2, accelerators_per_server=1)
+    with Lab(cluster, tmp_path_factory.mktemp("lab") / "site", loopback=True, replicas=1) as lab:
+        yield lab
+
+
+@pytest.fixture
+def client(lab: Lab) -> Iterator[Client]:
+    with lab.client() as client:
+        yield client
+
+
+class Pair:
+    """A job on two servers, whose trainers stay at half of their steps until they are told."""
+
+    def __init__(self, lab: Lab, client: Client, folder: Path, script: str, **options: Any) -> None:
+        self.client, self.folder = client, folder
+        for name in "run", "words":
+            (folder / name).mkdir()
+        shutil.copy(counting_trainer.__file__, folder / "train.py")
+        (folder / "moment").write_text("training")
+        spec = JobSpec(("bash", "-c", script), 2, grace_s=600.0, process_per="server")
+        self.id = client.submit(replace(spec, workdir=str(folder), **options)).job
+        tasks = eventually(lambda: client.status(self.id).tasks)
+        self.nodes = [lab.agents[task.server] for task in tasks]
+        self.agents = [node.process for node in self.nodes if node.process]
+
+    def await_training(self) -> None:
+        eventually(lambda: len(list(self.folder.glob("training-*"))) == 2)
+        eventually(lambda: self.client.status(self.id).state == "running")
+
+    def await_no_processes(self, *node_ranks: int) -> None:
+        eventually(lambda: not any(processes_of_jobs(self.agents[it]) for it in node_ranks))
+
+    def shim(self, node_rank: int) -> psutil.Process:
+        (shim,) = eventually(self.agents[node_rank].children)
+        return shim
+
+    def end(self) -> JobDetail:
+        eventually(lambda: self.client.status(self.id).finished_s)
+        eventually(lambda: not any(agent.children() for agent in self.agents))
+        return self.client.status(self.id)
+
+    @property
+    def saves(self) -> int:
+        return len(list(self.folder.glob("saved-*")))
+
+    @property
+    def has_published(self) -> bool:
+        return (self.folder / "published").exists()
+
+
+@contextmanager
+def paused(*processes: psutil.Process) -> Iterator[None]:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.suspend()
+    try:
+        yield
+    finally:
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.resume()
+
+
+@pytest.mark.parametrize(
+    ("script", "stoppable"),
+    [
+        (WRAPPED, False),
+        (f"timeout 1h bash -c '{TRAIN}; :' && touch published", True),
+        (f"trap 'rm -f scratch' TERM; {WRAPPED}", True),
+    ],
+)
+def test_a_cancellation_warns_every_trainer_and_needs_only_one_agent(
+    lab: Lab, client: Client, tmp_path: Path, script: str, stoppable: bool
+) -> None:
+    (job := Pair(lab, client, tmp_path, script, stoppable=stoppable)).await_training()
+    with paused(job.agents[0]):
+        client.cancel(job.id)
+        job.await_no_processes(0, 1)
+    assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
+def test_so_does_one_that_comes_while_a_stop_waits_for_the_other_agent(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    job = Pair(lab, client, tmp_path, WRAPPED, stoppable=True, checkpoint="run")
+    job.await_training()
+    (script,) = job.shim(1).children()
+    with paused(job.agents[0]):
+        client.requeue(job.id)
+        eventually(lambda: script.status() == psutil.STATUS_STOPPED)
+        client.cancel(job.id)
+        job.await_no_processes(0, 1)
+    assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
+@pytest.mark.parametrize(("script", "is_warned"), [(WRAPPED, False), (f"exec {TRAIN}", True)])
+def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
+    lab: Lab, client: Client, tmp_path: Path, script: str, is_warned: bool
+) -> None:
+    job = Pair(lab, client, tmp_path, script, grace_s=600.0 if is_warned else 1.0)
+    job.await_training()
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        job.await_no_processes(1)
+    assert (job.end().state, bool(job.saves), job.has_published) == ("cancelled", is_warned, False)
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_so_it_does_at_a_time_limit_with_no_agent(
+    lab: Lab, client: Client, tmp_path: Path, stoppable: bool
+) -> None:
+    options = {"time_limit_s": 4.0, "grace_s": 1.0, "save_limit_s": 4.0, "stoppable": stoppable}
+    job = Pair(lab, client, tmp_path, WRAPPED, **options)
+    eventually(lambda: (tmp_path / "training-0").exists() or client.status(job.id).finished_s)
+    with paused(*job.agents, *job.agents[0].children()):
+        job.await_no_processes(1)
+    assert (job.end().state, job.has_published) == ("failed", False)
+
+
+def test_a_failure_beside_one_trainer_lets_no_script_go_on_and_gets_the_blame(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    fails = f"{TRAIN} & until [ -e fail ]; do sleep 0.1; done; exit 7"
+    job = Pair(lab, client, tmp_path, f'if [ "$NODE_RANK" = 0 ]; then {fails}; else {WRAPPED}; fi')
+    job.await_training()
+    with paused(job.agents[0]):  # so that the other's exit is heard first
+        with paused(job.agents[1]):
+            (tmp_path / "fail").touch()
+            job.await_no_processes(0, 1)
+        eventually(lambda: client.status(job.id).state == "stopping")
+    end = job.end()
+    assert (end.state, end.exit_code, job.saves, job.has_published) == ("failed", 7, 2, False)
+
+
+def test_a_shutdown_lets_the_trainers_save_with_no_agent_and_gets_the_blame(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+    with paused(job.agents[1]):
+        with paused(job.agents[0]):
+            end_jobs_for_a_shutdown(job.nodes[1].data)
+            job.await_no_processes(0, 1)
+        eventually(lambda: client.status(job.id).state == "stopping")
+    assert "shutdown" in job.end().reason
+    assert (job.saves, job.has_published) == (2, False)
+
+
+@pytest.fixture
+def with_agents_that_leave(lab: Lab) -> None:
+    for node in lab.agents:
+        if LEAVES not in node.command:
+            node.kill()
+            node.command = [
+                sys.executable,
+                "-c",
+                LEAVES,
+                *node.command[node.command.index("agent") :],
+            ]
+            node.start()
+
+
+def has_left(agent: psutil.Process) -> bool:
+    return bool(agent.status() == psutil.STATUS_STOPPED)
+
+
+@pytest.mark.usefixtures("with_agents_that_leave")
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_no_process_starts_until_every_server_has_its_shim(
+    lab: Lab, client: Client, tmp_path: Path, is_cancelled: bool
+) -> None:
+    (tmp_path / "leaves-before-1").touch()
+    job = Pair(lab, client, tmp_path, "touch began-$NODE_RANK")
+    try:
+        eventually(lambda: has_left(job.agents[1]))
+        shim = job.shim(0)
+        eventually(lambda: shim.children() or (tmp_path / "began-0").exists())  # it asks
+        if is_cancelled:
+            client.cancel(job.id)
+            job.await_no_processes(0)
+        assert not (tmp_path / "began-0").exists()
+    finally:
+        job.agents[1].resume()
+    assert job.end().state == ("cancelled" if is_cancelled else "succeeded")
+    assert (tmp_path / "began-0").exists() != is_cancelled
+
+
+@pytest.mark.usefixtures("with_agents_that_leave")
+def test_and_then_they_start_without_an_agent(lab: Lab, client: Client, tmp_path: Path) -> None:
+    (tmp_path / "leaves-after-1").touch()
+    job = Pair(lab, client, tmp_path, TRAIN)
+    try:
+        eventually(lambda: has_left(job.agents[1]))
+        eventually(lambda: len(list(tmp_path.glob("training-*"))) == 2)
+    finally:
+        job.agents[1].resume()
+    (tmp_path / "go").touch()
+    assert job.end().state == "succeeded"

@@ -1,0 +1,67 @@
+"""What becomes of a job does not depend on which of its servers is heard first."""
+
+from itertools import combinations_with_replacement, permutations
+
+import pytest
+
+from hocket.model.messages import Exit
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.records import Job
+from tests.scheduler.core.driver import OK, Driver
+
+CRASH = Exit("exited", 3, "RANK 0 exited with 3", rank=0, failed_s=1.0)
+LOST = Exit("lost", detail="its agent came back without it")
+SHUT_DOWN = Exit("lost", detail="its shim got SIGTERM", cut_short="told")
+OUT_OF_TIME = Exit("time_limit", detail="it reached its time limit")
+ON_A_WORD = Exit("exited", 143, "RANK 8 ended by signal 15", cut_short="told", ended_by=0)
+TOLD = Exit("exited", 143, "RANK 16 ended by signal 15", cut_short="told")
+SAVES = [
+    Exit("time_limit", save="in_time", checkpoint_changed=True),
+    Exit("time_limit", save="failed", fault="it exited with code 1"),
+    Exit("exited", 0, save="in_time", checkpoint_changed=True),  # before its own limit
+    Exit("lost", detail="its shim got SIGTERM", save="too_late"),
+]
+
+
+def after_each_order(spec: JobSpec, ends: tuple[Exit, ...], ran_s: float) -> list[Job]:
+    jobs = []
+    for order in permutations(range(len(ends))):
+        job = (site := Driver()).run(spec, *range(len(ends)))
+        site.wait(ran_s)
+        for server in order:
+            site.report(server, job, ends[server])
+        jobs.append(site.state.jobs[job])
+    return jobs
+
+
+@pytest.mark.parametrize("save", SAVES)
+def test_at_a_time_limit_with_requeueing(save: Exit) -> None:
+    spec = JobSpec(
+        ("train",), 24, stoppable=True, checkpoint="/run", time_limit_s=1000, requeue_at_limit=True
+    )
+    for others in combinations_with_replacement([CRASH, LOST, ON_A_WORD, OK, *SAVES], 2):
+        jobs = after_each_order(spec, ends := (save, *others), 1020)
+        fates = {(job.state, *(stop.outcome for stop in job.stops)) for job in jobs}
+        assert len(fates) == 1, (ends, fates)
+        if any(end.cause == "lost" for end in ends):
+            assert fates == {("queued", "lost")}, ends
+
+
+@pytest.mark.parametrize("cause", [CRASH, SHUT_DOWN, OUT_OF_TIME])
+def test_a_server_that_ended_on_another_s_word_is_never_the_cause(cause: Exit) -> None:
+    spec = JobSpec(("train",), 24, time_limit_s=1000)
+    for job in after_each_order(spec, (cause, ON_A_WORD, ON_A_WORD), 990):
+        assert (job.state, job.exit_code) == ("failed", cause.code)
+        assert cause.detail in job.reason
+
+
+def test_nor_is_one_that_the_scheduler_then_told_to_end(site: Driver) -> None:
+    job = site.run(JobSpec(("train",), 24), 0, 1, 2)
+    for server, end in (1, ON_A_WORD), (2, TOLD), (0, CRASH):
+        site.report(server, job, end)
+    assert site.state.jobs[job].exit_code == 3
+
+
+def test_a_job_that_was_ended_on_a_word_with_no_cause_has_not_succeeded() -> None:
+    ends = OK, Exit("exited", 0, cut_short="told", ended_by=0)
+    assert {job.state for job in after_each_order(JobSpec(("train",), 16), ends, 1)} == {"failed"}
