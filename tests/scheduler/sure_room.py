@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from itertools import combinations, permutations
 
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.records import Job
@@ -49,7 +50,33 @@ def excludes_most(state: State, job: Job) -> bool:
 
 def open_to(state: State, job: Job) -> list[int]:
     usable = (number for number, server in enumerate(state.servers) if server.usable)
-    return [number for number in usable if may_use(state, job.spec, number)]
+    return [n for n in usable if may_use(state, job.spec, n) and is_large_enough(state, job, n)]
+
+
+def is_large_enough(state: State, job: Job, server: int) -> bool:
+    return (job.spec.memory_gib or 0) <= (state.servers[server].machine.memory_gib or math.inf)
+
+
+def reach_each_other(state: State, servers: Iterable[int]) -> bool:
+    cluster, gbps = state.ledger.cluster, state.ledger.link_gbps
+    return all(
+        any(
+            gbps.get(cluster.uplink(one, spine)) != 0 != gbps.get(cluster.downlink(other, spine))
+            for spine in range(cluster.spines)
+        )
+        for one, other in permutations(cluster.racks_of(servers), 2)
+    )
+
+
+def most_together(state: State, servers: list[int]) -> int:
+    """How many of these could hold one job, by trying every set of racks."""
+    if not state.ledger.link_gbps:
+        return len(servers)
+    cluster = state.ledger.cluster
+    racks = range(cluster.racks)
+    sets = (some for size in range(cluster.racks + 1) for some in combinations(racks, size))
+    each = ([number for number in servers if cluster.rack_of[number] in some] for some in sets)
+    return max(len(own) for own in each if reach_each_other(state, own))
 
 
 def sure_room_s(state: State, job: Job, claims: Claims) -> float:
@@ -65,5 +92,7 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
         return width - held >= min(width, job.spec.accelerators)
 
     moments_s = {now_s, *(until_s for tasks in claims for until_s, _ in tasks if until_s > now_s)}
-    enough_s = (t for t in moments_s if sum(has_room(claims[n], t) for n in usable) >= needed)
-    return min(enough_s, default=math.inf)
+    for at_s in sorted(moments_s):
+        if most_together(state, [n for n in usable if has_room(claims[n], at_s)]) >= needed:
+            return at_s
+    return math.inf

@@ -10,7 +10,14 @@ from collections import defaultdict
 from hocket.model.planning import Decision, Standing, Start, Waiting
 from hocket.scheduler.core.records import Job
 from tests.scheduler.queueing.site import Site
-from tests.scheduler.sure_room import claims_in, excludes_most, open_to, pool_of, sure_room_s
+from tests.scheduler.sure_room import (
+    claims_in,
+    excludes_most,
+    most_together,
+    open_to,
+    pool_of,
+    sure_room_s,
+)
 
 PATIENCE_S = 600.0  # a planner that has no news looks at its queue only every few minutes
 
@@ -106,8 +113,8 @@ class IdleRoom:
         state = self._site.state
         servers = state.ledger.cluster.pool(job.spec.pool).servers_for(job.accelerators)
         quota = state.ledger.quotas.get(job.spec.tenant, math.inf)
-        is_small_enough = servers <= len(open_to(state, job)) and job.accelerators <= quota
-        return is_small_enough and not job.backoff_until_s
+        is_small_enough = servers <= most_together(state, open_to(state, job))
+        return is_small_enough and job.accelerators <= quota and not job.backoff_until_s
 
     def _has_room(self, job: Job) -> bool:
         state = self._site.state

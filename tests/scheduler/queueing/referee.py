@@ -12,6 +12,7 @@ from tests.scheduler.sure_room import (
     claims_in,
     excludes_most,
     killed_s,
+    most_together,
     open_to,
     pool_of,
     sure_room_s,
@@ -149,7 +150,7 @@ class Referee:
         is_over_quota = state.held_by[spec.tenant] + claimed + spec.accelerators > quota
         return (
             (successor is not None and self._rank(successor) < self._rank(job))
-            or len(open_to(state, job)) < needed
+            or most_together(state, open_to(state, job)) < needed
             or (is_over_quota and (claimed > 0 or quota != self._quota))
         )
 
