@@ -37,7 +37,7 @@ def test_a_passing_trouble_does_not_condemn_the_only_true_copy(
     etcdctl, struck = seed._etcdctl, list[Path]()
 
     async def fail_once(folder: Path, *arguments: str | bytes | Path) -> bytes:
-        if struck or arguments[0] != "put":
+        if struck or arguments[0] != "put" or not folder.is_relative_to(tmp_path / f"disk{A}"):
             return await etcdctl(folder, *arguments)
         struck.append(folder)
         script = "kill -9 $$"

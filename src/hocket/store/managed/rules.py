@@ -112,6 +112,13 @@ class BootstrapProposal(Struct, frozen=True):
         member = max(self.disks, key=lambda m: (self.disks[m], self.present[m].name), default=None)
         return member if member is not None and self.disks[member].index else None
 
+    def is_next_in_line(self, member: int) -> bool:
+        """Whether its disk could be the next seed, if the furthest one proved damaged."""
+        others = {m: disk for m, disk in self.disks.items() if m != self.furthest}
+        is_ordinary = all(not s.order or s.order.kind == "vouch" for s in self.present.values())
+        is_enough = len(others) >= majority(len(self.stops))
+        return is_ordinary and is_enough and others.get(member) == max(others.values())
+
     @property
     def origins(self) -> tuple[Position, ...]:
         """The positions of its seed and of those before, each taken to have every acknowledged

@@ -32,6 +32,7 @@ from hocket.store.managed.membership import Membership
 from hocket.store.managed.peers import ORDER, ORDER_HEADER, SupervisorReport, Supervisors
 from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import BootstrapProposal, Busy, Order, Running, Stop, Stopped, View
+from hocket.store.managed.seed_making import Recipe, SeedMaking
 from hocket.store.timeouts import (
     FASTEST_POLL_S,
     LONGEST_POLL_GAP_S,
@@ -66,10 +67,12 @@ class Supervisor:
         self._pulse = maintenance.Pulse(gateway, self._replica.store_url)
         self._watch = DiskWatch(self._disk.folder)
         self._backups = Backups(self._disk.folder)
+        self._making = SeedMaking(self._disk)
         self._patience = Patience()
         self._etcd: Etcd | None = None
         self._life: Life | None = None
         self._promised: BootstrapProposal | None = None
+        self._stood_by_for: BootstrapProposal | None = None
         self._order: Order | None = None  # given, and not yet taken up
         self._stamp: object = None  # of the disk, when its position was read
         self._verdict: _Verdict | None = None
@@ -100,6 +103,7 @@ class Supervisor:
             yield
         finally:
             self._peers.stop_asking()
+            await self._making.drop()
             await runner.cleanup()
 
     async def run(self) -> None:
@@ -129,6 +133,7 @@ class Supervisor:
 
     async def _stay_away(self, failure: str) -> None:
         self._watch.note_failure(failure)
+        await self._making.drop()
         await asyncio.to_thread(self._disk.clear_scratch)
 
     async def _adopt(self) -> None:
@@ -271,6 +276,7 @@ class Supervisor:
         match rules.decide(self._me, view, self._leaderless_s, trust_disks, relayed):
             case rules.Wait(why):
                 self._say(why or self._alarm())
+                await self._stand_by(view)
                 if len(rules.leading(view)) == len(view):
                     await Membership(self._gateway, self._site, self._me).tidy(self._me)
             case rules.Halt(why):
@@ -289,6 +295,22 @@ class Supervisor:
                 self._stop_anew(self.status.stop)
             case rules.Seed() | rules.Follow() as how:
                 await self._bootstrap(how)
+
+    async def _stand_by(self, view: View) -> None:
+        """Begins a seed for the generation that will follow if the chosen disk proves damaged."""
+        proposal = self._promised
+        if not (proposal and isinstance(self.status, Stopped)) or proposal is self._stood_by_for:
+            return
+        if rules.is_under_way(proposal, view) and proposal.is_next_in_line(self._me):
+            self._stood_by_for = proposal
+            if recipe := self._recipe(proposal.generation + 1, is_restore=False):
+                await self._making.begin_ahead(recipe)
+
+    def _recipe(self, generation: int, is_restore: bool) -> Recipe | None:
+        current, life = self._disk.current(), self._disk.life()
+        if current and life:
+            return Recipe(self._stamp, current, life, generation, is_restore)
+        return None
 
     def _alarm(self) -> str:
         if kept := self._disk.set_aside():
@@ -316,7 +338,7 @@ class Supervisor:
         self._become(Busy())
         origins = rules.leading(view)[through].origins
         await asyncio.to_thread(self._disk.keep_if_committed_past, origins)
-        scratch = await asyncio.to_thread(self._disk.new_scratch)
+        scratch = await self._new_scratch()
         peer_url = await membership.learner_url(self._me)
         members = await membership.replace(self._me, peer_url, has_had_its_turn)
         health = await maintenance.ask_health(self._gateway, self._site.replicas[through].store_url)
@@ -340,8 +362,8 @@ class Supervisor:
         proposal = self._promised
         assert proposal
         try:
-            scratch = await asyncio.to_thread(self._disk.new_scratch)
             if isinstance(how, rules.Follow):
+                scratch = await self._new_scratch()
                 self._say(f"it is bootstrapping a generation on the seed of replica {how.seeder}")
                 await self._peers.fetch_seed(how.seeder, proposal.name, scratch / SEED)
             replicas = enumerate(self._site.replicas)
@@ -355,8 +377,11 @@ class Supervisor:
             )
             token = {"initial-cluster-token": proposal.name}
             try:
-                if isinstance(how, rules.Seed) and not await self._seed(how, proposal, scratch):
-                    return
+                if isinstance(how, rules.Seed):
+                    seeded = await self._seed(how, proposal)
+                    if not seeded or self._stamp != self._disk.stamp():
+                        return
+                    scratch = seeded
                 await seed.unpack(scratch / SEED, scratch, self._membership(life, members) | token)
             except HocketError as error:
                 await self._stay_away(str(error))
@@ -372,28 +397,33 @@ class Supervisor:
                     self._order = self._order or order
                 self._become(Busy())
 
-    async def _seed(self, how: rules.Seed, proposal: BootstrapProposal, scratch: Path) -> bool:
-        """False if the disk turns out to be other than the members thought."""
+    async def _seed(self, how: rules.Seed, proposal: BootstrapProposal) -> Path | None:
+        """The folder with the seed; none if the disk is other than the members thought."""
         self._say(f"it is bootstrapping a generation on its own seed, made from {how.source}")
         order, generation = proposal.present[self._me].order, proposal.generation
-        current, life = self._disk.current(), self._disk.life()
+        if how.source == "disk":
+            recipe = self._recipe(generation, how.may_have_lost)
+            try:
+                return await self._making.make(recipe) if recipe else None
+            except Damaged as damage:
+                self._verdict = _Verdict(self._stamp, damage)
+                await asyncio.to_thread(self._disk.clear_scratch)
+                return None
+        scratch = await self._new_scratch()
         if how.source == "nothing":
             await seed.seed_from_nothing(scratch, generation)
         elif how.source == "backup":
             assert order
             await seed.seed_from_backup(scratch, Path(order.backup), generation)
-        elif how.source == "remains" and current:
+        elif current := self._disk.current():
             await seed.seed_from_remains(scratch, current, generation)
-        elif current and life:
-            try:
-                await seed.seed_from_member(scratch, current, life, generation, how.may_have_lost)
-            except Damaged as damage:
-                self._verdict = _Verdict(self._stamp, damage)
-                await asyncio.to_thread(self._disk.clear_scratch)
-                return False
         else:
-            return False
-        return self._stamp == self._disk.stamp()
+            return None
+        return scratch
+
+    async def _new_scratch(self) -> Path:
+        await self._making.drop()
+        return await asyncio.to_thread(self._disk.new_scratch)
 
     async def _begin(self, life: Life, scratch: Path, members: str) -> None:
         life = structs.replace(life, quota_bytes=self._quota_bytes, authority=self._authority)
