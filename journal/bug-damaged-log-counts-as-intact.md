@@ -9,9 +9,7 @@ that had only just begun.
 A stopped member reads its whole log. Only a frame with a sector of zeros and no later write after it is a torn
 tail. Anything else, a file that is short or missing, or a `life.json` with a wrong checksum, makes the disk count
 as empty, unless the member was a learner that never asked to vote. If no disk is sound, `recover` goes on from a damaged
-member's database. A sector of zeros in the last two writes still passes for a torn tail, as a lost synced write
-would: nothing on that disk tells them apart. It counts as a rollback, so it costs a write only if that disk is
-vouched for. `tests/store/test_sound_disks.py` has a test of that, which is expected to fail.
+member's database. [Zeros in the last writes](bug-zeroed-sector-passes-for-a-torn-write.md) are a case of their own.
 
 `tests/store/test_damage.py`: `test_a_damaged_log_does_not_count_towards_a_majority` and
 `test_with_no_sound_log_the_operator_recovers_from_a_database`.

@@ -86,7 +86,7 @@ From seed 51012, jobs with no checkpoint have recipes of their own, so that they
 **two missed deadlines** (P11), of 19 and 20 s where 15 are allowed. Both are open.
 
 - In `trusted-blackout`, the store took 4.7 s to start from a disk, and the planner 10.7 s more to load.
-- In `damaged-database`, the store tried two disks in turn, and verified each, in 6 and 11 s.
+- In `damaged-database`, the store tried two disks in turn, and verified each, in 6 and 11 s. [It has since been mended](bug-disks-tried-in-turn.md).
 
 ## After the last fixes
 

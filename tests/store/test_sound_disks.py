@@ -106,19 +106,3 @@ def test_a_power_cut_while_etcd_opens_a_new_seed_is_no_damage(tmp_path: Path) ->
     end = wal.verified_end(log)
     cut_at_the_last_frame(max(log.glob("*.wal")))
     assert wal.verified_end(log) == end
-
-
-@pytest.mark.xfail(strict=True, reason="it is just what a crash leaves of an unfinished write")
-def test_a_sector_of_zeros_in_the_last_acknowledged_write_is_damage(tmp_path: Path) -> None:
-    async def story() -> None:
-        async with running_members(tmp_path, count=1) as members:
-            await members.stop_replica(A)
-            await members.insist(Put(b"last", value := b"v" * 2048))
-            await members.kill(A)
-            with max(log_of(members, A).glob("*.wal")).open("r+b") as file:
-                file.seek((file.read().index(value) // 512 + 1) * 512)
-                file.write(bytes(512))
-            with pytest.raises(Damaged):
-                disk_of(members, A).position()
-
-    asyncio.run(story())

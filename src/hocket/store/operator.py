@@ -28,6 +28,7 @@ from hocket.store.managed.rules import (
     Stop,
     Stopped,
     View,
+    doubts,
     leading,
     majority,
     most_have_data,
@@ -104,6 +105,11 @@ class Operator:
     async def check_vouching(self) -> None:
         """Raises unless `hocket store vouch` is all that the store is waiting for."""
         view = await self._leaderless_view("vouch for")
+        if not most_have_data(view) and doubts(view):
+            raise HocketError(
+                f"nothing was done, because too few disks are sure to be whole ({doubts(view)}); "
+                "bring the other replicas back with their disks, or run `hocket store recover`"
+            )
         if not most_have_data(view):
             raise HocketError(
                 "vouching needs most replicas running with their disks, so nothing was done; "

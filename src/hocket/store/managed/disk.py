@@ -66,17 +66,22 @@ class MemberDisk:
 
     def position(self) -> Position | None:
         """How far a stopped member's log goes; none if the disk is empty. Raises `Damaged`."""
+        return self.examine()[0]
+
+    def examine(self) -> tuple[Position | None, str]:
+        """Its position, and why the end of its log is doubtful, if it is."""
         current, life = self.current(), self.life()
         if current is None:
-            return None
+            return None, ""
         if life is None:
             raise Damaged(f"{current / _LIFE} cannot be read")
         try:
-            return Position(life.generation, *wal.verified_end(current / _WAL))
+            term, index, doubt = wal.verified_end(current / _WAL)
         except Damaged:
             if life.caught_up:
                 raise
-            return Position(life.generation, 0, 0)  # it never voted, so nothing rests on its log
+            term, index, doubt = 0, 0, ""  # it never voted, so nothing rests on its log
+        return Position(life.generation, term, index), doubt if life.caught_up else ""
 
     def index_so_far(self) -> int:
         """Of a member that is running."""

@@ -29,6 +29,11 @@ rolled forward.
 checked in full before it replaces the others. A member whose disk is full, read-only or hung says
 so in place of its status (see `disk_watch`), so to these rules it is missing.
 
+*Doubtful disks.* A log may end in a way that either a crash or a lost sector leaves (see `wal`).
+What it still has is sound, so it may be the seed. But unless every member's disk is there, it does
+not count towards the majority, since a missing disk may be the only other one with its last writes.
+It does count if another is of a later generation, whose seed had all that was acknowledged.
+
 *Orders.* A restore or a recovery may leave out every disk that knows the latest generation. So its
 own generation is at least the time of the order, whose clock was checked. No other clock counts.
 
@@ -75,6 +80,10 @@ class Stop(Struct, frozen=True):
     damage: str = ""
     foreign: bool = False  # the disk was written for a site with another authority
     origins: tuple[Position, ...] = ()  # of the disk's generation
+    doubt: str = ""  # why the disk may lack its last writes
+
+    def is_in_doubt(self, newest_generation: int) -> bool:
+        return bool(self.doubt and self.disk and self.disk.generation >= newest_generation)
 
 
 class BootstrapProposal(Struct, frozen=True):
@@ -102,6 +111,14 @@ class BootstrapProposal(Struct, frozen=True):
     @property
     def damaged(self) -> dict[int, str]:
         return {member: stop.damage for member, stop in self.present.items() if stop.damage}
+
+    @property
+    def doubtful(self) -> dict[int, str]:
+        """The disks that do not count, and why."""
+        if len(self.disks) == len(self.stops):
+            return {}
+        newest = max((disk.generation for disk in self.disks.values()), default=0)
+        return {m: self.present[m].doubt for m in self.disks if self.present[m].is_in_doubt(newest)}
 
     @property
     def furthest(self) -> int | None:
@@ -133,7 +150,8 @@ class BootstrapProposal(Struct, frozen=True):
     @property
     def is_whole_if_intact(self) -> bool:
         """Whether the furthest disk holds every acknowledged write, if none was rolled back."""
-        return len(self.disks) >= majority(len(self.stops)) and self.furthest is not None
+        counted = len(self.disks) - len(self.doubtful)
+        return counted >= majority(len(self.stops)) and self.furthest is not None
 
     @property
     def is_whole(self) -> bool:
@@ -229,7 +247,23 @@ def missing(view: View, trust_disks: bool = False) -> list[int]:
 def most_have_data(view: View) -> bool:
     """Whether vouching would let the members that answer go on by themselves."""
     empty = sum(stop.disk is None for stop in _stops(view))
-    return sum(status is not None for status in view) - empty >= majority(len(view))
+    counted = sum(status is not None for status in view) - empty - len(_in_doubt(view))
+    return counted >= majority(len(view))
+
+
+def doubts(view: View) -> str:
+    """Names the disks that do not count because they are doubtful, if there are any."""
+    return _on_replicas(_in_doubt(view))
+
+
+def _in_doubt(view: View) -> dict[int, str]:
+    stops = {n: status.stop for n, status in enumerate(view) if isinstance(status, Stopped)}
+    running = [status.generation for status in view if isinstance(status, Running)]
+    generations = running + [stop.disk.generation for stop in stops.values() if stop.disk]
+    if len(generations) == len(view):
+        return {}
+    newest = max(generations, default=0)
+    return {member: stop.doubt for member, stop in stops.items() if stop.is_in_doubt(newest)}
 
 
 def is_under_way(proposal: BootstrapProposal, view: View) -> bool:
@@ -368,7 +402,7 @@ def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed]
         return proposal.furthest, Seed("disk", may_have_lost=False)
     if proposal.furthest is None and orders.get("recover") in proposal.damaged:
         return orders["recover"], Seed("remains", may_have_lost=True)
-    if proposal.damaged:
+    if proposal.damaged or proposal.doubtful:
         return Wait(_too_much_damage(proposal))
     if proposal.furthest is not None:
         return Wait(
@@ -384,13 +418,17 @@ def _seeding(proposal: BootstrapProposal, trust_disks: bool) -> tuple[int, Seed]
 
 
 def _too_much_damage(proposal: BootstrapProposal) -> str:
-    disks = "; ".join(f"on replica {member}, {why}" for member, why in proposal.damaged.items())
+    disks = _on_replicas(proposal.damaged | proposal.doubtful)
     where = " on a damaged replica's machine" if proposal.furthest is None else ""
     return (
         f"too few members' disks are sound, so nothing is started or overwritten ({disks}); put "
         f"the right disks back, restore a backup, or run `hocket store recover`{where} to go on "
         "with what is left"
     )
+
+
+def _on_replicas(faults: dict[int, str]) -> str:
+    return "; ".join(f"on replica {member}, {why}" for member, why in faults.items())
 
 
 def _pledge(status: Status | None) -> str | None:
@@ -424,6 +462,7 @@ def _waiting_for(absent: list[int], view: View) -> str:
         )
     elif len(absent) < majority(len(view)):
         way_on = "if it is gone for good run `hocket store recover`, as another's disk is not sound"
+        way_on += f" ({doubts(view)})" if doubts(view) else ""
     else:
         way_on = "if most machines are gone for good, replace them and run `hocket store recover`"
     return (

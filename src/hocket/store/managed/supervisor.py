@@ -181,10 +181,12 @@ class Supervisor:
             if self._verdict and self._verdict.stamp == self._stamp:
                 raise self._verdict.damage
             self._verdict = None
-            position, life = await asyncio.to_thread(self._disk.position), self._disk.life()
+            (position, doubt), life = await asyncio.to_thread(self._disk.examine), self._disk.life()
             foreign = life is not None and life.authority not in ("", self._authority)
             origins = life.origins if life else ()
-            self._stop_anew(Stop("", 0, position, order, foreign=foreign, origins=origins))
+            self._stop_anew(
+                Stop("", 0, position, order, foreign=foreign, origins=origins, doubt=doubt)
+            )
         except Damaged as damage:
             log.error("The data in %s counts as lost, because %s", self._disk.current(), damage)
             self._stop_anew(Stop("", 0, None, order, str(damage)))

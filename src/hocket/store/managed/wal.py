@@ -6,6 +6,11 @@ record's kind, its data, and a checksum of all the data so far. The format is th
 
 A crash may tear the last write, which was never acknowledged. Some of its sectors are then still
 zeros, and no later write follows it. Any other frame that does not check out is damage.
+
+But a sector that was lost from the last write, after it was acknowledged, leaves the same. The
+kernel writes whole pages, so a crash nearly always leaves a log that is whole up to the end of a
+page, with nothing after that. Such a file is just as it once was: if it had been synced since, the
+disk was rolled back. Any other torn tail is *doubtful*, and `rules` says when that matters.
 """
 
 import contextlib
@@ -28,6 +33,7 @@ Guards = dict[bytes, bytes | None]  # of a transaction: each key's value, or tha
 
 FILE_BYTES = 64_000_000
 _SECTOR_BYTES = 512
+_PAGE_BYTES = 4096  # or the file system's block, if that is less
 _ENTRIES_KEPT = 20_000  # several times as many as etcd applies between its snapshots
 _GUARD_BYTES = 300  # a request begins with its guards
 _FRAME_START = re.compile(rb"\0\0\0[\0\x81-\x87]\x08([\x02\x03])\x10")
@@ -40,6 +46,13 @@ class _Kind(enum.IntEnum):
     STATE = 3  # fields: term, vote, commit index
     CHECKSUM = 4  # carries the checksum on from the file before
     SNAPSHOT = 5  # fields: index, term
+    DOUBT = -1  # not etcd's: it follows the last record, and says why the tail is doubtful
+
+
+class End(NamedTuple):
+    term: int
+    index: int
+    doubt: str  # why acknowledged writes may be missing after it
 
 
 class _Record(NamedTuple):
@@ -74,15 +87,18 @@ def last_entry(folder: Path) -> tuple[int, int]:
     return snapshot
 
 
-def verified_end(folder: Path) -> tuple[int, int]:
-    """The term and index at the end of the log, whether or not it is known to be committed."""
+def verified_end(folder: Path) -> End:
+    """The end of the log, whether or not it is known to be committed."""
     snapshot = entry = (0, 0)
+    doubt = ""
     for kind, data in _verified(folder):
         if kind == _Kind.ENTRY:
             entry = _numbers(data, 2, 3)
         elif kind == _Kind.SNAPSHOT:
             snapshot = max(snapshot, _numbers(data, 2, 1))
-    return max(snapshot, entry)
+        elif kind == _Kind.DOUBT:
+            doubt = data.decode()
+    return End(*max(snapshot, entry), doubt)
 
 
 def commit_index(folder: Path) -> int:
@@ -163,7 +179,8 @@ def _verified(folder: Path) -> Iterator[tuple[int, bytes]]:
             if count < 2:
                 raise Damaged(f"its log is damaged at the start of {file.name}")
         assert last
-        _check_tail(files[-1], last)
+        if doubt := _check_tail(files[-1], last):
+            yield _Kind.DOUBT, doubt.encode()
 
 
 def _is_in_place(record: _Record, count: int) -> bool:
@@ -182,20 +199,31 @@ def _is_in_place(record: _Record, count: int) -> bool:
     return record.kind == _Kind.SNAPSHOT
 
 
-def _check_tail(path: Path, last: _Record) -> None:
+def _check_tail(path: Path, last: _Record) -> str:
+    """Raises `Damaged`, or says why the tail is doubtful, if it is."""
     size = path.stat().st_size
     if size == last.end and _was_trimmed_by_etcd(path, last):
-        return
+        return ""
     if size < FILE_BYTES or size == last.end:
         raise Damaged(f"its log is cut short, at the end of {path.name}")
     with path.open("rb") as file:
         file.seek(last.end)
         tail = file.read()
     if tail == bytes(len(tail)):
-        return
+        return ""
     later = b"".join(found[1] for found in _FRAME_START.finditer(tail))
     if _TWO_WRITES.search(later) or not _is_torn(tail, last):
         raise Damaged(f"its log is damaged at byte {last.end} of {path.name}")
+    if _ends_with_a_page(tail, last, min(_PAGE_BYTES, path.stat().st_blksize)):
+        return ""
+    return f"its log has a sector of zeros in its last writes, after byte {last.end} of {path.name}"
+
+
+def _ends_with_a_page(tail: bytes, last: _Record, page_bytes: int) -> bool:
+    """Whether all that was written ends with a page, within the frame that `tail` begins with."""
+    written = last.end + len(tail.rstrip(b"\0"))
+    written += -written % _SECTOR_BYTES
+    return written % page_bytes == 0 and written < last.end + 8 + int.from_bytes(tail[:7], "little")
 
 
 def _was_trimmed_by_etcd(path: Path, last: _Record) -> bool:
