@@ -74,7 +74,6 @@ def test_no_change_is_taken_while_a_snapshot_is_overdue(monkeypatch: pytest.Monk
         assert any(job.key == "key" for job in world.checks.truth.jobs.values())
 
 
-@pytest.mark.xfail(strict=True, reason="the leader's heartbeats are entries of the log")
 def test_the_log_stops_growing_while_a_snapshot_is_overdue(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(leadership, "OVERDUE_LOG_BYTES", 200_000)
     with closing(World(0)) as world:
@@ -82,6 +81,48 @@ def test_the_log_stops_growing_while_a_snapshot_is_overdue(monkeypatch: pytest.M
         position = world.checks.truth.ledger.position
         world.timeline.run_until(50.0)
         assert world.checks.truth.ledger.position == position
+
+
+def test_the_log_stays_as_it_is_however_many_writers_die(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(leadership, "OVERDUE_LOG_BYTES", 200_000)
+    monkeypatch.setattr(snapshot, "CHUNK_BYTES", 16)
+    with closing(World(0)) as world:
+        world.timeline.run_until(42.0)
+        nodes, positions = world.network.nodes, list[int]()
+
+        def written(put: Put) -> None:
+            world.checks.written(put)
+            if put.key.startswith(b"hocket/snapshots/") and put.key.endswith(b"/00000002"):
+                positions.append(world.checks.truth.ledger.position)
+                for number in range(3 if len(positions) <= DEATHS else 0):
+                    nodes[number].crash()
+                    nodes[number] = Node(number, CLUSTER, world.network, world.store)
+
+        overdue_at = world.checks.truth.ledger.position
+        monkeypatch.setattr(world.store, "_written", written)
+        monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 190_000)
+        world.timeline.run_until(110.0)
+        assert positions[: DEATHS + 1] == [overdue_at] * (DEATHS + 1)
+        submit = Submit("alice", "key", JobSpec(("train",)))
+        nodes[0].deliver(0.0, partial(propose, submit))
+        world.timeline.run_until(120.0)
+        assert any(job.key == "key" for job in world.checks.truth.jobs.values())
+
+
+def test_two_drafts_of_one_position_are_never_mixed() -> None:
+    async def story() -> None:
+        first, second = Log(store := MemoryStore()), Log(store)
+        assert await first.begin_snapshot(Manifest(), 5)
+        assert await first.put_chunk(5, 0, b"first")
+        assert await second.begin_snapshot(Manifest(), 5, again=True)
+        assert await second.load_snapshot(Manifest(5, 1)) is None
+        assert not await first.put_chunk(5, 1, b"late")
+        assert not await first.publish_snapshot(Manifest(5, 1))
+        assert await second.publish_snapshot(Manifest(5))
+        assert not await first.begin_snapshot(Manifest(), 5, again=True)
+        assert not await first.begin_snapshot(Manifest(5), 5, again=True)
+
+    asyncio.run(story())
 
 
 def test_a_deposed_writer_can_neither_add_to_its_draft_nor_harm_the_next() -> None:

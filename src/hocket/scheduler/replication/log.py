@@ -13,6 +13,7 @@ that dies or is deposed while it writes leaves nothing that can pile up.
 """
 
 import asyncio
+import secrets
 import zlib
 from collections.abc import Sequence
 from typing import Protocol
@@ -38,6 +39,8 @@ from hocket.store.layout import (
     DRAFT_KEY,
     HEAD_KEY,
     MANIFEST_KEY,
+    PROGRESS_KEY,
+    WRITER_KEY,
     Damaged,
     chunk_key,
     entry_key,
@@ -110,6 +113,7 @@ class Log:
 
     def __init__(self, store: Keys) -> None:
         self._store = store
+        self._writer = b""  # the name of the last draft that was begun here
 
     @property
     def restored_s(self) -> int | None:
@@ -157,15 +161,21 @@ class Log:
             raise Damaged("the store's snapshot is shorter than its manifest says")
         return loader.finish()
 
-    async def begin_snapshot(self, old: Manifest, position: int) -> bool:
-        """Replace any earlier draft, if `old` is still the latest. A position is given out once."""
+    async def begin_snapshot(self, old: Manifest, position: int, *, again: bool = False) -> bool:
+        """Replace any earlier draft, if `old` is still the latest.
+
+        With `again`, that may be a draft of the same position.
+        """
         found = await self._peek(Range(DRAFT_KEY))
         draft = int(found[0].value) if found else 0
-        if position <= max(draft, old.position):
+        if position <= max(draft - 1 if again else draft, old.position):
             return False
+        self._writer = secrets.token_hex(8).encode()
         writes: list[Operation] = [
             Delete(chunk_key(old.position + 1, 0), chunk_key(_END, 0)),
             Put(DRAFT_KEY, b"%d" % position),
+            Put(WRITER_KEY, self._writer),
+            Put(PROGRESS_KEY, self._writer),
         ]
         guards = _is_published(old), _is_draft(draft)
         return (await self._store.transact(guards, writes)).succeeded
@@ -173,7 +183,13 @@ class Log:
     async def put_chunk(self, position: int, number: int, chunk: bytes) -> bool:
         """False if a later draft has replaced this one."""
         put = Put(chunk_key(position, number), zlib.compress(chunk, zlib.Z_BEST_SPEED))
-        return (await self._store.transact([_is_draft(position)], [put])).succeeded
+        progress = Put(PROGRESS_KEY, b"%s %d" % (self._writer, number))
+        return (await self._store.transact(self._is_mine(position), [put, progress])).succeeded
+
+    async def draft_progress(self) -> bytes:
+        """A value that changes whenever a draft is begun or added to."""
+        (found,) = (await self._store.transact([], [Range(PROGRESS_KEY)])).ranges
+        return found[0].value if found else b""
 
     async def publish_snapshot(self, new: Manifest) -> bool:
         """Makes the draft the latest snapshot, if it is still the draft, and deletes older data."""
@@ -182,7 +198,10 @@ class Log:
             Delete(chunk_key(0, 0), chunk_key(new.position, 0)),
             Delete(entry_key(0), entry_key(max(1, new.position - ENTRIES_SPARED))),
         ]
-        return (await self._store.transact([_is_draft(new.position)], writes)).succeeded
+        return (await self._store.transact(self._is_mine(new.position), writes)).succeeded
+
+    def _is_mine(self, position: int) -> list[Guard]:
+        return [_is_draft(position), Equals(WRITER_KEY, self._writer)]
 
     async def _peek(self, keys: Range) -> list[Item]:
         return (await self._store.peek(keys)).ranges[0]
