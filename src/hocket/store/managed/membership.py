@@ -99,15 +99,17 @@ class Membership:
 
     async def depose_leader(self, me: int) -> int | None:
         """Has another replica lead etcd, and returns the one that did."""
-        members = await self._members()
-        voters = [m for m in members if m.replica != me and not (m.learner or m.stands_in_for)]
+        voters = [voter for voter in await self._real_voters() if voter.replica != me]
         for leader, successor in itertools.permutations(voters, 2):
-            url, request = self._replicas[leader.replica].store_url, {"targetID": str(successor.id)}
-            with contextlib.suppress(OutcomeUnknown):  # any but the leader refuses
-                path = "maintenance/transfer-leadership"
-                await self._gateway.call(url, path, request, Nothing, MEMBERSHIP_S)
+            if await self._transfer(leader.replica, successor):
                 return leader.replica
         return None
+
+    async def pass_on_the_lead(self, me: int, successor: int) -> None:
+        """Does nothing unless our member leads etcd."""
+        for voter in await self._real_voters():
+            if voter.replica == successor and await self._transfer(me, voter):
+                log.warning("Replica %d now leads the store, as it reaches every other", successor)
 
     async def promote(self, peer_url: str) -> None:
         for member in await self._call("list", {}):
@@ -118,6 +120,17 @@ class Membership:
 
     async def _members(self) -> list[joining.Member]:
         return list(map(self._read, await self._call("list", {})))
+
+    async def _real_voters(self) -> list[joining.Member]:
+        return [one for one in await self._members() if not (one.learner or one.stands_in_for)]
+
+    async def _transfer(self, leader: int, successor: joining.Member) -> bool:
+        url, request = self._replicas[leader].store_url, {"targetID": str(successor.id)}
+        with contextlib.suppress(OutcomeUnknown):  # any but the leader refuses
+            path = "maintenance/transfer-leadership"
+            await self._gateway.call(url, path, request, Nothing, MEMBERSHIP_S)
+            return True
+        return False
 
     async def _change(self, step: joining.AddPlaceholder | joining.Remove) -> list[_Member]:
         if isinstance(step, joining.Remove):

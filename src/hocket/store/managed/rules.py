@@ -280,6 +280,14 @@ def awaits_followers(mine: Status | None, view: View, relayed: Collection[int]) 
     )
 
 
+def strands_a_learner(me: int, view: View, relayed: Collection[int]) -> bool:
+    """Whether a learner could never catch up while this member led, for want of a link to it."""
+    unreached = (view[member] for member in relayed)
+    return me in leading(view) and any(
+        isinstance(status, Running) and status.standing != "voter" for status in unreached
+    )
+
+
 def is_leaderless(me: int, view: View, trust_disks: bool, relayed: Collection[int]) -> bool:
     """Whether there is no leader, and no member to wait for."""
     return not (

@@ -38,6 +38,7 @@ from hocket.store.timeouts import (
     LONGEST_POLL_GAP_S,
     ORDER_LIFE_S,
     SLOWEST_POLL_S,
+    STRANDED_S,
     VERDICT_S,
 )
 
@@ -77,7 +78,7 @@ class Supervisor:
         self._stamp: object = None  # of the disk, when its position was read
         self._verdict: _Verdict | None = None
         self._stalled = self._is_newly_seeded = False
-        self._changed_s = self._looked_s = time.monotonic()
+        self._changed_s = self._looked_s = self._unstranded_s = time.monotonic()
         self._leaderless_s = 0.0
         self._idle_s = 0.0  # with the same status, and no seed being made for it
 
@@ -279,6 +280,7 @@ class Supervisor:
             case rules.Wait(why):
                 self._say(why or self._alarm())
                 await self._stand_by(view)
+                await self._strand_no_learner(view)
                 if len(rules.leading(view)) == len(view):
                     await Membership(self._gateway, self._site, self._me).tidy(self._me)
             case rules.Halt(why):
@@ -307,6 +309,19 @@ class Supervisor:
             self._stood_by_for = proposal
             if recipe := self._recipe(proposal.generation + 1, is_restore=False):
                 await self._making.begin_ahead(recipe)
+
+    async def _strand_no_learner(self, view: View) -> None:
+        """Only etcd's leader feeds a learner, so the lead goes to a member that reaches all."""
+        relayed, now_s = self._gossip.relayed, time.monotonic()
+        if not rules.strands_a_learner(self._me, view, relayed):
+            self._unstranded_s = now_s
+        elif now_s - self._unstranded_s > STRANDED_S:
+            self._unstranded_s = now_s
+            for other in sorted(rules.leading(view).keys() - relayed - {self._me}):
+                if (report := await self._peers.report(other)) and not report.gossip.relayed:
+                    membership = Membership(self._gateway, self._site, self._me)
+                    await membership.pass_on_the_lead(self._me, other)
+                    return
 
     def _recipe(self, generation: int, is_restore: bool) -> Recipe | None:
         current, life = self._disk.current(), self._disk.life()
