@@ -76,12 +76,12 @@ class MemberDisk:
         if life is None:
             raise Damaged(f"{current / _LIFE} cannot be read")
         try:
-            term, index, doubt = wal.verified_end(current / _WAL)
+            end = wal.verified_end(current / _WAL)
         except Damaged:
             if life.caught_up:
                 raise
-            term, index, doubt = 0, 0, ""  # it never voted, so nothing rests on its log
-        return Position(life.generation, term, index), doubt if life.caught_up else ""
+            end = wal.End(0, 0, "")  # it never voted, so nothing rests on its log
+        return Position(life.generation, end.term, end.index), end.doubt if life.caught_up else ""
 
     def index_so_far(self) -> int:
         """Of a member that is running."""

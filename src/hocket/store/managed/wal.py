@@ -25,6 +25,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import google_crc32c
+from msgspec import Struct
 
 from hocket.store.layout import Damaged
 from hocket.store.managed import protobuf
@@ -49,7 +50,7 @@ class _Kind(enum.IntEnum):
     DOUBT = -1  # not etcd's: it follows the last record, and says why the tail is doubtful
 
 
-class End(NamedTuple):
+class End(Struct, frozen=True):
     term: int
     index: int
     doubt: str  # why acknowledged writes may be missing after it
