@@ -12,8 +12,10 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.client import Client, JobSpec
+from hocket.client.errors import Refused
 from hocket.lab.lab import Lab, lab_cluster
-from hocket.model.api import JobDetail
+from hocket.model import routes
+from hocket.model.api import JobDetail, Reason
 from tests.end_to_end import counting_trainer
 from tests.end_to_end.test_interruptions import end_jobs_for_a_shutdown, processes_of_jobs
 from tests.waiting import eventually
@@ -149,8 +151,28 @@ def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     assert (job.end().state, bool(job.saves), job.has_published) == ("cancelled", is_warned, False)
 
 
+def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: Path) -> None:
+    """Its port is as silent as if it were off."""
+    script = f"trap 'touch warned-$NODE_RANK; exit' TERM; {TRAIN} & wait"
+    (job := Pair(lab, client, tmp_path, script)).await_training()
+    (shell,), server = job.shim(1).children(), client.status(job.id).tasks[0].server
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+        eventually(lambda: is_fenced(client, server))
+        eventually((tmp_path / "warned-1").exists)
+    assert job.end().state == "cancelled"
+
+
+def is_fenced(client: Client, server: int) -> bool:
+    with suppress(Refused):
+        client.call(routes.FENCE, Reason("it is off"), server=server)
+        return True
+    return False
+
+
 @pytest.mark.parametrize("stoppable", [False, True])
-def test_so_it_does_at_a_time_limit_with_no_agent(
+def test_a_time_limit_lets_no_script_go_on_though_its_shim_is_silent(
     lab: Lab, client: Client, tmp_path: Path, stoppable: bool
 ) -> None:
     options = {"time_limit_s": 4.0, "grace_s": 1.0, "save_limit_s": 4.0, "stoppable": stoppable}
@@ -187,6 +209,17 @@ def test_a_shutdown_lets_the_trainers_save_with_no_agent_and_gets_the_blame(
         eventually(lambda: client.status(job.id).state == "stopping")
     assert "shutdown" in job.end().reason
     assert (job.saves, job.has_published) == (2, False)
+
+
+@pytest.mark.usefixtures("namespaces")
+def test_shims_reach_each_other_in_a_network_that_is_not_their_own(tmp_path: Path) -> None:
+    cluster = lab_cluster(1, 2, accelerators_per_server=1)
+    with Lab(cluster, tmp_path / "site", replicas=1) as lab, lab.client() as client:
+        (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+        with paused(job.agents[0]):
+            client.cancel(job.id)
+            eventually(lambda: job.saves == 2)
+        assert (job.end().state, job.has_published) == ("cancelled", False)
 
 
 @pytest.fixture

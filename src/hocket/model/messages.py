@@ -100,6 +100,7 @@ class Launch(Struct, frozen=True, gc=False):
     hold: bool = False  # with `save`: only hold its wrappers, until every server has
     gang_port: int = 0  # where a job of several servers meets, on the first
     taken_ports: tuple[int, ...] = ()  # on this server, where other such jobs may still meet
+    lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
     awaits_peers: bool = False  # its processes start once every server has started its task
 
     @property

@@ -127,9 +127,9 @@ class Heard(Struct, frozen=True):
 class ShimRequest(Struct, frozen=True):
     """What a shim is sent, as a line of JSON. It refuses one that is meant for another job."""
 
-    verb: StepVerb | Literal["tell"]
+    verb: StepVerb | Literal["tell", "lost"]
     step: StepName
-    body: Raw  # the `ToStep`, or the `News`
+    body: Raw  # the `ToStep`, the `News`, or the launch's `lost_peers`
     job: Name
     key: str  # of the job's submission, since a restored backup may use a job's number again
     user: str = ""  # empty from the job's own processes

@@ -108,6 +108,12 @@ class LetBegin(Struct, frozen=True):
     task: TaskId
 
 
+class PassOverPeers(Struct, frozen=True):
+    """The shim is not to wait for an answer from the launch's `lost_peers`."""
+
+    launch: Launch
+
+
 class ApplyPlan(Struct, frozen=True):
     launch: Launch
 
@@ -156,5 +162,7 @@ class Audit(Struct, frozen=True):
     why: str = ""
 
 
-TaskInstruction = StartTask | CallOffStart | LetBegin | ApplyPlan | StopTask | ForgetTask
+TaskInstruction = (
+    StartTask | CallOffStart | LetBegin | PassOverPeers | ApplyPlan | StopTask | ForgetTask
+)
 Instruction = TaskInstruction | CheckHealth | Status | Leave | Audit  # a status is to be sent

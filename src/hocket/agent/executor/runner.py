@@ -23,6 +23,7 @@ from hocket.agent.core.events import (
     Event,
     ForgetTask,
     LetBegin,
+    PassOverPeers,
     StartTask,
     StopTask,
     Survivor,
@@ -42,7 +43,7 @@ from hocket.agent.executor.ports import clear_port, with_guarded_port
 from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
-from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps
+from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps, tell_of_lost_peers
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
@@ -141,6 +142,8 @@ class ProcessRunner:
                 self._call_off(name).set_result(None)
             case LetBegin(name) if shim := self._tasks[name].shim:
                 shim.send(BEGIN)
+            case PassOverPeers(launch):
+                self._group.create_task(tell_of_lost_peers(self._task_of(launch).shim, launch))
             case ApplyPlan(launch):
                 task = self._tasks[TaskId(launch.job, launch.attempt)]
                 if task.channel and not task.ended:

@@ -24,6 +24,16 @@ OpenSocket = Callable[[int, int, int], Awaitable[socket.socket]]  # in the netwo
 
 async def ask_shim(shim: ShimHandle | None, ask: AskStep) -> bytes:
     request = ShimRequest(ask.verb, ask.step, Raw(ask.body), ask.job, ask.key, ask.user)
+    return await _send(shim, request)
+
+
+async def tell_of_lost_peers(shim: ShimHandle | None, launch: Launch) -> None:
+    """If that fails, the shim only waits for them as for any that are silent."""
+    body = Raw(json.encode({"node_ranks": launch.lost_peers}))
+    await _send(shim, ShimRequest("lost", "peer", body, launch.job, launch.key, launch.user))
+
+
+async def _send(shim: ShimHandle | None, request: ShimRequest) -> bytes:
     try:
         connection = _connect(shim)
     except OSError:

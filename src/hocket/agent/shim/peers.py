@@ -9,7 +9,8 @@ So a shim asks all the others before it does what a trainer on another server wo
     end     give the job its warning      its processes are all paused    ends its task likewise
 
 A shim that is in a stop already only agrees. The scheduler's orders to begin and to save show that
-all have agreed, and make the asking needless. A shim whose port is closed is gone, with its task.
+all have agreed, and make the asking needless. A shim is gone, with its task, if its port is closed
+or the scheduler says that its server is lost.
 Standard library only, for the shim.
 """
 
@@ -42,6 +43,7 @@ class Peers:
         self._word: Word | None = None
         self._have_agreed = False
         self._again_s = 0.0
+        self._lost = self._passed_over = frozenset[int]()  # the second, by the present messenger
 
     def __bool__(self) -> bool:
         return bool(self._orders["peers"])
@@ -61,6 +63,11 @@ class Peers:
             wake_main_thread()
         return {"agreed": self.is_held.wait(PEER_AGREES_S)}
 
+    def pass_over(self, body: Json) -> Json:
+        """Takes the agent's word for servers that are off, and so cannot say that they are gone."""
+        self._lost = frozenset(body["node_ranks"])
+        return {}
+
     @contextmanager
     def asking(self, word: Word) -> Iterator[None]:
         """This and all that follows is for the main thread, which must go on reaping meanwhile."""
@@ -68,13 +75,13 @@ class Peers:
         try:
             yield
         finally:
-            if self.messenger:
-                os.kill(self.messenger, signal.SIGKILL)
-                os.waitpid(self.messenger, 0)
-            self.messenger, self._word = 0, None
+            self._recall_messenger()
 
     def have_agreed(self) -> bool:
         """Asks them, unless that is under way. Call it often."""
+        if (lost := self._lost) != self._passed_over:
+            self._recall_messenger()
+            self._passed_over, self._again_s = lost, 0.0
         if not (self._have_agreed or self.messenger) and time.monotonic() >= self._again_s:
             self._again_s = time.monotonic() + PUT_OFF_S
             with suppress(OSError):
@@ -85,13 +92,20 @@ class Peers:
         if pid == self.messenger:
             self.messenger, self._have_agreed = 0, code == 0
 
+    def _recall_messenger(self) -> None:
+        if self.messenger:
+            os.kill(self.messenger, signal.SIGKILL)
+            os.waitpid(self.messenger, 0)
+        self.messenger = 0
+
     def _send_messenger(self) -> int:
         """Each begins with the server after its own, so that they do not all call one at once."""
         orders, own = self._orders, self._orders["node_rank"]
         request = {"verb": "peer", "step": "peer", "job": orders["job"], "key": orders["key"]}
+        others = [*range(own + 1, len(orders["peers"])), *range(own)]
         errand = {
             "shim": os.getpid(),
-            "peers": orders["peers"][own + 1 :] + orders["peers"][:own],
+            "peers": [orders["peers"][rank] for rank in others if rank not in self._passed_over],
             "key": orders["step_key"],
             "name": orders["step_name"],
             "request": request | {"body": {"word": self._word, "node_rank": own}},

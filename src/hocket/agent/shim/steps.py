@@ -93,8 +93,8 @@ class Steps:
         is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
         if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
             raise Refusal("not_found", "the job is not running on that server")
-        if verb == "peer" and is_own:
-            return self.peers.hear(body)
+        if verb == ("peer" if is_own else "lost"):
+            return self.peers.hear(body) if is_own else self.peers.pass_over(body)
         if verb == "tell" and is_own:
             return self._hear(name, body)
         if verb == "start" and name == SHELL:

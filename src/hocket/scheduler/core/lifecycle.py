@@ -119,6 +119,9 @@ def task_lost(state: State, number: int, task: Task, end: Exit) -> None:
     if task.standby:
         _withdraw(state, state.jobs[task.job], f"{state.server_name(number)} went down")
     else:
+        job = state.jobs[task.job]
+        state.put_job(replace(job, lost_peers=(*job.lost_peers, task.node_rank)))
+        state.changes.servers.update(job.placement.servers)
         task_gone(state, number, task, end)
 
 
@@ -221,7 +224,7 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
     job = replace(job, command_finished=False, left_steps=False, awaits_cause=False)
-    job = replace(job, early_outcome="finished")
+    job = replace(job, early_outcome="finished", lost_peers=())
     if job.suspect is not None:  # only now is it known that no other server had died first
         bad_servers.blame(state, job, job.suspect)
         job = replace(job, suspect=None)
