@@ -85,12 +85,12 @@ def test_a_stopped_job_ends_like_one_that_was_never_stopped(
 ) -> None:
     import torch
 
-    # The stop at the start takes effect at step 1, and one at an epoch's end may take a step more.
+    # Step 1 waits for the stop at the start. One at an epoch's end may take a step more.
     steps = random.randint(2, STEPS_AN_EPOCH), random.randint(STEPS_AN_EPOCH + 2, STEPS - 2)
     moments = [*(f"step-{step}" for step in steps), f"validation-{STEPS}"]
     print("The moments are", moments)
     stopped, whole = tmp_path / "stopped", tmp_path / "whole"
-    job = submit(client, stopped, recipe, command, moments)
+    job = submit(client, stopped, recipe, command, ["step-1", *moments])
     for moment in "train.py", *moments:
         stop_at(client, job, stopped / moment)
     for each in job, submit(client, whole, recipe, command, []):

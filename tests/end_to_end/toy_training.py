@@ -62,15 +62,14 @@ def finish(model: Model) -> None:
 def _reach(moment: str) -> None:
     is_wanted = RANK == RANKS - 1 and moment in Path("moments").read_text().split()
     if is_wanted and not Path(moment).exists():
-        signals, wakeup = os.pipe()
-        os.set_blocking(wakeup, False)
-        signal.set_wakeup_fd(wakeup)
         Path(moment).touch()
-        while signal.SIGTERM not in os.read(signals, 1):
+        while signal.SIGTERM not in os.read(_signals, 1):
             pass
-        signal.set_wakeup_fd(-1)
 
 
+_signals, _wakeup = os.pipe()
+os.set_blocking(_wakeup, False)
+signal.set_wakeup_fd(_wakeup)  # from the start, so that it never waits for a signal that has come
 _inputs = torch.randn(SAMPLES, 4, generator=torch.Generator().manual_seed(0))
 train_set = [{"inputs": row, "labels": number} for number, row in enumerate(_inputs)]
 validation_set = train_set[: BATCH * RANKS]
