@@ -9,7 +9,8 @@ It now closes the order as soon as the command has worked, unless an earlier com
 a replica that goes down while the command runs, or just after one has failed. The others cannot tell it from one whose
 machine is suspended, which will still run the command, and a power switch checks no epoch. So no timer may close its
 order. An operator can tell, and says so with `hocket server reclaim`. That is refused while the replica is heard or its
-port is open, as a paused process's is. The leader then waits `timeout_s`, for a command that outlived its replica, and
+ports take connections, as a paused process's do. (At first only its port for peers was tried. On real processes the
+others' calls filled that one's queue at one a second, so a replica paused for over an hour passed for dead.) The leader then waits `timeout_s`, for a command that outlived its replica, and
 closes the order. The cost is a new route and a new command in the log. A false word can cost a new job, as a false fence can.
 
 `tests/scheduler/agents/test_fences.py`:

@@ -8,9 +8,11 @@ The shim stays outside the task's cgroup, so that the job can neither starve it 
 The shim now runs on the job's own cores, still outside its cgroup. That alone would let a job with thousands of busy
 threads starve it, and so put off its own time limit. So the task's cgroup also gets the `cpu` controller, under which
 the kernel counts the whole job as one rival of the shim. Where that controller is missing, the shim runs on any core as
-before, and the agent says so. The cost is that a job pays for its own steps and output. Where the controller is of
-version 1 and the kernel shares out real-time by cgroup, a job can no longer take a real-time priority. We did not ration
+before, and the agent says so. The cost is that a job pays for its own steps and output. The same holds where jobs may
+have a real-time priority: under `LimitRTPRIO`, a real-time agent, or as root. A review found that the controller refused
+such a job its priority, and failed every start under a real-time agent. And a job that kept it would outrank its shim. We did not ration
 the shim's time, since a farm of hundreds of `srun`s would then time out. The shim's memory stays outside the job's limit,
 within the bounds on steps.
 
-`tests/agent/test_hostile_jobs.py`: `test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores`.
+`tests/agent/test_hostile_jobs.py`: `test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores`, and
+`tests/agent/test_real_time.py`.

@@ -12,10 +12,12 @@ to 29927 (`scheduler/core/gang_ports.py`). Jobs of one server and steps keep the
 format 1 keep the old port. If 128 live jobs began on one server, further ones get ports from 29938 up. A server
 cannot be removed while a live job has its port there, since it would have another number if it were added again. Those
 two rules are behind new last fields of `Decided` and `RemoveServer`. An agent that registers says where its job meets
-(`Status.meeting`, `Server.orphans_meeting`), so a job that a restore forgot keeps its port too.
+(`Status.meeting`, `Server.orphans_meeting`), so a job that a restore forgot keeps its port too. At first any
+agent could thus close any port to another server's jobs, their own `MASTER_PORT` included. Now its word counts only for a job
+that it had when first heard after a restore, and only for one port from 29800 to 29927.
 
 **Still open.** Such a job's port is unknown while none of the servers on which it lives on has been heard since the
-restore, or if an earlier release started it and its agent has restarted. If its first task has ended, a new job of several
+restore, or if an earlier release started it and its agent has restarted. Nor is a port from 29938 up kept. If its first task has ended, a new job of several
 servers that begins there has one chance in 128 of getting its port. A server that is unheard with such a job looks just like
 one without. The only safe answer would be to start no job until every server is heard or fenced, and we did not take it.
 

@@ -15,6 +15,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.executor.limits import inherits_real_time
 from hocket.agent.shim.tags import batch_path, channel_path, remove_channel
 from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.messages import Exit, Peer
@@ -195,6 +196,8 @@ def test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
     shim, job = map(int, eventually(lambda: scheduler.log("1")).split())
     if (cores := os.sched_getaffinity(job)) == os.sched_getaffinity(0):
         pytest.skip("the job is not kept to some of the cores")
+    if inherits_real_time():
+        pytest.skip("jobs may have a real-time priority here")
     [cgroup] = server.job_cgroups()
     twin = cgroup.twins().get("cpu")
     is_of_version_1 = re.search(r"[:,]cpu[:,]", Path("/proc/self/cgroup").read_text())

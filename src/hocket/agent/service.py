@@ -186,7 +186,10 @@ def _cgroups_folder(tags: range, parent: str) -> Path:
 
 
 def _limits(settings: AgentSettings, trial: Path) -> Limits | None:
-    return find_limits(Cgroup(trial), Devices(settings.devices)) if settings.limits else None
+    if not settings.limits:
+        return None
+    jobs_are_root = settings.accounts is None and os.geteuid() == 0
+    return find_limits(Cgroup(trial), Devices(settings.devices), jobs_are_root)
 
 
 def _guards_ports(settings: AgentSettings, trial: Path) -> bool:

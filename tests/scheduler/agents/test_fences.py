@@ -170,21 +170,29 @@ def test_a_repaired_server_takes_jobs_though_the_replica_that_switched_it_off_is
     assert states == ["unready", "unready", "up"]
 
 
-@pytest.mark.parametrize("replica_is", ["heard", "paused", "dead", "another"])
+@pytest.mark.parametrize("replica_is", ["heard", "paused", "long paused", "dead", "another"])
 def test_a_server_is_not_reclaimed_from_a_replica_that_shows_any_life(replica_is: str) -> None:
     site = Driver()
     site.run(JobSpec(("train",), 8), 0)
     site.do(commands.Detached(0, (0,)))
     silent = site.state.servers[0]
     site.do(commands.OrderPowerOff(0, silent.incarnation, silent.silent_since_s, 1, 2, 6))
-    with socket.socket() as port, patch.object(site_routes, "POWER_STATUS_S", DEADLINE_S):
+    with (
+        socket.socket() as port,
+        socket.socket() as api_port,
+        patch.object(site_routes, "POWER_STATUS_S", DEADLINE_S),
+    ):
         port.bind(("127.0.0.1", 0))
+        api_port.bind(("127.0.0.1", 0))
         if replica_is == "paused":
             port.listen()
+        if replica_is == "long paused":  # the other replicas' calls have filled that port's queue
+            api_port.listen()
         call = Mock(server=AsyncMock(return_value=0), change=AsyncMock(side_effect=site.do))
         call.input = api.Reclaim(2 if replica_is == "another" else 1)
         call.replica = Mock(state=site.state, peers=Mock(reaches=lambda _: replica_is == "heard"))
-        call.services.addresses = [ReplicaAddress("127.0.0.1", peer_port=port.getsockname()[1])] * 3
+        ports = {"peer_port": port.getsockname()[1], "api_port": api_port.getsockname()[1]}
+        call.services.addresses = [ReplicaAddress("127.0.0.1", **ports)] * 3
 
         async def reclaim() -> None:
             with suppress(commands.Refused):

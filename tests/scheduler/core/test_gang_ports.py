@@ -7,7 +7,7 @@ from hocket.agent.core.state import AgentState
 from hocket.agent.executor.environment import job_variables
 from hocket.agent.executor.ports import GUARDED_OFFSET, ports_of_others
 from hocket.model.cluster import Cluster
-from hocket.model.messages import Status
+from hocket.model.messages import Meeting, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core import commands, presence
@@ -105,3 +105,23 @@ def test_a_gang_that_a_restore_forgot_keeps_its_port(is_heard: bool) -> None:
     assert launch.taken_ports == (meeting_place(before, 1)[1],)
     restored.do(commands.Reported(1, 0, replace(status, tasks=())))
     assert not presence.desired(restored.state, 0).launches[0].taken_ports
+
+
+@pytest.mark.parametrize(
+    ("is_restored", "offset"), [(False, 300), (True, 0), (True, GUARDED_OFFSET), (True, 1000)]
+)
+def test_a_server_cannot_close_a_port_to_another_server_s_job(
+    is_restored: bool, offset: int
+) -> None:
+    site = Driver()
+    if is_restored:
+        site.do(commands.Restored(int(site.now_s)))
+        site.state.ledger.keys_in_doubt = False
+        for number in 0, 2, 3:
+            site.report(number, replaces=site.state.servers[number].incarnation)
+    orphans, last = (TaskStatus("99", 1),), site.state.servers[1].incarnation
+    lie = Status("liar.0", last, "host1", 9000, orphans, meeting=Meeting(0, 9000 + offset))
+    site.do(commands.Reported(1, 0, lie))
+    assert site.state.servers[1].orphans
+    site.run(WHOLE_SERVER, 0)
+    assert not presence.desired(site.state, 0).launches[0].taken_ports

@@ -5,12 +5,15 @@ know nothing of what an earlier one gave out.
 
 A task's shim works for its job, so it runs on the job's cores, though outside its cgroup. With the
 cpu controller the whole job counts there as one rival, so no number of threads can starve the shim.
+A real-time thread could, and that controller may refuse one. So where jobs may have such threads,
+shims run on any core.
 """
 
 import itertools
 import logging
 import math
 import os
+import resource
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -68,7 +71,7 @@ class Limits:
         return {limit: as_line(why) for limit, why in (gaps | self.unenforced).items()}
 
 
-def find_limits(trial: Cgroup, devices: Devices) -> Limits:
+def find_limits(trial: Cgroup, devices: Devices, jobs_are_root: bool) -> Limits:
     """Measures the machine, and tries each kind of limit on an empty cgroup."""
     cores = sorted(os.sched_getaffinity(0), key=_place_of)
     memory_gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / GIB
@@ -85,7 +88,7 @@ def find_limits(trial: Cgroup, devices: Devices) -> Limits:
             attempt()
         except OSError as error:
             unenforced[limit] = str(error)
-    holds_shims = "cores" not in unenforced and _can_hold_shims(trial)
+    holds_shims = "cores" not in unenforced and _can_hold_shims(trial, jobs_are_root)
     trial.remove()
     return Limits(cores, memory_gib, devices, unenforced, holds_shims)
 
@@ -126,7 +129,16 @@ def can_guard_ports(trial: Cgroup) -> bool:
     return True
 
 
-def _can_hold_shims(trial: Cgroup) -> bool:
+def inherits_real_time() -> bool:
+    """Whether a child of this process has a real-time priority, or may take one."""
+    is_real_time = os.sched_getscheduler(0) in (os.SCHED_FIFO, os.SCHED_RR)
+    return is_real_time or resource.getrlimit(resource.RLIMIT_RTPRIO)[1] != 0
+
+
+def _can_hold_shims(trial: Cgroup, jobs_are_root: bool) -> bool:
+    if jobs_are_root or inherits_real_time():
+        log.warning("Shims are not kept to their jobs' cores: jobs may have a real-time priority.")
+        return False
     try:
         _holder_of("cpu", trial)
     except OSError as error:

@@ -1,7 +1,8 @@
 """Where a job of several servers meets: at a port that is its own until its last task has gone.
 
 Its first server may go to another job before then, and a late rank must not reach that one.
-Of a job that a restore forgot, the port is known from the agents that still run it.
+Of a job that a restore forgot, the port is known from the agents that still run it. One of
+them may lie, so its word counts only after a restore, and only for the usual ports of such jobs.
 """
 
 from itertools import chain
@@ -27,7 +28,8 @@ def of_others(state: State, job: Job, number: int) -> tuple[int, ...]:
 
 
 def _taken(state: State, number: int) -> set[int]:
-    of_orphans = state.orphans_ports.get(number, {}).values()
+    told = state.orphans_ports.get(number, {}).values()
+    of_orphans = (port for port in told if port - state.servers[number].first_port in OFFSETS)
     return {*of_orphans, *(each.gang_port for each in meeting_at(state, number))}
 
 
