@@ -45,6 +45,9 @@ def agent(
         Path | None,
         typer.Option(help='A file of lines such as `alice = "asmith"`: a user and her account.'),
     ] = None,
+    # With this the agent needs no root, and users no accounts; there is no gain to measure. It is
+    # off because any job could then act as the agent. Turn it on for a lab or a machine of one's
+    # own. See journal/lab-without-root.md.
     single_user: Annotated[
         bool, typer.Option("--single-user", help="Run every job under the agent's own account.")
     ] = False,
@@ -70,9 +73,15 @@ def agent(
     private_shm: Annotated[
         bool, typer.Option(help="Give each job a /dev/shm of its own, unless --single-user.")
     ] = True,
+    # A launcher puts every job into a sandbox, a network or a memory policy. No gain was measured.
+    # It is off because the command is the site's own. Name one if all jobs need such a wrapper. See
+    # journal/holding-jobs-by-cgroups.md.
     launcher: Annotated[
         str, typer.Option(help="A command to put before every job's, such as `numactl -l`.")
     ] = "",
+    # With a hook, flows take the spines that were planned: the simulated `tallow-pinned` made a
+    # goodput of 98.4%. No gain was measured on real switches. It is off because the command depends
+    # on the fabric. Name one under `pinned` routing. See journal/goodput.md.
     route_hook: Annotated[
         str, typer.Option(help="A command that pins spines. It reads `SERVER ADDRESS SPINE` lines.")
     ] = "",
@@ -86,6 +95,10 @@ def agent(
         str,
         typer.Option(help="A command that enters the jobs' network namespace, if they have one."),
     ] = "",
+    # A check takes a broken server out before jobs fail on it. That gain was not measured. It is
+    # off because Hocket knows no command that needs what the site's jobs need, and every job ends
+    # later by a check's length. Name one if you know such a command. See journal/bad-servers.md and
+    # journal/fencing-without-a-person.md.
     health_check: Annotated[
         str,
         typer.Option(

@@ -22,6 +22,9 @@ if TYPE_CHECKING:
 
 RESTART_AFTER_S = 5.0
 
+# With this a lab needs no namespaces; there is no gain to measure. It is off because no link is
+# then ever full, so timing shows nothing. Turn it on where the machine allows no namespaces. See
+# journal/lab-without-root.md.
 Loopback = Annotated[
     bool, typer.Option("--loopback", help="Use no namespaces, and so no rate limits.")
 ]

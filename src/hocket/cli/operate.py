@@ -26,6 +26,9 @@ link = typer.Typer(help="Mark a link as down, degraded or up, so that jobs are p
 def drain(
     servers: Servers,
     reason: Reason = "",
+    # With this, stoppable jobs leave a drained server at once, and not when they end. The time
+    # saved was not measured. It is off because a stop costs about three minutes of a job's servers.
+    # Turn it on if the server is needed soon, as before a reboot. See journal/when-a-stop-pays.md.
     move: Annotated[
         bool, Option("--move", help="Have stoppable jobs save, and run again elsewhere.")
     ] = False,

@@ -26,6 +26,10 @@ def scheduler(
         "/var/lib/hocket/scheduler"
     ),
     policy: Annotated[Policy, typer.Option(help="How it plans when it leads.")] = "hocket",
+    # With this a replica's restart spares its member a new join, which copies the whole store. The
+    # time saved was not measured. It is off so that stopping a replica by hand leaves no process
+    # behind. Turn it on under a service manager, as deploy/hocket-scheduler.service does. See
+    # journal/never-restart-from-a-disk.md.
     keep_store: Annotated[
         bool,
         typer.Option("--keep-store", help="Leave its member of the store running when it stops."),

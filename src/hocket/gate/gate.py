@@ -48,6 +48,10 @@ class Clock(Protocol):
 class Gate:
     """Make one in each process of a job, and pass through it once a loop."""
 
+    # With `overlaps`, simulated pairs with 35 to 45% of their time on the wire lost 7% of a loop,
+    # not 10 to 12%; others gained less or nothing. It is off because it is untrue of a burst that
+    # only sends. Turn it on if yours runs during the backward pass, as `take_turns` does. See
+    # journal/gate-rule.md.
     def __init__(self, clock: Clock = time, *, overlaps: bool = False) -> None:
         """`overlaps` says that bursts include compute, and send each part as it becomes ready."""
         self._overlaps = overlaps

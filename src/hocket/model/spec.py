@@ -94,15 +94,28 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     priority: Priority = 0
     tenant: Name = DEFAULT_TENANT
     time_limit_s: TimeLimit | None = None  # of each attempt
+    # Restarts let a job outlive a crash or a lost server. No gain was measured. There are none by
+    # default, since running a command again may do harm. Allow some if it can safely begin again.
+    # They have no journal entry of their own.
     restarts: Annotated[int, Meta(ge=0, le=100)] = 0  # further attempts after a failure
+    # With this a frozen job looped again after 62 to 72 s, and did not hold its servers idle. It is
+    # off because a first long pause looks like a hang, and a wrong restart loses work. Turn it on
+    # if the job resumes from checkpoints, and `hung_after_s` is above its longest pause. See
+    # journal/telling-a-hang-from-silence.md.
     restart_if_hung: bool = False  # a hang counts as a failure, and is not just reported
     hung_after_s: Annotated[float, Meta(ge=1, le=366 * 86_400)] = 40.0  # with no loop, at least
     warning_signal: WarningSignal = "SIGTERM"
     grace_s: Annotated[float, Meta(ge=0, le=3600)] = 10.0
     recipe: Name | None = None  # shared by jobs that run alike; none: judged from the command
+    # Stops raised goodput from 92.9% to 94.3% on 36 simulated sites. This is off because a job that
+    # cannot save would lose its work. Turn it on, with `checkpoint`, if the job saves on its signal
+    # and resumes. See journal/results-with-meshes.md and journal/stopping-a-job.md.
     stoppable: bool = False  # on `warning_signal` it saves and exits, so Hocket may move it
     save_limit_s: Annotated[float, Meta(ge=0, le=3600)] = 300.0  # how long that may take
     checkpoint: FilePath | None = None  # a file or folder that every save must change
+    # With this a training may outlast its time limit. No gain was measured. It is off because a
+    # limit usually means that the job is to end. Turn it on for a long run that saves to its
+    # `checkpoint`. It has no journal entry of its own; journal/stopping-a-job.md is about the stop.
     requeue_at_limit: bool = False  # at its time limit it saves, and is queued with a new limit
     mesh: Line | None = None  # its parallelism, such as "tp=8,pp=4,dp=2"; none: it is learned
     pool: Name | None = None  # none: the default pool

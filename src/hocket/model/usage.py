@@ -20,6 +20,9 @@ class Use(Struct, array_like=True, gc=False):
 
 
 class FairShare(Struct):
+    # In simulation, fair share brought the worst tenant from 27.7 points off its share to 2.2, and
+    # to 6.5 on unseen sites. It is off because it cost 1.7 points of goodput on average. Turn it on
+    # where some users' backlogs keep the others waiting. See journal/fair-share.md.
     on: bool = False
     half_life_s: float = 7 * DAY_S
     max_wait_s: float = 3 * DAY_S  # for which a user's next job may be passed over

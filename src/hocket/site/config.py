@@ -56,8 +56,19 @@ class ReplicaAddress(Struct, frozen=True, forbid_unknown_fields=True):
 
 class _File(Struct, forbid_unknown_fields=True):
     replicas: Annotated[tuple[ReplicaAddress, ...], Meta(min_length=1)]
+    # With these, the site's own etcd is the store, and replicas run none. No gain was measured. It
+    # is off because plain etcd, started from old disks, silently served 1 or 2 of 101 keys. Set
+    # them only if you will do the supervisor's work, as docs/deploying.md lists it. See
+    # journal/never-restart-from-a-disk.md.
     store_endpoints: tuple[Annotated[str, Meta(pattern="^https://")], ...] = ()
+    # With this, a store that lost its quorum goes on with a majority of its disks after 4 s, where
+    # it would wait for every replica or an operator. The downtime saved was not measured. It is off
+    # because a rolled-back disk could then lose acknowledged jobs. Turn it on if no replica's disk
+    # is ever put back from a copy. See journal/vouching-for-disks.md.
     trust_disks: bool = False
+    # With a runtime, jobs may have an image. No gain was measured; an image of 1 GB delays a start
+    # by 3 to 14 s. It is off because only the site knows its runtime and mounts. Name one if users
+    # need images, and agents run as root. See journal/entering-a-container.md.
     container_runtime: str = ""
 
 

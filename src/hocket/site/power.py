@@ -54,6 +54,10 @@ class Power(Struct, frozen=True, forbid_unknown_fields=True):
         return await run_program(self.command, self.timeout_s, f"{''.join(lines)}action={action}\n")
 
 
+# Automatic fencing is off until `fencing.toml` exists. With it a dead server held its jobs for
+# about 40 s, or 50 s if the leader died too; without, it holds them until an operator fences it. It
+# is off because only the site has a power command, and a wrong one kills real jobs. Turn it on once
+# yours is seen to switch off the right server. See journal/fencing-without-a-person.md.
 def load_power(site: Site) -> Power | None:
     if not site.fencing_file.exists():
         return None
