@@ -1,7 +1,7 @@
 """Writes logs of random commands, with what each entry did, for `test_earlier_rules.py`.
 
-`backups/format-1.logs.xz` was written by the last code of format 1, with this file copied into it:
-`python -m tests.scheduler.stored_logs FILE 12`. It is never written again.
+Each `backups/format-N.logs.xz` was written by the last code of its format, with this file copied
+into it: `python -m tests.scheduler.stored_logs FILE 12`. It is never written again.
 """
 
 import lzma

@@ -64,9 +64,9 @@ class Decoder(Generic[Message]):
 
 
 # The log, snapshots and so backups; and what replicas send each other, which goes into the log.
-STATE = Format(2, "run the release that wrote it, on every replica", earlier=(1,))
-AGENT_PROTOCOL = Format(2, "run the same release on the agents and the replicas")
-SUPERVISORS = Format(2, "run the same release on every replica")  # of the store: reports and orders
+STATE = Format(3, "run the release that wrote it, on every replica", earlier=(1, 2))
+AGENT_PROTOCOL = Format(3, "run the same release on the agents and the replicas")
+SUPERVISORS = Format(3, "run the same release on every replica")  # of the store: reports and orders
 AGENT_DISK = Format(
     2, "let the server's jobs end under the release that wrote it, then delete it", earlier=(1,)
 )

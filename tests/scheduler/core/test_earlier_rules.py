@@ -1,4 +1,4 @@
-"""A log of format 1 does what it did when it was written, and the present rules go on from it."""
+"""An earlier log does what it did when it was written, and the present rules go on from it."""
 
 import lzma
 
@@ -7,6 +7,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hocket.model.api import Done
+from hocket.model.formats import STATE
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.machine import apply
@@ -17,17 +18,21 @@ from tests.scheduler.invariants import loaded
 from tests.scheduler.stored_backup import FOLDER
 from tests.scheduler.stored_logs import Meddler, digest, gist, shrink_bounds
 
-LOGS = msgpack.decode(
-    lzma.decompress((FOLDER / "format-1.logs.xz").read_bytes()),
-    type=list[tuple[list[bytes], list[int]]],
-)
+LOGS = [
+    log
+    for version in STATE.earlier
+    for log in msgpack.decode(
+        lzma.decompress((FOLDER / f"format-{version}.logs.xz").read_bytes()),
+        type=list[tuple[list[bytes], list[int]]],
+    )
+]
 
 
 @pytest.mark.parametrize("number", range(len(LOGS)))
-def test_each_entry_of_format_1_does_what_it_did(
+def test_each_entry_of_an_earlier_format_does_what_it_did(
     site: Driver, monkeypatch: pytest.MonkeyPatch, number: int
 ) -> None:
-    """If this fails, a rule has changed that must ask `Changes.of_format_1`."""
+    """If this fails, a rule has changed that must ask whether its entry is an older one."""
     shrink_bounds(monkeypatch)
     (entries, digests), state = LOGS[number], State()
     for left, data in enumerate(entries, -len(entries)):
