@@ -10,8 +10,8 @@ Now the shims ask each other, at the steps' port (`agent/shim/peers.py`). One th
 tells the others, which do likewise. Only when all have, or are gone, is any process signalled. A shim in a stop asks the others to
 hold instead. An exit on another shim's word is never given as the job's cause. The cost: every job of several servers needs port 29937
 between them, and its shims load TLS. Each shim whose job has a handler calls every other one. If a shim is silent, as on a server that has lost
-power and is not yet fenced, the warning comes 5 s late, and a trainer that has both a handler and a wrapper gets none: it is killed when its grace is over, and
-its script's traps have 5 s at most. That gives up a promised warning for a right answer. Shims from before this change do not take part.
+power and is not yet fenced, the warning comes 5 s late, and a trainer that has both a handler and a wrapper gets none: see
+`bug-silent-shim-costs-the-warning.md`. That gives up a promised warning for a right answer. Shims from before this change do not take part.
 `Exit.ended_by`, `Job.awaits_cause`, and `lost_peers` in `Job` and `Launch` are new, and every launch of several servers has a `step_secret`.
 
 Tests: `test_a_cancellation_lets_no_script_go_on_though_its_agent_is_late` and `test_all` in

@@ -1,6 +1,7 @@
 """The shims of a job begin and end together, whatever becomes of their agents."""
 
 import shutil
+import socket
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -16,12 +17,14 @@ from hocket.client.errors import Refused
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import routes
 from hocket.model.api import JobDetail, Reason
+from hocket.slurm.batch import batch_job
 from tests.end_to_end import counting_trainer
 from tests.end_to_end.test_interruptions import end_jobs_for_a_shutdown, processes_of_jobs
 from tests.waiting import eventually
 
 TRAIN = f"{sys.executable} train.py"
 WRAPPED = f"{TRAIN} && cat run/0 >>published"
+STEPS_PORT = 29937
 # The agent pauses itself when it is told to start a task, or just after it has, if a file says so.
 LEAVES = """
 import os, signal
@@ -64,6 +67,9 @@ class Pair:
         shutil.copy(counting_trainer.__file__, folder / "train.py")
         (folder / "moment").write_text("training")
         spec = JobSpec(("bash", "-c", script), 2, grace_s=600.0, process_per="server")
+        if script.startswith("srun"):
+            (folder / "job.sh").write_text(f"#!/bin/bash\n#SBATCH --nodes=2\n{script}")
+            spec = replace(batch_job(folder / "job.sh", client.pools()), grace_s=600.0)
         self.id = client.submit(replace(spec, workdir=str(folder), **options)).job
         tasks = eventually(lambda: client.status(self.id).tasks)
         self.nodes = [lab.agents[task.server] for task in tasks]
@@ -164,6 +170,94 @@ def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: P
     assert job.end().state == "cancelled"
 
 
+@pytest.mark.parametrize("is_held_first", [False, True])
+def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
+    lab: Lab, client: Client, tmp_path: Path, is_held_first: bool
+) -> None:
+    script = f"trap 'sleep 5.5; touch trapped-$NODE_RANK; exit' TERM; {WRAPPED}"
+    job = Pair(lab, client, tmp_path, script, grace_s=8.0, stoppable=True)
+    job.await_training()
+    (shell,) = job.shim(1).children()
+    with paused(job.agents[0], job.shim(0)):
+        if is_held_first:
+            client.requeue(job.id)
+            eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+        client.cancel(job.id)
+        job.await_no_processes(1)
+        for process in processes_of_jobs(job.agents[0]):
+            process.kill()
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+    assert (tmp_path / "trapped-1").exists()
+
+
+def test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_silent_shim(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    job = Pair(lab, client, tmp_path, f"exec {TRAIN}", grace_s=4.0, stoppable=True)
+    job.await_training()
+    with paused(job.agents[0], job.shim(0)):
+        client.requeue(job.id)
+        eventually(lambda: f"Stopping job {job.id}," in job.nodes[1].log.read_text())
+        client.cancel(job.id)
+        job.await_no_processes(1)
+    assert (job.end().state, job.saves) == ("cancelled", 2)
+
+
+@pytest.mark.xfail(strict=True, reason="a server that is off is like one whose shim is only late")
+def test_a_wrapped_trainer_is_warned_though_a_shim_stays_silent(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=2.0)).await_training()
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        job.await_no_processes(1)
+    assert (job.end().state, job.saves) == ("cancelled", 2)
+
+
+def test_a_server_whose_part_has_ended_is_not_waited_for(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    """Its port is then as silent as if it were off."""
+    waits = "trap 'touch warned; exit' TERM; touch waits; sleep 600 & wait"
+    handles = "import signal as s, time; s.signal(15, lambda *_: exit()); print(); time.sleep(600)"
+    first = f'{sys.executable} -uc "{handles}" >handles & {waits}'
+    job = Pair(lab, client, tmp_path, f'[ "$NODE_RANK" = 1 ] || {{ {first}; }}')
+    eventually(lambda: (tmp_path / "waits").exists() and (tmp_path / "handles").stat().st_size)
+    eventually(lambda: not job.agents[1].children())
+    (address,) = (it[len("--address=") :] for it in job.nodes[1].command if "--address=" in it)
+    with socket.create_server((address, STEPS_PORT), reuse_port=True):
+        client.cancel(job.id)
+        assert job.end().state == "cancelled"
+    assert (tmp_path / "warned").exists()
+
+
+def test_a_task_that_is_continued_while_it_waits_is_paused_again(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+    (shell,) = job.shim(1).children()
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+        shell.resume()
+        eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+    assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
+def test_srun_does_not_pass_for_finished_if_its_own_shim_was_silent_at_the_warning(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    """The script's server is not told by its agent, and its trainer leaves on the other's word."""
+    job = Pair(lab, client, tmp_path, f"srun {WRAPPED}")
+    job.await_training()
+    with paused(job.agents[0]):
+        with paused(job.shim(0)):
+            client.cancel(job.id)
+            job.await_no_processes(1)
+        job.await_no_processes(0)
+    assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
 def is_fenced(client: Client, server: int) -> bool:
     with suppress(Refused):
         client.call(routes.FENCE, Reason("it is off"), server=server)
@@ -211,10 +305,33 @@ def test_a_shutdown_lets_the_trainers_save_with_no_agent_and_gets_the_blame(
     assert (job.saves, job.has_published) == (2, False)
 
 
+def lab_that_enters_through(command: str, folder: Path, loopback: bool) -> Lab:
+    lab = Lab(lab_cluster(1, 2, accelerators_per_server=1), folder, loopback=loopback, replicas=1)
+    option = "--enter-network="
+    for node in lab.agents:
+        given = "".join(it.removeprefix(option) for it in node.command if it.startswith(option))
+        node.command.append(f"{option}{command} {given}")
+    return lab
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_shims_that_cannot_reach_each_other_take_the_schedulers_word(
+    tmp_path: Path, stoppable: bool
+) -> None:
+    """Their messengers hang, as at a port that is blocked."""
+    blocks = """sh -c 'case "$5" in *has_agreed*) exec sleep 600;; esac; exec "$@"' -"""
+    with lab_that_enters_through(blocks, tmp_path / "site", True) as lab, lab.client() as client:
+        (job := Pair(lab, client, tmp_path, WRAPPED, stoppable=stoppable)).await_training()
+        client.cancel(job.id)
+        assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
 @pytest.mark.usefixtures("namespaces")
-def test_shims_reach_each_other_in_a_network_that_is_not_their_own(tmp_path: Path) -> None:
-    cluster = lab_cluster(1, 2, accelerators_per_server=1)
-    with Lab(cluster, tmp_path / "site", replicas=1) as lab, lab.client() as client:
+@pytest.mark.parametrize("command", ["", "timeout 1h"])  # which forks, as sudo does
+def test_shims_reach_each_other_in_a_network_that_is_not_their_own(
+    tmp_path: Path, command: str
+) -> None:
+    with lab_that_enters_through(command, tmp_path / "site", False) as lab, lab.client() as client:
         (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
         with paused(job.agents[0]):
             client.cancel(job.id)

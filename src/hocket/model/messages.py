@@ -101,7 +101,13 @@ class Launch(Struct, frozen=True, gc=False):
     gang_port: int = 0  # where a job of several servers meets, on the first
     taken_ports: tuple[int, ...] = ()  # on this server, where other such jobs may still meet
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
+    all_held: bool = False  # it is ending with no save, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
+
+    @property
+    def settled_peers(self) -> tuple[int, ...]:
+        """The node ranks where no script can go on, so that its shim need not ask them."""
+        return tuple(range(len(self.peers))) if self.all_held else self.lost_peers
 
     @property
     def meeting(self) -> Meeting | None:

@@ -109,7 +109,7 @@ class LetBegin(Struct, frozen=True):
 
 
 class PassOverPeers(Struct, frozen=True):
-    """The shim is not to wait for an answer from the launch's `lost_peers`."""
+    """The shim is not to wait for an answer from the launch's `settled_peers`."""
 
     launch: Launch
 

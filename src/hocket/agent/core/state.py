@@ -74,7 +74,7 @@ class _Task:
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
     called_off: bool = False
-    lost_peers: tuple[int, ...] = ()  # of which its shim has been told
+    settled_peers: tuple[int, ...] = ()  # of which its shim has been told
     may_await_peers: bool = True  # until this boot has let it begin
     stopping: bool = False
     stalled_s: float = 0.0
@@ -274,8 +274,8 @@ class AgentState:
         if launch and task.may_await_peers and launch.peers[1:] and not launch.awaits_peers:
             task.may_await_peers = False
             yield LetBegin(name)
-        if launch and launch.lost_peers != task.lost_peers:
-            task.lost_peers = launch.lost_peers
+        if launch and launch.settled_peers != task.settled_peers:
+            task.settled_peers = launch.settled_peers
             yield PassOverPeers(launch)
         least_version = task.version + 1 if task.planned else task.version
         if launch and launch.version >= least_version:

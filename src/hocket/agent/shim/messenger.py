@@ -1,15 +1,18 @@
 """A program that gives a shim's word to the shims on its job's other servers. See `peers`.
 
 It reads what to say, and to whom, from its input. It exits with 0 once each of them has agreed or
-is known to be gone, and until then it tries again. It is a process of its own, since the network
-that jobs use may not be the shim's. It imports nothing of ours, since it may outlive an upgrade.
+is known to be gone, and until then it tries again. It prints a byte once the first server has. It
+is a process of its own, since the network that jobs use may not be the shim's. It imports nothing
+of ours, since it may outlive an upgrade.
 """
 
 import json
 import os
+import select
 import socket
 import ssl
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -34,7 +37,15 @@ def has_agreed(errand: dict[str, Any], tls: ssl.SSLContext, peer: list[Any], wai
     return "problem" in reply or reply["answer"]["agreed"]
 
 
+def leave_with_the_shim() -> None:
+    """The shim holds the other end of its output. It need not be its parent, as under sudo."""
+    (poll := select.poll()).register(sys.stdout, 0)
+    poll.poll()
+    os._exit(1)
+
+
 def main() -> None:
+    threading.Thread(target=leave_with_the_shim, daemon=True).start()
     errand = json.load(sys.stdin)
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname = False
@@ -43,12 +54,17 @@ def main() -> None:
     tls.load_verify_locations(f"/proc/self/fd/{key}")
     left, wait_s = errand["peers"], errand["wait_s"]
     with ThreadPoolExecutor(AT_ONCE) as threads:
-        while left and os.getppid() == errand["shim"]:
+        while left:
             tries = [threads.submit(has_agreed, errand, tls, peer, wait_s) for peer in left]
-            if left := [peer for peer, it in zip(left, tries, strict=True) if not it.result()]:
+            asked, left = (
+                left,
+                [peer for peer, it in zip(left, tries, strict=True) if not it.result()],
+            )
+            if errand["first"] in asked and errand["first"] not in left:
+                os.write(1, b"!")
+            if left:
                 time.sleep(errand["again_s"])
                 wait_s = min(wait_s + 1, errand["most_wait_s"])
-    sys.exit(bool(left))
 
 
 if __name__ == "__main__":

@@ -10,7 +10,8 @@ So a shim asks all the others before it does what a trainer on another server wo
 
 A shim that is in a stop already only agrees. The scheduler's orders to begin and to save show that
 all have agreed, and make the asking needless. A shim is gone, with its task, if its port is closed
-or the scheduler says that its server is lost.
+or the scheduler says that its server is lost. Shims that cannot reach each other say through their
+agents that they are held, and the scheduler tells them once all are, or are gone.
 Standard library only, for the shim.
 """
 
@@ -43,6 +44,7 @@ class Peers:
         self._word: Word | None = None
         self._have_agreed = False
         self._again_s = 0.0
+        self._output: int | None = None  # the messenger's, which leaves once this is closed
         self._lost = self._passed_over = frozenset[int]()  # the second, by the present messenger
 
     def __bool__(self) -> bool:
@@ -64,7 +66,7 @@ class Peers:
         return {"agreed": self.is_held.wait(PEER_AGREES_S)}
 
     def pass_over(self, body: Json) -> Json:
-        """Takes the agent's word for servers that are off, and so cannot say that they are gone."""
+        """Takes the agent's word for servers that are held or gone, and may be unable to say so."""
         self._lost = frozenset(body["node_ranks"])
         return {}
 
@@ -79,9 +81,11 @@ class Peers:
 
     def have_agreed(self) -> bool:
         """Asks them, unless that is under way. Call it often."""
-        if (lost := self._lost) != self._passed_over:
+        if self._word != "begin" and (lost := self._lost) != self._passed_over:
             self._recall_messenger()
             self._passed_over, self._again_s = lost, 0.0
+        if self._passed_over >= set(range(len(self._orders["peers"]))):
+            return True
         if not (self._have_agreed or self.messenger) and time.monotonic() >= self._again_s:
             self._again_s = time.monotonic() + PUT_OFF_S
             with suppress(OSError):
@@ -92,11 +96,21 @@ class Peers:
         if pid == self.messenger:
             self.messenger, self._have_agreed = 0, code == 0
 
+    def has_first_agreed(self) -> bool:
+        """The first server has the script, if the job's command runs once."""
+        if not self._orders["node_rank"] or 0 in self._passed_over:
+            return True
+        with suppress(BlockingIOError):
+            return self._output is not None and bool(os.read(self._output, 1))
+        return False
+
     def _recall_messenger(self) -> None:
+        if self._output is not None:
+            os.close(self._output)
         if self.messenger:
             os.kill(self.messenger, signal.SIGKILL)
             os.waitpid(self.messenger, 0)
-        self.messenger = 0
+        self.messenger, self._output = 0, None
 
     def _send_messenger(self) -> int:
         """Each begins with the server after its own, so that they do not all call one at once."""
@@ -104,8 +118,8 @@ class Peers:
         request = {"verb": "peer", "step": "peer", "job": orders["job"], "key": orders["key"]}
         others = [*range(own + 1, len(orders["peers"])), *range(own)]
         errand = {
-            "shim": os.getpid(),
             "peers": [orders["peers"][rank] for rank in others if rank not in self._passed_over],
+            "first": orders["peers"][0],
             "key": orders["step_key"],
             "name": orders["step_name"],
             "request": request | {"body": {"word": self._word, "node_rank": own}},
@@ -115,9 +129,11 @@ class Peers:
             "may_be_gone": self._word != "begin",
         }
         command = [*orders["enter_network"], sys.executable, "-I", "-S", "-c", _MESSENGER]
-        with os.fdopen(os.memfd_create("hocket-errand"), "w+") as file:
+        self._recall_messenger()
+        self._output, its = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+        with os.fdopen(its, "wb"), os.fdopen(os.memfd_create("hocket-errand"), "w+") as file:
             json.dump(errand, file)
             file.seek(0)
-            files = [(os.POSIX_SPAWN_DUP2, file.fileno(), 0), (os.POSIX_SPAWN_DUP2, 2, 1)]
+            files = [(os.POSIX_SPAWN_DUP2, file.fileno(), 0), (os.POSIX_SPAWN_DUP2, its, 1)]
             closed = [(os.POSIX_SPAWN_CLOSE, number) for number in range(3, LISTENER + 1)]
             return os.posix_spawnp(command[0], command, os.environ, file_actions=[*files, *closed])

@@ -8,7 +8,10 @@ until all do, and is then signalled before it is continued. Standard library onl
 import signal
 from collections.abc import Iterable, Mapping
 
+from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
+from hocket.agent.shim.steps import Steps
+from hocket.agent.timeouts import PEERS_WAIT_S
 
 MOST_PROCESSES = 10_000
 
@@ -32,6 +35,19 @@ def continue_all(paused: list[Process], last_signals: Mapping[Process, int]) -> 
         process.send(signal.SIGCONT)
     for process, number in left.values():
         process.send(number)
+
+
+def patience_s(orders: Orders) -> float:
+    """How long a trainer that has a wrapper waits for a silent server, before the grace begins."""
+    return max(PEERS_WAIT_S, orders["grace_s"])
+
+
+def go_on_unagreed(steps: Steps, wrapped_trainers: Iterable[Process]) -> None:
+    """Sees that a script on the silent server cannot take what follows for the end of training."""
+    if not steps.peers.has_first_agreed():
+        steps.disavow()
+    for trainer in wrapped_trainers:
+        trainer.send(signal.SIGKILL)
 
 
 def handlers(children: Iterable[int], number: int) -> list[Branch]:

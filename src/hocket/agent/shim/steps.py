@@ -66,6 +66,7 @@ class Steps:
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
         self._to_start: list[_Waiting] = []
+        self._disavowed: set[Step] = set()
         self._is_closed = False
 
     def __len__(self) -> int:
@@ -109,9 +110,10 @@ class Steps:
             if verb == "end":
                 self._end(name, "its client ended it")
         answer = {} if verb == "end" else _pass_to(step, verb, body)
-        if is_own and step.is_lost and (verb == "end" or answer.get("complete")):
+        is_void = step.is_lost or step in self._disavowed
+        if is_own and is_void and (verb == "end" or answer.get("complete")):
             if not answer.get("events"):  # its output is given first
-                raise Refusal("conflict", SHUT_DOWN)
+                raise Refusal("conflict", SHUT_DOWN if step.is_lost else ENDING)
             answer["complete"] = False
         return answer
 
@@ -169,6 +171,10 @@ class Steps:
             self._is_closed = True
             while self._to_start:
                 self._to_start.pop().outcome.put(_too_late())
+
+    def disavow(self) -> None:
+        """The steps that still run will be lost to their clients, however well they exit."""
+        self._disavowed = {step for step in self._steps.values() if step.running}
 
     def warn_terminals(self, number: int) -> None:
         """Gives the job's warning where one to the steps' own process groups would not reach."""

@@ -18,7 +18,7 @@ import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from hocket.agent.shim.batch_folder import asks_for_requeue
 from hocket.agent.shim.checkpoint_path import CheckpointPath
@@ -28,16 +28,20 @@ from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.outcome import Saved
 from hocket.agent.shim.process_tree import Process
 from hocket.agent.shim.saving import Save, Scripts, log_end
-from hocket.agent.shim.signals import HOLD, SAVE, orders_so_far
-from hocket.agent.shim.standstill import handlers, wrapped
+from hocket.agent.shim.signals import HOLD, SAVE, STOP, orders_so_far
+from hocket.agent.shim.standstill import go_on_unagreed, handlers, patience_s, wrapped
 from hocket.agent.shim.steps import Steps
 from hocket.agent.timeouts import CHECKPOINT_SCAN_S, HOLD_AT_LIMIT_S, PEERS_WAIT_S, WATCHDOG_S
+
+
+class Pause(Protocol):
+    def __call__(self, for_peers: bool = False) -> None: ...
 
 
 class Waiting(NamedTuple):
     """The shim's way to wait, under the deadline by which the job must be gone."""
 
-    pause: Callable[[], None]
+    pause: Pause
     end_within: Callable[[float], None]
     left_s: Callable[[], float]
 
@@ -65,6 +69,8 @@ class Stop:
         if self._orders["has_peers"]:
             self._hold(limit_at_s, say_held)
             self._await_peers()
+            if _has_only_its_grace():
+                self._waiting.end_within(self._orders["grace_s"])
         self._waiting.end_within(self._limit_s)
         self.signalled_at = log_end(Path(self._orders["log_folder"]))
         checkpoint = self._look_at_checkpoint()
@@ -102,20 +108,24 @@ class Stop:
                 return
             if self._save.is_held or now_s > self._began_s + self._limit_s / 2:
                 say_held()
-            self._waiting.pause()
+            self._waiting.pause(for_peers=True)
 
     def _await_peers(self) -> None:
-        """Only a job whose trainers have no wrappers goes on without their word."""
+        """Without their word, only trainers that have no wrappers are signalled."""
         peers, number = self._steps.peers, self._orders["warning_signal"]
-        until_s = time.monotonic() + min(PEERS_WAIT_S, self._limit_s / 4)
+        began_s = time.monotonic()
+        until_s = began_s + min(PEERS_WAIT_S, self._limit_s / 4)
         with peers.asking("hold"):
             while peers and SAVE not in orders_so_far() and self._advance(may_signal=False):
                 if self._save.is_over or peers.have_agreed():
                     return
-                is_late = time.monotonic() > until_s
-                if is_late and not wrapped(handlers(self._children.of_the_job(), number)):
-                    return
-                self._waiting.pause()
+                if (now_s := time.monotonic()) > until_s:
+                    trainers = wrapped(handlers(self._children.of_the_job(), number))
+                    is_over = _has_only_its_grace() and now_s > began_s + patience_s(self._orders)
+                    if is_over or not trainers:
+                        go_on_unagreed(self._steps, trainers)
+                        return
+                self._waiting.pause(for_peers=True)
 
     def _await_trainers(self, checkpoint: CheckpointPath) -> bool:
         """Whether they have left in time.
@@ -177,3 +187,7 @@ class Stop:
 
     def _read_files(self, paths: list[str]) -> str:
         return read_files(self._orders, paths, min(CHECKPOINT_SCAN_S, self._waiting.left_s() / 4))
+
+
+def _has_only_its_grace() -> bool:
+    return not orders_so_far().isdisjoint((STOP, signal.SIGTERM))

@@ -103,7 +103,7 @@ def may_still_save(job: Job, command_has_ended: bool) -> bool:
     if job.command_finished:
         return False
     if job.state != "stopping":
-        return bool(job.held_tasks) and not command_has_ended
+        return job.spec.stoppable and bool(job.held_tasks) and not command_has_ended
     is_pointless = is_under_way(job) and job.stops[-1].outcome == "unstarted"
     asked = job.spec.stoppable and job.stop_cause in ("checkpoint", "time_limit")
     return asked and not is_pointless
@@ -117,7 +117,7 @@ def awaits_a_hold(job: Job) -> bool:
 def count_tasks(state: State, old: Job, held: int, gone: int = 0) -> Job:
     """Notes that tasks are held or gone, and tells the others if that changes their orders."""
     job = replace(old, held_tasks=old.held_tasks + held, gone_tasks=old.gone_tasks + gone)
-    is_last = awaits_a_hold(old) != awaits_a_hold(job) and job.spec.stoppable
+    is_last = awaits_a_hold(old) != awaits_a_hold(job) and (job.spec.stoppable or job.held_tasks)
     if is_last or (job.held_tasks and not old.held_tasks):
         state.changes.servers.update(job.placement.servers)
     return job
