@@ -9,7 +9,7 @@ blackout, of which 10.7 s were the planner's loading. That broke P11.
 **The fix.** The process loads Hocket's policy in a thread, and can answer by best-fit meanwhile. The leader uses that once a job
 has been queued beside a free slot for 5 s. An ordinary load takes about 2 s, and is waited for as before. The stand-in is the
 one for a planner that keeps dying: it keeps latest starts and changes no plan. When the planner has loaded it is briefed, and
-gives turns to the jobs that were started meanwhile. Those were placed with no regard to the network or to fair share, and have no
+gives turns to the jobs that were started meanwhile. Those were placed with no regard to the network, and have no
 pinned spines. Nothing starts before NumPy and Numba are imported, which is about half of an ordinary load. A cache of compiled code
 that cannot be read or written used to kill every planner as it loaded, and is now done without.
 

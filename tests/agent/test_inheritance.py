@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.executor.limits import can_guard_ports
+from hocket.agent.executor.devices import deny
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.model.messages import FromAgent, Launch, Meeting, Peer
@@ -159,8 +159,15 @@ def test_a_log_that_goes_on_after_its_disk_was_emptied_is_still_its_owner_s(
 
 
 def needs_bpf() -> None:
-    if not can_guard_ports(Cgroup(own_cgroup() / f"trial-{os.urandom(8).hex()}")):
+    """It tries another program than that for ports, so that a fault in that one fails the test."""
+    trial = Cgroup(own_cgroup() / f"trial-{os.urandom(8).hex()}")
+    trial.create()
+    try:
+        deny(trial.folder, ())
+    except OSError:
         pytest.skip("it needs BPF")
+    finally:
+        trial.remove()
 
 
 UNGUARDED = pytest.mark.xfail(strict=True, reason="without cgroups nothing guards ports")

@@ -14,6 +14,7 @@ from hocket.model.job import Profile
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Replan, Standing
 from hocket.model.spec import JobSpec
+from hocket.planner.warm import warm_up_the_stand_in
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.commands import Command
 from hocket.scheduler.planning import driver, planner_process
@@ -35,6 +36,21 @@ def warm_up():
             time.sleep(0.05)
 
 warm.warm_up = warm_up
+runpy.run_module("hocket.scheduler.planning.planner_host", run_name="__main__")
+"""
+
+# The real process, whose first try at loading meets an error that passes.
+FAILING_HOST = """
+import pathlib, runpy
+from hocket.planner import warm
+from hocket.scheduler import timeouts
+
+def warm_up():
+    if not (mark := pathlib.Path(__file__).with_name("failed")).exists():
+        mark.touch()
+        raise MemoryError
+
+warm.warm_up, timeouts.LOAD_AGAIN_S = warm_up, 0.0
 runpy.run_module("hocket.scheduler.planning.planner_host", run_name="__main__")
 """
 
@@ -98,6 +114,53 @@ def test_a_job_is_placed_even_while_the_planner_loads(
                 await until(lambda: not planning.plainly)
         finally:
             await planner.close()
+
+    asyncio.run(lead())
+
+
+def test_a_job_waits_for_the_load_well_under_the_15_s_that_a_start_may_take() -> None:
+    warm_up_the_stand_in()
+    site, planner = Driver(), SlowPlanner()
+    job = site.submit(JobSpec(("train",)))
+
+    async def lead() -> None:
+        async with leading(site, planner.play):
+            assert await timeouts.until(lambda: site.state_of(job) == "starting", 15.0)
+
+    asyncio.run(lead())
+
+
+@pytest.mark.timeout(300)
+def test_a_planner_that_fails_to_load_is_started_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "failing_host.py").write_text(FAILING_HOST)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    monkeypatch.setattr(planner_process, "HOST", "failing_host")
+    site, planner = Driver(), PlannerProcess("hocket")
+    job = site.submit(JobSpec(("train",)))
+
+    async def lead() -> None:
+        try:
+            async with leading(site, planner.play) as planning:
+                await until(lambda: site.state_of(job) == "starting" and not planning.plainly)
+        finally:
+            await planner.close()
+
+    asyncio.run(lead())
+    assert (tmp_path / "failed").exists()
+
+
+@pytest.mark.usefixtures("impatient")
+def test_a_replica_that_has_lost_the_lead_does_not_say_that_best_fit_stands_in() -> None:
+    site, planner = Driver(), SlowPlanner()
+    site.submit(JobSpec(("train",)))
+
+    async def lead() -> None:
+        async with leading(site, planner.play) as planning:
+            await until(lambda: planning.plainly)
+            planning._leadership = Mock(leading=False)
+            await until(lambda: not planning.plainly)
 
     asyncio.run(lead())
 

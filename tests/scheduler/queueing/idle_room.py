@@ -104,7 +104,7 @@ class IdleRoom:
         self._next_s = {name: self._next_s.get(name, self._site.now_s) for name in only}
 
     def _is_fair(self) -> bool:
-        return self._site.state.ledger.fair_share.on and not self._site.stands_in
+        return self._site.state.ledger.fair_share.on
 
     def _group(self, job: Job) -> tuple[str, str]:
         return pool_of(self._site.state, job), job.spec.tenant

@@ -111,6 +111,17 @@ def test_such_jobs_hide_none_of_their_users_others() -> None:
     assert set(site.started_s) == {job}
 
 
+@pytest.mark.parametrize("policy", get_args(Policy))
+def test_nor_one_that_needs_fewer_servers(policy: Policy) -> None:
+    site = Shrinking(Cluster.regular(1, 3), policy)
+    for _ in range(40):
+        submit(site, "alice", 24, 60, memory_gib=600)
+    job = submit(site, "alice", 16, 60, memory_gib=600)
+    site.resize(SHRUNK, 0)
+    site.run(1)
+    assert set(site.started_s) == {job}
+
+
 def test_it_waits_too_if_less_is_declared_for_its_pool() -> None:
     site = Shrinking(Cluster.regular(1, 2))
     job = submit(site, "alice", 8, 60, memory_gib=600)

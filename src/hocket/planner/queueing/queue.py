@@ -117,5 +117,6 @@ class Queue:
         tenant = request.tenant if request.tenant in self._apart else ""
         if request.is_restricted:  # it may wait beside room, so it must hide only its user's like
             whose = f"{tenant} {request.owner} {len(request.too_small)}"
-            return 0, request.accelerators.bit_length(), whose
+            size = -request.accelerators.bit_length() if request.exclude else request.accelerators
+            return 0, size, whose
         return request.priority, request.accelerators, tenant

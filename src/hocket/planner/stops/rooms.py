@@ -5,11 +5,12 @@ not be ready: when one of its servers fails, or a job on it is not leaving after
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from hocket.model.planning import RoomKept
+from hocket.model.job import Request
+from hocket.model.planning import RoomKept, Waiting
 from hocket.planner.planner import Job
 from hocket.planner.queueing.queue import Queue
 from hocket.planner.slots import Slots
@@ -91,10 +92,18 @@ class Rooms:
             elif request and all(slots.free_on(server) >= wanted for server in room.servers):
                 yield name, self.give_up(name)
 
-    def holder_of_free_slots(self) -> str | None:
-        """Some job for which slots are kept that are free already."""
+    def among(self, front: Iterable[Request], queue: Queue) -> tuple[Request, ...]:
+        """A stopped job that has a room goes early, to get back the part of a quota it held."""
+        have_rooms = list(filter(None, map(queue.get, self._rooms)))
+        return *(request for request in have_rooms if request.stops), *front, *have_rooms
+
+    def why_no_room(self, name: str) -> Waiting:
+        """It may be behind some job for which slots are kept that are free already."""
+        if name in self._rooms:
+            return Waiting("stops")
         free_on = self._slots.free_on
-        return next((n for n, room in self._rooms.items() if any(map(free_on, room.servers))), None)
+        holders = (n for n, room in self._rooms.items() if any(map(free_on, room.servers)))
+        return next((Waiting("behind", behind=other) for other in holders), Waiting("slots"))
 
     def news(self) -> list[RoomKept]:
         """What the log has not been told."""

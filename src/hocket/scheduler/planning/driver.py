@@ -121,7 +121,7 @@ class Planning:
             if self._is_current() and self.plainly == plainly:
                 await self._plan()
                 continue
-            self._generation, self._facts, self._measured = None, [], {}
+            self._generation, self._facts, self._measured, self.plainly = None, [], {}, False
             if self._leadership.leading and (plainly or not self._is_loading):
                 await self._brief(plainly)
             elif self._is_loading:

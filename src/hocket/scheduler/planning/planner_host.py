@@ -7,6 +7,8 @@ best-fit can answer meanwhile.
 import os
 import signal
 import sys
+import time
+import traceback
 from threading import Event, Thread
 from typing import BinaryIO
 
@@ -21,6 +23,7 @@ from hocket.scheduler.core.interning import interned_request
 from hocket.scheduler.memory import tune_memory
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for
+from hocket.scheduler.timeouts import LOAD_AGAIN_S
 
 
 class PlannerHost:
@@ -51,7 +54,15 @@ def _as_steered(cluster: Cluster) -> Cluster:
 
 
 def _load(loaded: Event) -> None:
-    warm_up()
+    """After an error only a new process can be trusted. It may recur, so jobs start in between."""
+    try:
+        warm_up()
+    except Exception:
+        try:
+            traceback.print_exc()
+            time.sleep(LOAD_AGAIN_S)
+        finally:
+            os._exit(1)
     tune_memory()
     loaded.set()
 
