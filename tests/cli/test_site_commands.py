@@ -1,10 +1,14 @@
 import json
+import time
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from hocket.cli.main import run
 from hocket.site import config
+from hocket.site.authenticator import read_revoked
+from hocket.site.authority import issued_ms
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import load_site
 from hocket.site.identity import Identity
@@ -137,3 +141,15 @@ def test_the_doctor_finds_the_machines_site_and_is_not_content_without_one(
     assert levels()["site"] == "problem"
     monkeypatch.setattr(config, "MACHINE_SITE", tmp_path / "out" / "replica-0")
     assert levels().items() >= {("store", "problem"), ("cluster", "skipped")}
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_revocation_voids_what_was_issued_by_a_fast_clock(is_renewed: bool) -> None:
+    site, eve = load_site(Path("site")), Identity.parse("operator-eve")
+    with patch("time.time_ns", return_value=time.time_ns() + 600 * 10**9):
+        assert hocket("issue operator eve") == 0
+    stolen_ms = issued_ms(site.credentials_file(eve))
+    assert stolen_ms > 1000 * (time.time() + 500)
+    assert not is_renewed or hocket("issue operator eve") == 0
+    assert hocket("revoke operator eve") == 0
+    assert read_revoked(site)[str(eve)] >= stolen_ms

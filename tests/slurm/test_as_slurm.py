@@ -1,15 +1,18 @@
 """Scripts that must do what they would under Slurm, and once did other work in silence."""
 
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from hocket.agent.shim.steps import MOST_PROCESSES
-from hocket.client import Client
+from hocket.client import Client, OutcomeUnknown
 from hocket.client.steps import StepSpec
+from hocket.model.api import JobQuery
 from hocket.model.errors import HocketError
+from hocket.slurm import main
 from hocket.slurm.environment import exported
-from tests.slurm.test_scripts import output, printed, submit
+from tests.slurm.test_scripts import output, printed, shell, submit
 from tests.waiting import DEADLINE_S, eventually
 
 FARM = """
@@ -169,3 +172,75 @@ def test_an_element_can_have_a_job_wait_for_it(client: Client) -> None:
     assert client.wait(array, DEADLINE_S).state == "succeeded"
     following = client.wait(Path("next").read_text().strip(), DEADLINE_S)
     assert (following.state, following.spec.dependency) == ("succeeded", f"afterok:{array}_1")
+
+
+def test_a_script_that_a_job_submits_gets_no_rank_from_it(client: Client) -> None:
+    Path("job.sh").write_text(
+        "#SBATCH -n1\nenv | grep -E 'RANK|WORLD|MASTER|PET_|TORCHEL' || echo no"
+    )
+    for options in "-n 2", "-n 2 --process-per server":
+        outer = printed(f"hocket submit {options} -e PATH -e HOCKET_SITE -e HOCKET_USER -- sh -c "
+                        "'[ $RANK != 0 ] || hocket submit job.sh >inner'")  # fmt: skip
+        assert client.wait(outer, DEADLINE_S).state == "succeeded"
+        assert output(client, Path("inner").read_text().strip()) == ["no"]
+
+
+def test_a_program_whose_path_has_an_equals_sign_is_run(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("DROPPED", "there")
+    Path("lr=0.1").mkdir()
+    Path("lr=0.1/sh").symlink_to("/bin/sh")
+    Path("job.sh").write_text(
+        f"#!{Path.cwd()}/lr=0.1/sh\n#SBATCH -n1\n"
+        "unset DROPPED; srun lr=0.1/sh -c 'echo ran $DROPPED'"
+    )
+    assert output(client, printed("hocket submit job.sh")) == ["ran"]
+
+
+WORKER = "flock gpu sh -c 'touch working; exec sleep 600'"
+ONCE_IT_WORKS = "until [ -e working ]; do sleep 0.1; done"
+
+
+def test_srun_kills_the_workers_that_a_launcher_put_in_sessions_of_their_own(
+    client: Client,
+) -> None:
+    Path("task").write_text(
+        f"if [ $SLURM_PROCID = 0 ]; then {ONCE_IT_WORKS}; exit 3; fi; setsid {WORKER} & wait"
+    )
+    job = submit("""
+        #SBATCH -n2
+        srun --kill-on-bad-exit sh task 2>/dev/null
+        flock --timeout 20 gpu echo free
+        """)
+    assert output(client, job) == ["free"]
+
+
+def test_a_step_whose_srun_was_killed_shares_no_gpu_with_the_next(client: Client) -> None:
+    job = submit(f"""
+        #SBATCH -n1 --gpus-per-node=1
+        srun --gpus-per-node=1 {WORKER} &
+        {ONCE_IT_WORKS}
+        kill -9 $!; wait $! 2>/dev/null
+        srun --gpus-per-node=1 flock --timeout 20 gpu echo free 2>/dev/null
+        """)
+    assert output(client, job)[-1] == "free"
+
+
+@pytest.mark.usefixtures("commands")
+@pytest.mark.parametrize(
+    "line", ["hocket submit true", "hocket submit --follow echo done", "sbatch --wrap true"]
+)
+def test_a_full_disk_does_not_make_a_submission_pass_for_refused(client: Client, line: str) -> None:
+    done = shell(f"{line} >/dev/full")
+    assert done.returncode == 75
+    assert f"job {client.jobs(JobQuery()).jobs[0].job} was submitted" in done.stderr
+    assert shell(f"{line} >/dev/full 2>&1").returncode == 75
+
+
+def test_sbatch_does_not_call_an_unknown_submission_refused(
+    client: Client, capsys: pytest.CaptureFixture[str]
+) -> None:
+    with patch.object(Client, "submit", side_effect=OutcomeUnknown("no answer", "its-key")):
+        assert main.run("sbatch", ["--wrap", "true"]) == 75
+    assert "--key its-key" in capsys.readouterr().err

@@ -169,5 +169,5 @@ def _role(replica: ReplicaView) -> str:
 def _server_row(server: ServerView) -> list[object]:
     orphans = "takes no jobs while a forgotten one runs" if server.orphans else ""
     state, jobs = coloured(server.state), ",".join(server.jobs)
-    remark = server.reason or orphans
+    remark = "; ".join(filter(None, [server.reason, orphans]))
     return [server.name, server.pool, server.rack, state, server.busy_slots, jobs, remark]

@@ -11,7 +11,7 @@ from typer.core import TyperCommand, TyperGroup
 
 from hocket import __version__
 from hocket.cli.hints import advice_for
-from hocket.model.errors import HocketError
+from hocket.model.errors import HocketError, complain
 from hocket.model.words import printable
 
 # By help panel, then by module: the functions, or the Typer groups, that are commands.
@@ -170,7 +170,7 @@ def run(arguments: Sequence[str]) -> int:
 
 def _fail(message: str, exit_code: int) -> int:
     if message:
-        print(f"hocket: {printable(message)}", file=sys.stderr)
+        complain(f"hocket: {printable(message)}")
     return exit_code
 
 

@@ -95,6 +95,8 @@ def revoke(
     role: Literal["user", "operator", "server"], names: list[str], site: SiteFolder = None
 ) -> None:
     """Void all the credentials and tokens that someone has now. New ones can be issued after."""
+    from hocket.site.authority import latest_ms
+
     found = find_site(site)
     if not found.authority_folder.exists():
         raise HocketError(
@@ -110,7 +112,7 @@ def revoke(
                 f"{identity.name}; if those credentials were only moved, issue new ones and revoke "
                 "again, which voids both"
             )
-    authenticator.revoke(found, identities)
+    authenticator.revoke(found, identities, {it: latest_ms(found, it) for it in identities})
     note(f"Revoked {words.listing([str(each) for each in identities], most=20)}.")
     for identity in identities:
         other = identity.is_person and _identity(

@@ -61,9 +61,9 @@ def shell(command: Command = None, terminal: Terminal = None, **options: Any) ->
     spec = submit.make_spec(None, options)
     with Client.for_site(options["site"]) as client:
         job = (answer := client.submit(spec)).job
-        if answer.spare_slots:
-            note(words.spare_slots(job, spec.accelerators, answer.spare_slots))
         with submitted(job):
+            if answer.spare_slots:
+                note(words.spare_slots(job, spec.accelerators, answer.spare_slots))
             _exit(client, job, attach(_await_shell(client, job), bool(window)), QUIET_WAIT_S)
 
 

@@ -63,3 +63,5 @@ def submitted(job: str) -> Iterator[None]:
             f"job {job} was submitted, but its end is not known, because {why}; "
             f"try `hocket wait {job}`"
         ) from None
+    except OSError as error:
+        raise OutcomeUnknown(f"job {job} was submitted, but cannot be shown ({error})") from None

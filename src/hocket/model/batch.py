@@ -1,5 +1,6 @@
 """A batch script, as Slurm's `sbatch` takes one: it runs once, and starts its work with `srun`."""
 
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -9,9 +10,15 @@ MOST_SCRIPT_LETTERS = 65_536
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
-TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # in a shell, the names of torchrun's that it was given
+TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # those of torchrun's that Hocket gave this process
 
 WarningSignal = Literal["SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2"]
+
+
+def through_env(options: Iterable[str], command: Sequence[str]) -> list[str]:
+    """`env` would take a program such as lr=0.1/train for one more variable to set."""
+    plain = ["/usr/bin/nice", "-n", "0", "--"] if "=" in command[0] else []
+    return ["/usr/bin/env", *options, *plain, *command]
 
 
 class Notice(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):

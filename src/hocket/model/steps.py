@@ -44,6 +44,8 @@ class StepSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     input: bool = False  # the first process reads what is written to the step, and not /dev/null
     terminal: Window | None = None  # its one process gets a terminal of this size
     abandoned_after_s: AbandonedAfter = ABANDONED_AFTER_S  # with no request, it is hung up
+    # What srun has locked for it. An earlier step with any of these is killed first.
+    claims: Annotated[tuple[StepName, ...], Meta(max_length=256)] = ()
 
     def __post_init__(self) -> None:
         if not (self.command and self.command[0]):

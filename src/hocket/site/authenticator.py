@@ -86,14 +86,20 @@ def read_revoked(site: Site) -> dict[str, int]:
     return read_toml(site.revoked_file, _Revoked) if site.revoked_file.exists() else {}
 
 
-def revoke(site: Site, identities: list[Identity]) -> None:
-    """Voids all credentials issued to these identities so far. New ones will work."""
+def revoke(
+    site: Site, identities: list[Identity], issued_ms: Mapping[Identity, int] | None = None
+) -> None:
+    """Voids all credentials issued to these identities so far. New ones will work.
+
+    `issued_ms` has the dates of their latest, which a clock that was ahead may have given them.
+    """
     folder = os.open(site.folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
         fcntl.flock(folder, fcntl.LOCK_EX)  # or one of two revocations at once would be lost
         revoked, now_ms = read_revoked(site), time.time_ns() // 10**6
-        for name in map(str, identities):
-            revoked[name] = max(now_ms, first_valid_ms(revoked, name))
+        for identity in identities:
+            name, latest_ms = str(identity), (issued_ms or {}).get(identity, 0)
+            revoked[name] = max(now_ms, first_valid_ms(revoked, name), latest_ms)
         draft = site.revoked_file.with_suffix(".new")
         with draft.open("w") as file:
             file.write("# Credentials that were issued up to these times (Unix, in ms) are void.\n")

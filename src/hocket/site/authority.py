@@ -40,9 +40,8 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
         if identity.role == "replica":
             authority = _Authority(site.ca_file)
             hosts = [site.replicas[identity.number].host, *_OWN_HOSTS]
-        signed = authority.sign(
-            str(identity), hosts, days, first_valid_ms(revoked_ms, str(identity))
-        )
+        earliest_ms = max(first_valid_ms(revoked_ms, str(identity)), latest_ms(site, identity) + 1)
+        signed = authority.sign(str(identity), hosts, days, earliest_ms)
         write_secret(site.credentials_file(identity), signed)
         if hosts and not site.store_endpoints:
             credentials = _Authority(site.store_ca_file).sign(str(identity), hosts, days)
@@ -66,6 +65,14 @@ def expires_s(file: Path) -> float:
 
 def issued_ms(file: Path) -> int:
     return _certificate(file).serial_number >> SERIAL_RANDOM_BITS
+
+
+def latest_ms(site: Site, identity: Identity) -> int:
+    """The date of the last credentials that were issued here, or 0. None is later, by any clock."""
+    try:
+        return issued_ms(site.credentials_file(identity))
+    except (BadFile, OSError):
+        return 0
 
 
 def _certificate(file: Path) -> x509.Certificate:

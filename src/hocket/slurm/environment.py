@@ -19,15 +19,20 @@ def exported(export: str) -> dict[str, str]:
     """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA."""
     items = _items(export)
     everything = any(item.upper() == "ALL" for item in items)
-    shells = os.environ.get(TORCHRUN_VARIABLE, "").split(",")  # true only of the caller's shell
+    given = given_by_hocket()
     variables = {
         name: value
         for name, value in os.environ.items()
         if name in (*_ALWAYS, *items)
-        or (everything and not _NEVER.fullmatch(name) and name not in shells)
+        or (everything and not _NEVER.fullmatch(name) and name not in given)
         if not _NOT_TEXT.search(name + value)
     }
     return variables | dict(item.split("=", 1) for item in items if "=" in item)
+
+
+def given_by_hocket() -> list[str]:
+    """Those of torchrun's variables that are true only of the caller's own job or step."""
+    return [name for name in os.environ.get(TORCHRUN_VARIABLE, "").split(",") if name]
 
 
 def umask_variable() -> dict[str, str]:

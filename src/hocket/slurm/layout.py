@@ -8,6 +8,7 @@ from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
+from hocket.slurm.environment import given_by_hocket
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import GPU_OPTIONS, Shape, gpus_per_task, in_full, in_short, shape_of
 from hocket.slurm.shares import Share, Shares, Taken
@@ -20,6 +21,7 @@ class Task(NamedTuple):
     node_rank: int  # in the job
     host: str
     variables: dict[str, str]
+    claims: tuple[str, ...] = ()  # the GPUs there whose locks its srun holds
 
     def pattern_values(self) -> dict[str, object]:
         known = os.environ | self.variables
@@ -47,6 +49,7 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     tasks: list[Task] = []
     for node_id, node in enumerate(taken):
         places = taken[node] or range(shape.gpus or len(devices))
+        claims = tuple(f"{os.environ['HOCKET_SERVER']}-{place}" for place in taken[node])
         for local in range(shape.tasks[node_id]):
             own = places[local * each : (local + 1) * each] if each else places
             variables = {
@@ -59,8 +62,8 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
             }
             if nodes > 1:
                 variables |= _for_torchrun(hosts, node, is_first=not tasks)
-            tasks.append(Task(len(tasks), node, hosts[node], common | variables))
-    if TORCHRUN_VARIABLE in os.environ:
+            tasks.append(Task(len(tasks), node, hosts[node], common | variables, claims))
+    if "RANK" in given_by_hocket():
         for task in tasks:
             task.variables.update(_as_a_job(task, tasks[0], shape))
     return tasks
@@ -138,7 +141,11 @@ def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]
     defaults = {"PET_LOCAL_ADDR": hosts[node]} | (
         {"PET_RDZV_CONF": "is_host=1"} if is_first else {}
     )
-    return {name: value for name, value in defaults.items() if name not in os.environ}
+    given = given_by_hocket()
+    defaults = {
+        name: it for name, it in defaults.items() if name in given or name not in os.environ
+    }
+    return defaults | {TORCHRUN_VARIABLE: ",".join(dict.fromkeys([*given, *defaults]))}
 
 
 def _as_a_job(task: Task, first: Task, shape: Shape) -> dict[str, str]:

@@ -1,11 +1,10 @@
 """The entry point of Slurm's commands. Each is a link to `hocket`, which sees its name."""
 
 import signal
-import sys
 from collections.abc import Sequence
 from importlib import import_module
 
-from hocket.model.errors import HocketError
+from hocket.model.errors import HocketError, complain
 
 _MODULES = {"scancel": "control", "scontrol": "control"}
 
@@ -14,16 +13,17 @@ def run(name: str, arguments: Sequence[str]) -> int:
     if list(arguments[:1]) in (["--help"], ["-h"], ["--version"], ["-V"]):
         print(f"This is Hocket's {name}. Its options are listed in docs/batch-scripts.md.")
         return 0
+    exit_code = 1
     try:
         module = import_module(f"hocket.slurm.{_MODULES.get(name, name)}")
         return int(getattr(module, name)(arguments))
     except HocketError as error:
-        message = str(error)
+        message, exit_code = str(error), error.exit_code
     except BrokenPipeError:
         return 128 + signal.SIGPIPE
     except OSError as error:
         message = f"{error.filename}: {error.strerror}" if error.filename else str(error)
     except KeyboardInterrupt:
         return 128 + signal.SIGINT
-    print(f"{name}: error: {message}", file=sys.stderr)
-    return 1
+    complain(f"{name}: error: {message}")
+    return exit_code

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hocket.client import Client
-from hocket.client.errors import submitted
+from hocket.client.errors import OutcomeUnknown, submitted
 from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.spec import to_spec
 from hocket.slurm.batch import SBATCH, job_fields, options_of, read_script
@@ -27,9 +27,13 @@ def sbatch(arguments: Sequence[str]) -> int:
 
     with Client.for_site() as client:
         spec = to_spec(job_fields(script, command, options, client.cluster().pools, tell))
-        job = client.submit(spec).job
-        print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
+        try:
+            job = client.submit(spec).job
+        except OutcomeUnknown as error:
+            advice = f"if it makes a job, `hocket jobs --all --key {error.key}` shows that"
+            raise OutcomeUnknown(f"{error}; {advice}") from None
         with submitted(job):
+            print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
             if "wait" in options and (ended := client.wait(job)).state != "succeeded":
                 return ended.exit_code or 1
     return 0

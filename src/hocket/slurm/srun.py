@@ -14,7 +14,7 @@ from pathlib import Path
 from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, merged, start_step
 from hocket.client.steps import Output, Step, StepLost, StepSpec
-from hocket.model.batch import EXPORTED_VARIABLE, STEPS_VARIABLE
+from hocket.model.batch import EXPORTED_VARIABLE, STEPS_VARIABLE, through_env
 from hocket.model.errors import HocketError
 from hocket.slurm.environment import exported, umask_variable
 from hocket.slurm.layout import Task, lay_out
@@ -157,13 +157,14 @@ def _step_spec(
         command = [f"./{name}" if shutil.which(workdir / name) else name, *command[1:]]
     kept = variables.keys() | group[0].variables.keys() | {"", "PATH", "CUDA_VISIBLE_DEVICES"}
     if unset := sorted(set(os.environ[EXPORTED_VARIABLE].split(",")) - kept):
-        command = ["/usr/bin/env", *(f"--unset={name}" for name in unset), "--", *command]
+        command = through_env([*(f"--unset={name}" for name in unset), "--"], command)
     return StepSpec(
         tuple(command),
         env=variables,
         workdir=str(workdir),
         processes=tuple(task.variables for task in group),
         input=has_input,
+        claims=group[0].claims,
     )
 
 

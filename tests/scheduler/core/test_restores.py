@@ -91,3 +91,12 @@ def test_a_key_dated_by_hand_on_a_fast_clock_does_not_run_again_at_its_false_dat
     restore(site)
     site.now_s = START_S + 630
     assert site.state_of(site.submit(ONE, key)) == "held"
+
+
+def test_a_drain_tells_of_the_jobs_that_a_restore_forgot(site: Driver) -> None:
+    site.do(commands.Restored(RESTORED_S))
+    assert "may still run jobs" in str(site.do(commands.Drain(0, "fan")))
+    restore(site, "999")
+    assert "still has 1 job" in str(site.do(commands.Drain(0, "fan")))
+    assert "but not 999" in str(site.do(commands.MoveJobs(0)))
+    assert "is idle" in str(site.do(commands.Drain(1, "fan")))

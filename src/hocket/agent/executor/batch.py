@@ -7,6 +7,7 @@ import re
 import signal
 from pathlib import Path
 
+from hocket.agent.executor.environment import NO_SECOND_LAUNCHER, default_variables
 from hocket.agent.shim.batch_folder import (
     COMMANDS_FOLDER,
     REQUEUE_FILE,
@@ -22,6 +23,7 @@ from hocket.model.batch import (
     STEPS_VARIABLE,
     TORCHRUN_VARIABLE,
     Batch,
+    through_env,
 )
 from hocket.model.messages import RELEASED_ATTEMPTS, Launch
 from hocket.site.slurm_commands import command_links
@@ -36,6 +38,7 @@ _LOGIN_SHELL = re.compile(r"\S*/(ba|da|z|k)?sh (-[a-z]*l[a-z]*|--login)")
 # array's element gets a number, whose end depends on both its array and its index.
 _FIRST_ELEMENT_NUMBER = 10**12
 _ARRAY_STRIDE = HIGHEST_INDEX + 1010
+_MOST_ARRAYS = 10**11  # a restore gives numbers of 13 digits, and a shell's sums have 63 bits
 
 
 def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
@@ -63,20 +66,22 @@ def script_command(
     interpreter = first_line[2:].strip().split(maxsplit=1) if first_line.startswith("#!") else []
     if _LOGIN_SHELL.fullmatch(" ".join(interpreter)):  # whose profile may replace the PATH
         interpreter += ["-c", f'PATH="{folder / COMMANDS_FOLDER}:$PATH"; . "$0"']
-    return [
-        "/usr/bin/env",
-        *(["-u", "RANK"] if rank is None else [f"RANK={rank}"]),
-        *(interpreter or [USUAL_INTERPRETER]),
-        str(folder / SCRIPT_FILE),
-        *arguments,
-    ]
+    return through_env(
+        ["-u", "RANK"] if rank is None else [f"RANK={rank}"],
+        [*(interpreter or [USUAL_INTERPRETER]), str(folder / SCRIPT_FILE), *arguments],
+    )
 
 
 def shell_variables(launch: Launch, usual: dict[str, str], folder: Path) -> dict[str, str]:
-    """A shell keeps torchrun's variables. They are named, since they are true of it alone."""
-    slurms = batch_variables(launch, SHELL_BATCH, usual, folder)
-    names = ["RANK", "LOCAL_RANK", *sorted(usual.keys() - slurms.keys())]
-    return usual | slurms | {TORCHRUN_VARIABLE: ",".join(names)}
+    """A shell keeps torchrun's variables."""
+    return usual | batch_variables(launch, SHELL_BATCH, usual, folder)
+
+
+def torchrun_names(launch: Launch, usual: dict[str, str]) -> dict[str, str]:
+    """Names the variables that are true of this job alone, and so of none that it submits."""
+    given = usual.keys() | (NO_SECOND_LAUNCHER.keys() & default_variables(launch).keys())
+    names = (name for name in given if not name.startswith(("HOCKET_", "CUDA_")))
+    return {TORCHRUN_VARIABLE: ",".join(["RANK", "LOCAL_RANK", *sorted(names)])}
 
 
 def batch_variables(
@@ -91,7 +96,7 @@ def batch_variables(
     array, index = split_id(launch.job)
     number = launch.job
     if index is not None:
-        number = str(_FIRST_ELEMENT_NUMBER + int(array) * _ARRAY_STRIDE + index)
+        number = str(_FIRST_ELEMENT_NUMBER + int(array) % _MOST_ARRAYS * _ARRAY_STRIDE + index)
     restarts = launch.attempt - 1 if launch.attempt < RELEASED_ATTEMPTS else 1
     variables = {
         **{name: value for name, value in usual.items() if name.startswith("HOCKET_")},

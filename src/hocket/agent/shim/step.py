@@ -40,6 +40,7 @@ class Step:
         self.hung_up_s: float | None = None
         self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.processes: list[StepProcess] = []
+        self.holder, self.claims = "", frozenset[str]()  # its srun, and the GPUs that that locked
         self._changed = threading.Condition(lock)
         self._events: deque[tuple[int, Json]] = deque()  # each with its size
         self._first = self._held_bytes = self._copying = 0
@@ -142,9 +143,11 @@ class Step:
                         os.kill(-process.pid if leads_group else process.pid, number)
 
     def signal_tree(self, number: int) -> None:
-        for process in self._in_other_groups():
-            process.send(number)
+        """The leaders come first, or a launcher might start anew the workers that it sees die."""
+        others = self._in_other_groups()
         self.signal(number)
+        for process in others:
+            process.send(number)
 
     def warn_terminal(self, number: int) -> None:
         """A shell on a terminal runs its commands in other groups, and disregards SIGTERM.

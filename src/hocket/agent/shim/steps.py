@@ -209,6 +209,7 @@ class Steps:
         return {}
 
     def _ask_to_start(self, name: str, body: Json, is_own: bool) -> Json:
+        self._clear_the_way(body["spec"])
         outcome: SimpleQueue[Exception | None] = SimpleQueue()
         with self.lock:
             if self._is_closed:
@@ -218,6 +219,19 @@ class Steps:
         if error := outcome.get():
             raise error
         return {}
+
+    def _clear_the_way(self, spec: Json) -> None:
+        """An srun has got the locks of these steps' GPUs, so their own srun is gone."""
+        holder, claims = _claims(spec)
+        with self.lock:
+            holders = (
+                step for step in self._steps.values() if step.running and step.claims & claims
+            )
+            earlier = [step for step in holders if step.holder != holder]
+        for step in earlier:
+            step.signal_tree(signal.SIGKILL)
+        if earlier:
+            raise Refusal("retry_later", "a step whose srun is gone still has its GPUs")
 
     def _refuse_if_over(self, name: str) -> None:
         if name in self._over:
@@ -235,6 +249,7 @@ class Steps:
             raise ValueError("a step with a terminal has one process")
         self._check_room(len(processes), is_own)
         step = Step(self.lock, is_own, patience_s)
+        step.holder, step.claims = _claims(spec)
         why = ENDING
         try:
             for variables in takewhile(lambda _: not must_end(), processes):
@@ -281,6 +296,13 @@ class Steps:
         wake_main_thread()
 
 
+def _claims(spec: Json) -> tuple[str, frozenset[str]]:
+    """One srun may start several steps on a server. They share its number."""
+    holder = str(spec.get("processes", [{}])[0].get("SLURM_STEP_ID", ""))[:MOST_NAME_LETTERS]
+    claims = spec.get("claims", [])[:MOST_PROCESSES]
+    return holder, frozenset(str(each)[:MOST_NAME_LETTERS] for each in claims)
+
+
 def _too_late() -> Refusal:
     return Refusal("conflict", SHUT_DOWN if is_shutting_down() else ENDING)
 
@@ -297,7 +319,10 @@ def _pass_to(step: Step, verb: str, body: Json) -> Json:
         if wanted not in SIGNAL_NAMES:
             raise ValueError(f"the signal must be one of {', '.join(SIGNAL_NAMES)}")
         key = str(body.get("key") or "")[:MOST_NAME_LETTERS]
-        step.signal(signal.Signals[wanted], body.get("process"), key)
+        if step.is_own and wanted == "SIGKILL" and body.get("process") is None:
+            step.signal_tree(signal.SIGKILL)  # which a launcher cannot pass on to its workers
+        else:
+            step.signal(signal.Signals[wanted], body.get("process"), key)
     return {}
 
 

@@ -35,7 +35,10 @@ def drain(state: State, command: commands.Drain) -> Done:
         state.put_server(command.server, bad_servers.cleared(replace(server, drained=None)))
         return Done(f"{name} is no longer drained.")
     state.put_server(command.server, replace(server, drained=command.reason))
-    rest = f"still has {words.count(len(server.tasks), 'job')}" if server.tasks else "is idle"
+    jobs = len({task.job for task in server.tasks}.union(server.orphans))
+    rest = f"still has {words.count(jobs, 'job')}" if jobs else "is idle"
+    if server.unheard:
+        rest = "may still run jobs, since its agent has not been heard after the restore"
     return Done(f"{name} takes no new jobs, and {rest}.")
 
 
@@ -50,8 +53,10 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         if job.is_stoppable and not (job.stop_cause or job.gone_tasks or would_lose_work):
             transitions.stop_to_save(state, job, f"{name} is being drained")
     staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
+    leaving = words.count(len(jobs) - len(staying), "job")
+    staying += server.orphans if server.restored else ()
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
-    return Done(f"{words.count(len(jobs) - len(staying), 'job')} will leave {name}{rest}.")
+    return Done(f"{leaving} will leave {name}{rest}.")
 
 
 def add_server(state: State, command: commands.AddServer) -> Done:
