@@ -1,5 +1,6 @@
 import json
 import time
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from unittest.mock import patch
 
@@ -146,7 +147,8 @@ def test_the_doctor_finds_the_machines_site_and_is_not_content_without_one(
 @pytest.mark.parametrize("is_renewed", [False, True])
 def test_a_revocation_voids_what_was_issued_by_a_fast_clock(is_renewed: bool) -> None:
     site, eve = load_site(Path("site")), Identity.parse("operator-eve")
-    with patch("time.time_ns", return_value=time.time_ns() + 600 * 10**9):
+    with patch("hocket.site.authority.datetime") as clock:
+        clock.now.return_value = datetime.now(UTC) + timedelta(minutes=10)
         assert hocket("issue operator eve") == 0
     stolen_ms = issued_ms(site.credentials_file(eve))
     assert stolen_ms > 1000 * (time.time() + 500)

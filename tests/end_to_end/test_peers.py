@@ -12,6 +12,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.shim.signals import GIVE_UP
 from hocket.client import Client, JobSpec
 from hocket.client.errors import Refused
 from hocket.lab.lab import Lab, lab_cluster
@@ -389,3 +390,21 @@ def test_and_then_they_start_without_an_agent(lab: Lab, client: Client, tmp_path
         job.agents[1].resume()
     (tmp_path / "go").touch()
     assert job.end().state == "succeeded"
+
+
+@pytest.mark.usefixtures("with_agents_that_leave")
+def test_a_shim_whose_job_was_forgotten_waits_for_no_other(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (tmp_path / "leaves-before-1").touch()
+    job = Pair(lab, client, tmp_path, "touch began-$NODE_RANK")
+    try:
+        eventually(lambda: has_left(job.agents[1]))
+        eventually((shim := job.shim(0)).children)  # it asks
+        shim.send_signal(GIVE_UP)
+        eventually(lambda: not shim.is_running())
+        assert not (tmp_path / "began-0").exists()
+    finally:
+        client.cancel(job.id)
+        job.agents[1].resume()
+    job.end()

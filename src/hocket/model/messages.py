@@ -47,6 +47,7 @@ MAX_STEP_REPLY_BYTES = 128 * 1024
 MAX_FROM_AGENT_BYTES = 256 * 1024
 MAX_TO_AGENT_BYTES = 32 * 1024 * 1024
 MAX_TASKS = 256  # in one status
+MAX_FINISHED = 16
 MAX_RELEASED = 2000  # likewise
 MAX_LOOPS = 128  # in one measurement
 
@@ -73,6 +74,7 @@ class Meeting(Struct, frozen=True, array_like=True, gc=False):
 
     server: Natural
     port: Annotated[int, Meta(ge=1, le=65_535)]
+    follows: bool = False  # this task only serves the steps of a command that runs on that server
 
 
 class Launch(Struct, frozen=True, gc=False):
@@ -111,7 +113,8 @@ class Launch(Struct, frozen=True, gc=False):
 
     @property
     def meeting(self) -> Meeting | None:
-        return Meeting(self.peers[0].server, self.gang_port) if self.gang_port else None
+        follows = self.spec.runs_once and self.node_rank > 0
+        return Meeting(self.peers[0].server, self.gang_port, follows) if self.gang_port else None
 
     @property
     def master_port(self) -> int:
@@ -256,6 +259,8 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     machine: Machine = UNMEASURED  # likewise only until then
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
     meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it
+    # Likewise: tasks of several servers that ended well, though a backup may have them running.
+    finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
 
 
 class Ping(Struct, frozen=True, tag=True):

@@ -12,6 +12,7 @@ from hocket.agent.core.events import (
     Disconnected,
     Event,
     ForgetTask,
+    GiveUpOnPeers,
     Instruction,
     Leave,
     StartTask,
@@ -24,7 +25,7 @@ from hocket.agent.core.events import (
     Unready,
 )
 from hocket.agent.core.state import AgentState
-from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Pong, Status, TaskStatus
+from hocket.model.messages import Desired, Exit, Launch, NewEpoch, Peer, Pong, Status, TaskStatus
 from tests.agent.launches import launch
 
 ONE = TaskId("1", 1)
@@ -203,3 +204,23 @@ def test_after_three_failures_the_rest_are_handed_back_and_jobs_start_singly() -
     assert [each.launches[0].job for each in refusals] == ["3", "4", "5", "6", "7"]
     again = [replace(each, attempt=2) for each in BURST[3:]]
     assert started(feed(state, desired(5), desired(6, *again))) == ["3"]
+
+
+GANG = launch(peers=(Peer(0, "here", 29_500), Peer(1, "there", 29_500)), gang_port=29_800)
+
+
+@pytest.mark.parametrize(("end", "is_told"), [(DONE, True), (Exit("exited", 1), False)])
+def test_a_new_registration_tells_of_a_gang_s_task_that_ended_well(
+    state: AgentState, end: Exit, is_told: bool
+) -> None:
+    feed(state, desired(1, GANG), TaskStarted(ONE), TaskGone(ONE, end), desired(2))
+    [said] = feed(state, desired(3, to="void"))
+    assert isinstance(said, Status)
+    assert said.finished == (TaskStatus("1", 1, end),) * is_told
+
+
+def test_a_forgotten_gang_gives_up_on_the_tasks_that_it_lacks(state: AgentState) -> None:
+    feed(
+        state, desired(1, replace(GANG, awaits_peers=True)), TaskStarted(ONE), desired(2, to="void")
+    )
+    assert GiveUpOnPeers(ONE) in feed(state, replace(desired(3, to="boot.1"), spared=("1",)))

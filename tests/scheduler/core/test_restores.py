@@ -1,12 +1,15 @@
 """After a restore nothing runs twice unasked, whatever the key, the clock or the servers."""
 
+from typing import Any
+
 import pytest
 
 from hocket.model.api import NewServer
+from hocket.model.messages import Meeting, Status, TaskStatus
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.presence import desired
-from tests.scheduler.core.driver import START_S, Driver, dated_key
+from tests.scheduler.core.driver import OK, START_S, Driver, dated_key
 from tests.scheduler.invariants import contents, loaded
 
 ONE, SWEEP = JobSpec(("train",), 8), JobSpec(("train",), 8, array="0-2%1")
@@ -100,3 +103,36 @@ def test_a_drain_tells_of_the_jobs_that_a_restore_forgot(site: Driver) -> None:
     assert "still has 1 job" in str(site.do(commands.Drain(0, "fan")))
     assert "but not 999" in str(site.do(commands.MoveJobs(0)))
     assert "is idle" in str(site.do(commands.Drain(1, "fan")))
+
+
+def register(site: Driver, server: int, *tasks: TaskStatus, **more: Any) -> None:
+    replaces = site.state.servers[server].incarnation
+    status = Status("again", replaces, f"host{server}", 9000, tasks, **more)
+    site.do(commands.Reported(server, 0, status))
+
+
+@pytest.mark.parametrize("end", ["ends", "is fenced", "never began"])
+def test_a_forgotten_script_frees_its_other_servers(site: Driver, end: str) -> None:
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 1, TaskStatus("999", 1), meeting=Meeting(0, 9300, follows=True))
+    assert desired(site.state, 1).spared == ("999",)
+    if end == "never began":
+        register(site, 0)
+    else:
+        register(site, 0, TaskStatus("999", 1), meeting=Meeting(0, 9300))
+        assert desired(site.state, 1).spared == ("999",)
+        site.fence(0) if end == "is fenced" else site.report(0, boot="again")
+    assert 1 in site.state.changes.servers
+    assert desired(site.state, 1).spared == ()
+
+
+def test_a_restore_spares_a_job_whose_other_task_has_finished_since_the_backup(
+    site: Driver,
+) -> None:
+    job = site.run(JobSpec(("train",), 16), 0, 1)
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 1, finished=(TaskStatus(job, 1, OK), TaskStatus("999", 1, OK)))
+    register(site, 0, TaskStatus(job, 1))
+    assert site.state_of(job) == "running" and not site.state.orphans
+    site.report(0, job, OK, boot="again")
+    assert site.state_of(job) == "succeeded"

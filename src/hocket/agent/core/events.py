@@ -108,6 +108,12 @@ class LetBegin(Struct, frozen=True):
     task: TaskId
 
 
+class GiveUpOnPeers(Struct, frozen=True):
+    """A restore has forgotten the job, so nobody will start the tasks that it still lacks."""
+
+    task: TaskId
+
+
 class PassOverPeers(Struct, frozen=True):
     """The shim is not to wait for an answer from the launch's `settled_peers`."""
 
@@ -163,6 +169,13 @@ class Audit(Struct, frozen=True):
 
 
 TaskInstruction = (
-    StartTask | CallOffStart | LetBegin | PassOverPeers | ApplyPlan | StopTask | ForgetTask
+    StartTask
+    | CallOffStart
+    | LetBegin
+    | GiveUpOnPeers
+    | PassOverPeers
+    | ApplyPlan
+    | StopTask
+    | ForgetTask
 )
 Instruction = TaskInstruction | CheckHealth | Status | Leave | Audit  # a status is to be sent

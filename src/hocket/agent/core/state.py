@@ -27,6 +27,7 @@ from hocket.agent.core.events import (
     Disconnected,
     Event,
     ForgetTask,
+    GiveUpOnPeers,
     Instruction,
     Leave,
     LetBegin,
@@ -47,6 +48,7 @@ from hocket.agent.core.events import (
 from hocket.agent.core.health import Health
 from hocket.agent.core.ramp_up import RampUp
 from hocket.model.messages import (
+    MAX_FINISHED,
     MAX_RELEASED,
     RELEASED_ATTEMPTS,
     Desired,
@@ -111,6 +113,7 @@ class AgentState:
         self._sent: Status | None = None  # on this connection
         self._tasks: dict[TaskId, _Task] = {}
         self._released: deque[TaskStatus] = deque(maxlen=MAX_RELEASED)
+        self._finished: deque[TaskStatus] = deque(maxlen=MAX_FINISHED)
 
     def adopt(self, survivors: Iterable[Survivor]) -> None:
         """Takes over the tasks of an earlier agent. Call it before the first event."""
@@ -240,6 +243,8 @@ class AgentState:
         for name, task in list(self._tasks.items()):
             if task.exit and name not in launches:
                 del self._tasks[name]
+                if task.meeting and task.exit.is_success and not task.stopping:
+                    self._finished.append(TaskStatus(name.job, name.attempt, task.exit))
                 self._ramp_up.forget(name, task.stopping or task.called_off)
                 yield ForgetTask(name)
             elif not task.exit and not task.starting:
@@ -274,6 +279,9 @@ class AgentState:
         if launch and task.may_await_peers and launch.peers[1:] and not launch.awaits_peers:
             task.may_await_peers = False
             yield LetBegin(name)
+        if spared and not launch and task.may_await_peers and task.meeting:
+            task.may_await_peers = False
+            yield GiveUpOnPeers(name)
         if launch and launch.settled_peers != task.settled_peers:
             task.settled_peers = launch.settled_peers
             yield PassOverPeers(launch)
@@ -322,6 +330,7 @@ class AgentState:
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
             meeting=None if self.registered else next(meetings, None),
+            finished=() if self.registered else tuple(self._finished),
             machine=UNMEASURED if self.registered else self._machine,
             ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._may_start(it)),
         )

@@ -22,6 +22,7 @@ from hocket.agent.core.events import (
     CallOffStart,
     Event,
     ForgetTask,
+    GiveUpOnPeers,
     LetBegin,
     PassOverPeers,
     StartTask,
@@ -48,7 +49,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
 from hocket.agent.shim.orders import HELD, Orders
-from hocket.agent.shim.signals import BEGIN, HOLD, SAVE, STOP
+from hocket.agent.shim.signals import BEGIN, GIVE_UP, HOLD, SAVE, STOP
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
@@ -142,6 +143,8 @@ class ProcessRunner:
                 self._call_off(name).set_result(None)
             case LetBegin(name) if shim := self._tasks[name].shim:
                 shim.send(BEGIN)
+            case GiveUpOnPeers(name) if shim := self._tasks[name].shim:
+                shim.send(GIVE_UP)
             case PassOverPeers(launch):
                 self._group.create_task(tell_of_lost_peers(self._task_of(launch).shim, launch))
             case ApplyPlan(launch):

@@ -37,7 +37,7 @@ from hocket.agent.shim.orders import (
 from hocket.agent.shim.outcome import SO_FAR
 from hocket.agent.shim.process_tree import children_of
 from hocket.agent.shim.shm import new_tmpfs
-from hocket.agent.shim.signals import BEGIN, SIGNALS
+from hocket.agent.shim.signals import BEGIN, GIVE_UP, SIGNALS
 from hocket.agent.shim.tags import (
     SHARED_MEMORY,
     key_path,
@@ -93,7 +93,7 @@ class ShimHandle:
     def meeting(self) -> Meeting | None:
         """An earlier release's orders do not say."""
         place = self.read_record()[0].get("meeting")
-        return Meeting(*place) if place else None
+        return msgspec.convert(place, Meeting) if place else None
 
     def descendants(self) -> set[int]:
         found: set[int] = set()
@@ -215,7 +215,7 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
         {**os.environ, "PYTHONPATH": str(Path(hocket.__file__).parents[1])},
         file_actions=[(os.POSIX_SPAWN_DUP2, ours, its) for its, ours in files.items()],
         setsid=True,
-        setsigmask=(*SIGNALS, BEGIN),
+        setsigmask=(*SIGNALS, BEGIN, GIVE_UP),
     )
     try:
         return pid, os.pidfd_open(pid)

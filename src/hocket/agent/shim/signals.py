@@ -5,6 +5,7 @@ checkpoint, and say in the outcome how that went. SIGTERM, which a shutdown send
 the job then counts as lost however well it exits, and the shim does not linger.
 HOLD: prepare for SAVE, but signal nothing yet; see `stop`.
 BEGIN: every server of the job has its shim, so its processes may start; see `peers`.
+GIVE_UP: any shim that the job still lacks will never come.
 """
 
 import os
@@ -16,6 +17,7 @@ STOP = signal.SIGUSR1
 SAVE = signal.SIGUSR2
 HOLD = signal.SIGALRM
 BEGIN = signal.SIGURG  # which an earlier release's shim disregards
+GIVE_UP = signal.SIGWINCH  # likewise
 SIGNALS = (signal.SIGCHLD, STOP, SAVE, HOLD, signal.SIGTERM)
 
 _taken: set[int] = set()

@@ -146,6 +146,7 @@ class Reported(_Command, frozen=True):
     status: Status
     losses: dict[str, float] = {}  # by exited job, the share of its time lost to the network
     in_any_order: bool = False  # see `exits.shows_the_limit`; false only in older entries
+    issued_ms: int = 0  # the date of its agent's credentials; likewise 0
 
 
 class Detached(_Command, frozen=True):

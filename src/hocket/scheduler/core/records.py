@@ -347,6 +347,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     times_set_aside: int = 0  # in a row
     gangs: tuple[str, ...] = ()  # jobs that may still have a port here; see `gang_ports`
     orphans_meeting: Meeting | None = None  # it counts only while there are orphans
+    issued_ms: int = 0  # the date of the credentials with which its agent registered
 
     @property
     def state(self) -> ServerState:

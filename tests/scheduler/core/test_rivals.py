@@ -1,0 +1,45 @@
+"""An agent on another machine than the server's proves nothing about that server's tasks."""
+
+import pytest
+
+from hocket.model.messages import Status, TaskStatus
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from tests.scheduler.core.driver import Driver
+
+
+def boot(site: Driver, table: str, address: str, issued_ms: int, *tasks: TaskStatus) -> bool:
+    """Whether a new agent of server 0 is registered."""
+    name = f"boot{site.state.ledger.position}"
+    status = Status(name, site.state.servers[0].incarnation, address, 9000, tasks, table)
+    site.do(commands.Reported(0, 0, status, issued_ms=issued_ms))
+    return site.state.servers[0].incarnation == name
+
+
+@pytest.fixture
+def job(site: Driver) -> str:
+    job = site.run(JobSpec(("train",), 8), 0)
+    assert boot(site, "table", "host0", 2000, TaskStatus(job, 1))
+    return job
+
+
+def test_a_replaced_machine_stays_out(site: Driver, job: str) -> None:
+    assert not boot(site, "other", "host0", 1000)
+    assert site.state_of(job) == "running"
+
+
+def test_a_copy_at_another_address_waits_for_a_fence(site: Driver, job: str) -> None:
+    assert not boot(site, "other", "elsewhere", 2000)
+    assert site.state_of(job) == "running"
+    site.fence(0)
+    assert boot(site, "other", "elsewhere", 2000)
+
+
+@pytest.mark.parametrize("issued_ms", [2000, 3000])
+def test_a_reboot_needs_no_fence(site: Driver, job: str, issued_ms: int) -> None:
+    assert boot(site, "other", "host0", issued_ms)
+    assert site.state_of(job) == "failed"
+
+
+def test_an_agent_that_finds_its_tasks_may_change_its_address(site: Driver, job: str) -> None:
+    assert boot(site, "other", "elsewhere", 2000, TaskStatus(job, 1))
