@@ -13,6 +13,7 @@ such a trap no longer copies a sound save. If the job names the copy as its chec
 repeats the work since its last copy. That can be done again, and a published half cannot be taken back. A trap that is itself
 the save is still run at once. To run the trap and watch it was tried earlier: the shell outran the watcher in 5 of 100 tries.
 A tracer would not be outrun, but would see no failure of a builtin, as in `cd run && cp a b && exit`.
+One that reads bash's own state does, and [such a trap is now run there](bug-trap-not-run.md).
 
 Tests: `test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit` in `tests/agent/shim/test_wrappers.py`, and
 `tests/agent/shim/test_traps.py`.

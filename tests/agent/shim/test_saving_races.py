@@ -3,6 +3,7 @@
 import ctypes
 import os
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -185,3 +186,13 @@ signal.signal(15, lambda *_: sys.exit(service.poll())); time.sleep(600)"""
     press_enter(script)
     eventually(lambda: advance(save, script).is_over)
     assert not save.fault()
+
+
+@pytest.mark.skipif(not shutil.which("dash"), reason="dash")
+def test_a_trap_that_may_return_unwatched_first_leaves_its_trainer_time_to_start(
+    start: Start,
+) -> None:
+    text = "trap 'cp no such && exit' TERM; sleep 600 & echo; wait; echo published"
+    script = start(text, "dash")
+    save = advance(Save(signal.SIGTERM, [script.pid], has_checkpoint_path=False), script)
+    assert save.is_found and not save.has_begun

@@ -2,7 +2,7 @@ import signal
 
 import pytest
 
-from hocket.agent.shim.traps import trap_on
+from hocket.agent.shim.traps import has_exit, trap_on
 
 
 @pytest.mark.parametrize(
@@ -49,3 +49,19 @@ from hocket.agent.shim.traps import trap_on
 )
 def test_a_trap_is_said_to_leave_only_if_it_must(script: str, trap: str) -> None:
     assert trap_on(signal.SIGTERM, script) == trap
+    assert has_exit(signal.SIGTERM, script) or "leave" not in trap
+
+
+@pytest.mark.parametrize(
+    ("script", "has"),
+    [
+        ("trap 'if cp a b; then exit 0; else exit 1; fi' TERM", True),
+        ("trap 'code=$?; cp a b && exit $code' TERM", True),
+        ("end() { exit; }; function f { end; }; trap 'cp a b && f | tee log' TERM", True),
+        ("trap 'cp a b; trap - TERM; kill -- -$$' TERM", True),
+        ("f() { f; }; g() { exit; }; trap f TERM; trap g INT; exit", False),
+        ("trap 'kill $pid; exec 2>&-; wait' TERM", False),
+    ],
+)
+def test_an_exit_is_found_anywhere_in_a_trap(script: str, has: bool) -> None:
+    assert has_exit(signal.SIGTERM, script) == has

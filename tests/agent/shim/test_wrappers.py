@@ -236,13 +236,13 @@ def test_a_python_wrapper_does_not_spoil_a_save_on_sigint(
 
 
 @pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize("shell", ["bash", "sh"])
 def test_a_script_does_not_go_on_though_its_trap_fails_before_its_exit(
-    scheduler: Scheduler, tmp_path: Path
+    scheduler: Scheduler, tmp_path: Path, shell: str
 ) -> None:
-    stop(
-        scheduler, tmp_path, f"trap 'cp -r saves no/such && exit' TERM; {TRAIN} && touch published"
-    )
-    assert "a trap is not run" in scheduler.log("1")
+    script = f"trap 'cp -r saves no/such && exit' TERM; {TRAIN} && touch published"
+    stop(scheduler, tmp_path, shlex.join([shell, "-c", script]))
+    assert "no/such" in (log := scheduler.log("1")) or "a trap is not run" in log
 
 
 @pytest.mark.usefixtures("agent")

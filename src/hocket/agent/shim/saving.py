@@ -75,7 +75,7 @@ class Save:
         self._good_exits = exits_on_signal if has_checkpoint_path else {0}
         self._read_files = read_files
         self._texts: dict[tuple[int, int], str] = {}
-        self.wrappers = Wrappers(number, self._trap_of)
+        self.wrappers = Wrappers(number, self._script_of)
         self._due: dict[int, Branch] = {}  # to be chosen once their wrappers have paused
         self._chosen: dict[int, _Chosen] = {}
         self._scripts: list[Branch] = []  # that would be chosen, were it time for the signal
@@ -218,16 +218,23 @@ class Save:
         return process.is_new_fork
 
     def _only_cleans_up(self, branch: Branch) -> bool:
-        return branch[-1].role == "shell" and self._trap_of(branch, self._number) == "returns"
+        """Or may do no more than that, in a shell that cannot be watched."""
+        if branch[-1].role != "shell":
+            return False
+        trap = self._trap_of(branch)
+        return trap == "returns" or (trap == "may leave" and branch[-1].program != "bash")
 
-    def _trap_of(self, branch: Branch, number: int) -> Trap:
+    def _trap_of(self, branch: Branch) -> Trap:
+        return trap_on(self._number, self._script_of(branch))
+
+    def _script_of(self, branch: Branch) -> str:
         """A subshell's text is that of the shell of which it is a fork."""
         shell = next((each for each in reversed(branch) if not each.is_fork), branch[-1])
         if (key := (shell.pid, shell.started)) not in self._texts:
             text = "\n".join([*shell.arguments(), self._read_files(shell.script_files())])
             sourced = [path for name in sourced_by(text) for path in shell.places_of(name)]
             self._texts[key] = "\n".join([text, self._read_files(sourced)])
-        return trap_on(number, self._texts[key])
+        return self._texts[key]
 
     def _forget_below(self, process: Process) -> None:
         """It was no wrapper, but a trainer whose children had their handlers a little sooner."""
@@ -271,6 +278,8 @@ class Save:
         now = chosen.branch[-1].now()
         if now and now.handles(self._number) and not (chosen.is_signalled or chosen.is_client):
             chosen.is_signalled = True
+            if now.role == "shell" and self._trap_of(chosen.branch) == "may leave":
+                self.wrappers.watch(now, self._number)
             chosen.branch[-1].send(self._number)
             if chosen.branch[-1] not in self.wrappers:
                 chosen.branch[-1].send(signal.SIGCONT)

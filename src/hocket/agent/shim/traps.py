@@ -1,8 +1,8 @@
 """What a script's trap on a signal does, as far as the script's text shows.
 
 From outside, a trap's commands look like those that follow it, and a shell goes on with its script
-once the trap has returned. So the text decides whether a trap may be run after a save. It is read,
-and never run. Standard library only, for the shim.
+once the trap has returned. So the text decides whether a trap may be run after a save, where
+`trap_watch` cannot. It is read, and never run. Standard library only, for the shim.
 """
 
 import re
@@ -19,6 +19,7 @@ Trap = Literal[
 
 MOST_SOURCED = 8
 MOST_CALLS = 4  # deep, from a trap through the script's functions
+MOST_FUNCTIONS = 32  # at each depth
 
 _COMMENT = re.compile(r"(^|[ \t])#[^\n'\"]*$|^[ \t]*#.*", re.MULTILINE)
 _WORD = r"""(?:'[^']*+'|"(?:\\.|[^"\\])*+"|\\.|[^\s'"\\;&|])++"""
@@ -35,32 +36,59 @@ _LEAVES = re.compile(
 )
 _RETURNS = re.compile(r"(^|[\n;&|{)]|then|else|do) ?return\b")
 _ASSIGNS = re.compile(r"(^|[\n;&{] ?)(export )?\w+=")
+_ENDS = re.compile(r"""\bexit\b|\bexec[ \t]++[a-z/.$"]|\bkill[^\n;&|]{0,256}\$(\$|BASHPID)""")
+_DEFINES = re.compile(r"\bfunction[ \t]++([\w:.-]++)|(?<![\w:.-])([\w:.-]++)[ \t]*+\([ \t]*+\)")
 
 
 def trap_on(number: int, script: str) -> Trap:
     """Of several traps on the signal any may be in force, so it `leaves` only if they all do."""
-    script = _COMMENT.sub("", script).replace("\\\n", " ")
-    name = signal.Signals(number).name
-    names = {name, name.removeprefix("SIG"), str(number)}
-    actions = [
-        _QUOTED.sub(lambda quoted: "".join(quoted.groups("")), action)
-        for action, signals in _TRAP.findall(script)
-        if "$" in signals or names.intersection(re.findall(r"\w+", signals.upper()))
-    ]
-    traps = [_commands(each, script, MOST_CALLS) for each in actions if each not in ("", "-")]
+    script = _plain(script)
+    traps = [_commands(each, script, MOST_CALLS) for each in _actions(number, script)]
     if not traps:
         return "returns" if re.search(r"\btrap\b.*[ \t](EXIT|0)\b", script) else "unseen"
     if all(map(_leaves, traps)):
         return "leaves"
-    if all(_leaves(trap) or _may_leave(trap) for trap in traps):
-        return "may leave"
-    return "notes" if any(_ASSIGNS.search(each) for trap in traps for each in trap) else "returns"
+    if any(_ASSIGNS.search(each) for trap in traps for each in trap):
+        return "notes"
+    return "may leave" if all(_leaves(trap) or _may_leave(trap) for trap in traps) else "returns"
+
+
+def has_exit(number: int, script: str) -> bool:
+    """Whether a trap on the signal, or a function that it names, has any way to end the shell."""
+    script = _plain(script)
+    text, seen = "\n".join(_actions(number, script)), set[str]()
+    defined = {"".join(names) for names in _DEFINES.findall(script)}
+    for _ in range(MOST_CALLS):
+        named = defined.intersection(re.findall(r"[\w:.-]+", text)) - seen
+        seen |= (named := set(sorted(named)[:MOST_FUNCTIONS]))
+        text = "\n".join([text, *(_function(name, script) or "" for name in named)])
+    return bool(_ENDS.search(text))
+
+
+def may_be_watched(number: int, script: str) -> bool:
+    """Before 5.2, bash says for ever that a trap is running once that has left by `return`."""
+    return not any(re.search(r"\breturn\b", each) for each in _actions(number, _plain(script)))
 
 
 def sourced_by(script: str) -> list[str]:
     """The files that it sources. Of a path that begins with an expansion, only the rest."""
     words = (re.sub(r"[\"']", "", word).strip() for word in _SOURCE.findall(script))
     return [re.sub(r".*[$`][^/]*/", "", word) for word in words][:MOST_SOURCED]
+
+
+def _plain(script: str) -> str:
+    return _COMMENT.sub("", script).replace("\\\n", " ")
+
+
+def _actions(number: int, script: str) -> list[str]:
+    name = signal.Signals(number).name
+    names = {name, name.removeprefix("SIG"), str(number)}
+    actions = (
+        _QUOTED.sub(lambda quoted: "".join(quoted.groups("")), action)
+        for action, signals in _TRAP.findall(script)
+        if "$" in signals or names.intersection(re.findall(r"\w+", signals.upper()))
+    )
+    return [each for each in actions if each not in ("", "-")]
 
 
 def _commands(text: str, script: str, calls: int) -> list[str]:

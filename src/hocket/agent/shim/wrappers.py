@@ -15,7 +15,8 @@ A shell that only reads a trainer's output is left to `readers`.
 
 Afterwards each is ended, from the innermost out, and in a way that it cannot survive:
 
-    a shell whose trap on the signal `leaves`   gets the signal, and runs the trap
+    bash, if its trap on the signal `has_exit`  gets the signal, and runs that under `trap_watch`
+    a shell not watched, whose trap `leaves`    gets the signal, and runs the trap
     a shell that handles no such signal         gets the signal, and dies
     any other shell                             gets a signal that no script traps, on which bash
                                                 runs its EXIT trap
@@ -36,23 +37,28 @@ from itertools import pairwise
 
 from hocket.agent.shim.process_tree import Branch, Process
 from hocket.agent.shim.readers import Readers
-from hocket.agent.shim.traps import Trap
+from hocket.agent.shim.trap_watch import watch_trap
+from hocket.agent.shim.traps import has_exit, may_be_watched, trap_on
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, WRAPPER_TURN_S
 
 _UNTRAPPED = signal.SIGVTALRM
 _PIPE_BYTES = 1 << 20
 _PSEUDO_TERMINALS = range(136, 144)  # their major numbers
-_TRAP_NOT_RUN = b"hocket: a trap is not run, since it may not exit; write `; exit` for `&& exit`\n"
+_TRAP_NOT_RUN = (
+    b"hocket: a trap is not run, since its script might go on;"
+    b" end it with `; exit`, and keep the trainer out of `$(...)`\n"
+)
 
 
 class Wrappers:
-    def __init__(self, number: int, trap_of: Callable[[Branch, int], Trap]) -> None:
+    def __init__(self, number: int, script_of: Callable[[Branch], str]) -> None:
         self._warning = number
         # Bash disregards a SIGINT that came while it waited for a command which exited cleanly.
         self._number = signal.SIGTERM if number == signal.SIGINT else number
-        self._trap_of = trap_of
+        self._script_of = script_of
         self.readers = Readers(self._last_signal)
         self._held: dict[int, Branch] = {}  # each with what is above it
+        self._is_watched: dict[tuple[int, int], bool] = {}
         self._ending: list[Process] = []
         self._free_since_s: dict[int, float] = {}  # when nothing below it was left to wait for
 
@@ -132,6 +138,12 @@ class Wrappers:
             if is_wrapper and (number := self._last_signal(branch)) != self._warning:
                 yield wrapper, number
 
+    def watch(self, shell: Process, number: int) -> bool:
+        """Whether this shell can now get the signal, and will not go on after its trap."""
+        if (key := (shell.pid, shell.started)) not in self._is_watched:
+            self._is_watched[key] = watch_trap(shell, number)
+        return self._is_watched[key]
+
     def _let_leave(self, branch: Branch, is_first: bool) -> None:
         """It may miss the end of a child that was held. One SIGTERM has it close its record."""
         *outer, terminal = branch
@@ -159,10 +171,10 @@ class Wrappers:
             return signal.SIGKILL
         if shell.dies_of(number):
             return number
-        trap = self._trap_of(branch, number) if shell.catches(number) else None
-        if trap == "leaves":
-            return number
-        if trap == "may leave":
+        if shell.catches(number) and has_exit(number, script := self._script_of(branch)):
+            leaves = trap_on(number, script) == "leaves" and not _awaits_a_substitution(shell)
+            if (may_be_watched(number, script) and self.watch(shell, number)) or leaves:
+                return number
             _tell(shell, _TRAP_NOT_RUN)
         has_exit_trap = shell.program == "bash" and shell.catches(_UNTRAPPED)
         return _UNTRAPPED if has_exit_trap else signal.SIGKILL
@@ -189,6 +201,13 @@ def _is_wrapper(branch: Branch) -> bool:
     if (role := first.role) == "terminal" and first.passes_on_exit_code:
         return _is_wrapper((child, *below)) if below else child.role == "shell"
     return role != "launcher"
+
+
+def _awaits_a_substitution(shell: Process) -> bool:
+    """It would then run the command that has `$(train)` in its words, and only then its trap."""
+    ends = list(shell.pipe_ends())
+    written = {end.pipe for end in ends if not end.reads}  # as make's, for counting its jobs
+    return any(end.number in range(3, 10) and end.pipe not in written for end in ends)
 
 
 def _tell(process: Process, line: bytes) -> None:

@@ -1,0 +1,151 @@
+"""Real scripts whose traps may not exit. The traps run, and the scripts do not go on."""
+
+import os
+import shlex
+import shutil
+from pathlib import Path
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from tests.agent.rig import Scheduler
+from tests.agent.shim.test_saving import tell_to_save
+from tests.agent.shim.test_wrappers import TRAIN, has_saved, job_in, python, stop
+from tests.waiting import eventually
+
+
+def may_trace() -> bool:
+    scope = Path("/proc/sys/kernel/yama/ptrace_scope")
+    return not scope.exists() or int(scope.read_text()) <= (2 if os.geteuid() == 0 else 0)
+
+
+pytestmark = pytest.mark.usefixtures("agent")
+traces = pytest.mark.skipif(not may_trace(), reason="the kernel forbids ptrace")
+has_dash = pytest.mark.skipif(not shutil.which("dash"), reason="dash")
+COPY = "cp -r saves kept"
+UNTIL_TRACED = "until grep -q 'TracerPid:.[1-9]' /proc/$PPID/status; do sleep 0.01; done"
+UNTIL_SIGNALLED = "while grep -q 'State:.[tT]' /proc/$PPID/status; do sleep 0.01; done"
+
+
+@traces
+@pytest.mark.parametrize(
+    "script",
+    [
+        "trap 'COPY && exit' TERM; TRAIN && touch published",
+        "trap 'COPY && false && exit' TERM; TRAIN; : >published",
+        "trap 'COPY && cd no/such && exit' TERM; TRAIN; exec touch published",
+        "trap 'COPY || exit' TERM; TRAIN & wait; touch published",
+        "trap 'to=kept; cp -r saves $to || exit' TERM; TRAIN | cat; while :; do : >published; done",
+        "trap '(COPY; exit)' TERM; out=$(LOG=2 TRAIN); : >published",
+        "f() { COPY; exit; }; trap 'f | cat' TERM; TRAIN; touch published",
+        "f() { COPY; false || return; exit; }; trap f TERM; g() { TRAIN; :; }; g; : >published",
+        "trap 'COPY; : $((1/0)); exit' TERM\nTRAIN\n: >published",
+        "trap 'COPY; kill -0 $$' TERM; TRAIN; : >published",
+        """trap 'if true; then exec sh -c "COPY"; fi' TERM; TRAIN; touch published""",
+        "(trap 'COPY || exit' TERM; TRAIN; : >published); : >published",
+        "set -m; trap 'COPY || exit' TERM; TRAIN; : >published",
+        "trap 'COPY' EXIT; trap 'if true; then exit; fi' TERM; TRAIN; touch published",
+        "set -e; trap 'COPY; exit' TERM; touch published $(LOG=2 TRAIN)",
+    ],
+)
+def test_a_trap_runs_though_it_may_not_exit_and_its_script_does_not_go_on(
+    scheduler: Scheduler, tmp_path: Path, script: str
+) -> None:
+    script = script.replace("TRAIN", TRAIN).replace("COPY", COPY)
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept/weights").exists()
+
+
+def test_no_trap_is_run_that_may_return_from_the_function_that_it_interrupts(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = f"trap 'false || return; exit' TERM; f() {{ {TRAIN}; :; }}; f; : >published"
+    assert has_saved(stop(scheduler, tmp_path, script))
+    assert "a trap is not run" in scheduler.log("1")
+
+
+@traces
+def test_such_a_trap_runs_after_a_plain_warning_too(scheduler: Scheduler, tmp_path: Path) -> None:
+    script = f"trap '{COPY} && false && exit' TERM; {TRAIN}; : >published"
+    scheduler.desire(job := job_in(tmp_path, script, grace_s=3600))
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True))
+    scheduler.exit_of("1")
+    assert (tmp_path / "kept/weights").exists() and not (tmp_path / "published").exists()
+
+
+@traces
+def test_a_script_does_not_go_on_if_its_trap_fails_while_its_trainer_starts(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = f"trap '{COPY} && exit' TERM; sleep 600 & echo ready; wait; touch published"
+    assert stop(scheduler, tmp_path, script).save == "failed"
+
+
+@traces
+def test_such_a_trap_waits_for_the_save_of_a_trainer_that_starts_late(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    late = shlex.join(["sh", "-c", f"echo ready; {UNTIL_TRACED}; exec {TRAIN}"])
+    script = f"trap '{COPY} && false && exit' TERM; {late}; : >published"
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept/weights").exists()
+
+
+@traces
+@pytest.mark.parametrize("first", ["", "trap 'rm -f scratch' EXIT; "])
+@pytest.mark.parametrize(("code", "fault"), [(0, ""), (3, "it exited with code 3")])
+def test_a_watched_trap_that_is_the_save_is_judged_by_its_own_exit_code(
+    scheduler: Scheduler, tmp_path: Path, first: str, code: int, fault: str
+) -> None:
+    """The shell has a command still to start when its trap is due."""
+    waits = shlex.join(["sh", "-c", f"echo ready >&2; {UNTIL_TRACED}; {UNTIL_SIGNALLED}"])
+    script = f"{first}f() {{ touch saves && exit {code}; }}; trap f TERM; sleep 600 $(exec {waits})"
+    end = stop(scheduler, tmp_path, script)
+    assert end.fault == fault and (tmp_path / "saves").exists()
+
+
+@traces
+def test_a_script_ends_with_its_tracer(scheduler: Scheduler, tmp_path: Path) -> None:
+    trap = "grep TracerPid /proc/$$/status >tracer && until [ -e go ]; do sleep .01; done"
+    script = f"trap '{trap} || exit' TERM; {TRAIN}; touch published"
+    tell_to_save(scheduler, job_in(tmp_path, script))
+    eventually(lambda: (tmp_path / "tracer").exists() and (tmp_path / "tracer").read_text())
+    (tracer := psutil.Process(int((tmp_path / "tracer").read_text().split()[1]))).kill()
+    eventually(lambda: not tracer.is_running())
+    (tmp_path / "go").touch()
+    scheduler.exit_of("1")
+    assert not (tmp_path / "published").exists()
+
+
+@traces
+@pytest.mark.parametrize(("ending", "is_run"), [("&& false && exit", False), ("; exit", True)])
+def test_where_ptrace_is_refused_only_a_trap_that_must_exit_is_run(
+    scheduler: Scheduler, tmp_path: Path, ending: str, is_run: bool
+) -> None:
+    """A process can have only one tracer."""
+    tracer = python("""import ctypes, os
+assert not ctypes.CDLL(None).ptrace(0x4206, os.getppid(), None, None); open("up", "w")
+while os.WIFSTOPPED(status := os.wait()[1]):
+    request, number = (0x4208, 0) if status >> 8 == 0x8013 else (7, os.WSTOPSIG(status))
+    ctypes.CDLL(None).ptrace(request, os.getppid(), None, 0 if status >> 16 else number)
+""")
+    start = f"{tracer} & until [ -e up ]; do sleep 0.01; done"
+    script = f"trap '{COPY} {ending}' TERM; {start}; {TRAIN}; touch published"
+    assert has_saved(stop(scheduler, tmp_path, script))
+    assert (tmp_path / "kept").exists() == is_run != ("a trap is not run" in scheduler.log("1"))
+
+
+@has_dash
+@pytest.mark.xfail(strict=True, reason="only bash shows whether its trap is still running")
+def test_such_a_trap_runs_in_any_shell(scheduler: Scheduler, tmp_path: Path) -> None:
+    script = shlex.join(["dash", "-c", f"trap '{COPY} && exit' TERM; {TRAIN}; touch published"])
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept").exists()
+
+
+@pytest.mark.parametrize("shell", ["bash", "sh"])
+@pytest.mark.parametrize("trap", ["exit TERM", "true TERM", "true EXIT"])
+def test_no_command_is_run_with_what_a_stopped_trainer_printed(
+    scheduler: Scheduler, tmp_path: Path, shell: str, trap: str
+) -> None:
+    script = shlex.join([shell, "-c", f"trap {trap}; touch published $(LOG=2 {TRAIN})"])
+    assert has_saved(stop(scheduler, tmp_path, script))
