@@ -227,12 +227,57 @@ def test_a_wrapper_may_write_what_its_trainer_sends_it_to_save(
     assert has_saved(stop(scheduler, tmp_path, script))
 
 
-@pytest.mark.xfail(strict=True, reason="Python's own handler looks like any other")
+WORKS = "import time\nwhile time.process_time() < 2: pass\n"
+INTERRUPTED = """import time
+try: print("ready", flush=True); time.sleep(600)
+except KeyboardInterrupt: time.sleep(0.5); open("saves", "w")"""
+
+
+def beside(helper: str) -> str:
+    """Lines that start it, and wait for its first line."""
+    start = f"subprocess.Popen({shlex.split(helper)}, stdout=subprocess.PIPE)"
+    return f"import subprocess\n(helper := {start}).stdout.readline()\n"
+
+
 @pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "script",
+    [
+        driver(TRAIN),
+        driver(driver(shlex.join(["sh", "-c", f"{TRAIN}; touch published"]))),
+        python(ASKED.replace("SIGTERM", "SIGINT")),
+        python(f"""{beside(python("import time; print(flush=True); time.sleep(600)"))}
+try: subprocess.run({shlex.split(TRAIN)})
+finally: open("published", "w")"""),
+    ],
+    ids=["plain", "nested", "forked", "with a helper"],
+)
 def test_a_python_wrapper_does_not_spoil_a_save_on_sigint(
+    scheduler: Scheduler, tmp_path: Path, script: str
+) -> None:
+    assert has_saved(stop(scheduler, tmp_path, script, warning_signal="SIGINT"))
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "first",
+    [beside(python(INTERRUPTED.replace("saves", "other"))), WORKS + beside(f"{TRAIN} 1/0")],
+    ids=["a helper like it", "a helper with a handler"],
+)
+def test_a_trainer_may_save_on_a_keyboard_interrupt(
+    scheduler: Scheduler, tmp_path: Path, first: str
+) -> None:
+    script = python(first + INTERRUPTED)
+    assert has_saved(stop(scheduler, tmp_path, script, warning_signal="SIGINT"))
+
+
+@pytest.mark.xfail(strict=True, reason="the two look like the last test's trainer and helper")
+@pytest.mark.usefixtures("agent")
+def test_a_trainer_under_a_python_wrapper_may_save_on_a_keyboard_interrupt(
     scheduler: Scheduler, tmp_path: Path
 ) -> None:
-    assert has_saved(stop(scheduler, tmp_path, driver(TRAIN), warning_signal="SIGINT"))
+    script = driver(python(INTERRUPTED))
+    assert has_saved(stop(scheduler, tmp_path, script, warning_signal="SIGINT"))
 
 
 @pytest.mark.usefixtures("agent")
