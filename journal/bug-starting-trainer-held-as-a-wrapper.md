@@ -12,10 +12,14 @@ still open if any other helper has a handler first, and leaves on the signal. Th
 again, having lost its start. Take two parents with no handler, which start a child and read its output to the end. One then
 sets a handler and trains, and the other publishes. Until the child has left they do the same, and the shim can learn which
 it has only by letting it go on. That was tried for a checkpoint that had not changed, and a driver whose trainer saved
-nothing published half a model. To hide the child's exit with ptrace would leave the first parent waiting too. To put
-off the signal for a while would delay every driver's save, and help only a start that is shorter than that. So the holding stays,
-since a lost start costs less than a published half.
+nothing published half a model. To hide the child's exit with ptrace would leave the first parent waiting too. So the
+holding stays, since a lost start costs less than a published half.
+
+What can be done safely is to put off the child's signal, since a parent learns nothing from a child that runs on. A trainer has
+usually done more work than its helper, if only by importing its framework, and a driver less than its trainer. So a held parent that has
+used a second more of processor time gets turns of 0.3 s, until it sets a handler or a tenth of the save limit has passed. The cost: a driver
+that has done more than its trainer loses that tenth. A start that takes longer, or a parent that has done no more than its helper, is still lost.
 
 Tests: `test_wandbs_service_is_not_taken_for_a_trainer_that_has_no_handler_yet` in `tests/agent/shim/test_saving_races.py`. In
-`tests/agent/shim/test_wrappers.py`, `test_a_trainer_is_signalled_though_its_child_had_a_handler_first`, the expected failure
-after it, and for the other parent `test_a_wrapper_does_not_go_on_though_its_trainer_saved_nothing`.
+`tests/agent/shim/test_wrappers.py`, `test_a_trainer_is_signalled_though_its_child_had_a_handler_first`, the two tests and the
+expected failure after it, and for the other parent `test_a_wrapper_does_not_go_on_though_its_trainer_saved_nothing`.

@@ -365,6 +365,28 @@ def test_a_trainer_is_signalled_though_its_child_had_a_handler_first(
     assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "whole").exists()
 
 
+@pytest.mark.usefixtures("agent")
+def test_a_trainer_that_has_done_more_than_its_helper_gets_time_to_set_its_handler(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """It goes on with its start once it has been held, and needs a second for that."""
+    helper = beside(f"{TRAIN} 'sys.exit()'")
+    script = python(f"""{WORKS}{helper}import runpy, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT]); print("ready", flush=True)
+signal.sigwait([signal.SIGCONT])
+while time.process_time() < 3: pass
+runpy.run_path("train.py")""")
+    assert has_saved(stop(scheduler, tmp_path, script))
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_wrapper_that_has_done_more_than_its_trainer_only_delays_the_save(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = python(f"{WORKS}import os; os.system({TRAIN!r}); open('published', 'w')")
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=40))
+
+
 @pytest.mark.xfail(strict=True, reason="it looks like a wrapper whose trainer saved nothing")
 @pytest.mark.usefixtures("agent")
 def test_a_trainer_is_signalled_though_its_helper_had_a_handler_first_and_left(
@@ -492,3 +514,15 @@ def test_a_slow_look_at_the_checkpoint_disregards_what_is_written_meanwhile(
     script = f"{TRAIN} 'sys.exit()' & sleep 600; touch published"
     assert stop(scheduler, tmp_path, script, save_limit_s=45).save == "too_late"
     assert (tmp_path / "saves").exists()
+
+
+@pytest.mark.slow
+def test_a_background_trainer_is_seen_to_save_long_after_a_service_has_left(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    last_look = f"""case "$*" in *'! -newerct'*) touch {tmp_path}/late;; esac"""
+    launcher = shlex.join(["sh", "-c", f'{last_look}; exec "$@"', "launcher"])
+    unstarted.start(scheduler, f"--launcher={launcher}")
+    late = shlex.join(["sh", "-c", f"until [ -e late ]; do sleep 0.1; done; exec {TRAIN}"])
+    script = f"{TRAIN} 'sys.exit()' & {late} & tail --pid=$! -f /dev/null; touch published"
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=60))

@@ -43,7 +43,7 @@ _SUBMITIT_CODE = 255
 _ERROR = re.compile(r"(\[\w+\]: ?)?[\w.]*(Error|Exception)(:|$)")
 
 # Which scripts may be taken for trainers. A trap that only cleans up is no save, so its script is
-# left alone at first, in case a trainer starts in it.
+# left alone at first, in case a trainer starts in it. So is what may be a starting one's helper.
 Scripts = Literal["likely", "any"]
 
 
@@ -146,9 +146,14 @@ class Save:
         for branch in list(self._due.values()):
             if self.wrappers.hold(branch) and self._has_paused_if_shell(branch[-1]):
                 self._choose(self._due.pop(branch[-1].pid))  # or else at the next call
+        starting: set[int] = set()
         for each in self._trainers() if may_signal and self.is_found else ():
-            self._signal(each)
-        self.wrappers.tend([*self._branches(), *self._scripts])
+            starting |= (
+                above := self._may_be_starting_above(each) if scripts == "likely" else set()
+            )
+            if not above:
+                self._signal(each)
+        self.wrappers.tend([*self._branches(), *self._scripts], starting)
 
     def wind_up(self, is_patient: bool) -> bool:
         """Once the trainers have left, ends services and then wrappers. True when that is done.
@@ -272,6 +277,13 @@ class Save:
             is_client=process.role == "step client",
             is_background=process.is_background or branch[0].pid not in self._started,
         )
+
+    def _may_be_starting_above(self, chosen: _Chosen) -> set[int]:
+        """The held programs that have done more than it has. It may be only their helper."""
+        if chosen.is_signalled or not (below := chosen.branch[-1].now()):
+            return set()
+        held = filter(None, (each.now() for each in chosen.branch[:-1] if each in self.wrappers))
+        return {each.pid for each in held if each.role == "program" and each.has_outworked(below)}
 
     def _signal(self, chosen: _Chosen) -> None:
         """Not while it has no handler: it may have removed that since it was chosen."""

@@ -138,7 +138,9 @@ class Stop:
         while self._advance(may_signal=True):
             if save.is_over:
                 return True
-            if save.may_be_over and save.has_trainers:
+            if not (save.may_be_over and save.has_trainers):
+                doubt_ends_s, has_looked_long = math.inf, False  # for a trainer that came later
+            else:
                 doubt_ends_s = min(doubt_ends_s, time.monotonic() + CHECKPOINT_SCAN_S)
                 left_s = min(doubt_ends_s - time.monotonic(), self._waiting.left_s())
                 if left_s > 0 and checkpoint.has_changed(left_s):

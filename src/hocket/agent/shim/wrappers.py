@@ -39,7 +39,7 @@ from hocket.agent.shim.process_tree import Branch, Process
 from hocket.agent.shim.readers import Readers
 from hocket.agent.shim.trap_watch import watch_trap
 from hocket.agent.shim.traps import has_exit, may_be_watched, trap_on
-from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, WRAPPER_TURN_S
+from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, STARTING_TURN_S, WRAPPER_TURN_S
 
 _UNTRAPPED = signal.SIGVTALRM
 _PIPE_BYTES = 1 << 20
@@ -85,10 +85,11 @@ class Wrappers:
                 have_paused &= now.is_paused
         return have_paused
 
-    def tend(self, branches: list[Branch]) -> None:
+    def tend(self, branches: list[Branch], starting: set[int]) -> None:
         """Keeps those of these branches from holding up their trainers, and lets any others go.
 
-        Those others had gone on to another command by the time that they paused.
+        Those others had gone on to another command by the time that they paused. Those that may
+        be trainers that are `starting` get longer turns.
         """
         awaited: dict[int, dict[int, Process]] = {}
         for branch in branches:
@@ -106,7 +107,8 @@ class Wrappers:
             else:
                 _drop_output_for(wrapper, children)
         for together in turns.values():
-            self._give_turn(together)
+            is_starting = any(each.pid in starting for each in together)
+            self._give_turn(together, STARTING_TURN_S if is_starting else WRAPPER_TURN_S)
         self.readers.tend()
 
     def end(self, needed: Iterable[Branch]) -> None:
@@ -179,7 +181,7 @@ class Wrappers:
         has_exit_trap = shell.program == "bash" and shell.catches(_UNTRAPPED)
         return _UNTRAPPED if has_exit_trap else signal.SIGKILL
 
-    def _give_turn(self, awaited: dict[Process, list[Process]]) -> None:
+    def _give_turn(self, awaited: dict[Process, list[Process]], turn_s: float) -> None:
         paused = [child for children in awaited.values() for child in children if child not in self]
         for child in paused:
             child.send(signal.SIGSTOP)
@@ -187,7 +189,7 @@ class Wrappers:
         running = [wrapper for wrapper, children in awaited.items() if _are_paused(children)]
         for wrapper in running:
             wrapper.send(signal.SIGCONT)
-        time.sleep(WRAPPER_TURN_S)
+        time.sleep(turn_s)
         for wrapper in running:
             wrapper.send(signal.SIGSTOP)
         _wait_until_paused(running)
