@@ -13,5 +13,10 @@ that starts other trainers and has no handler yet, as Lightning's first process.
 publishes what it is sent and one that saves it do the same until they have written a file, so no rule can serve both. A
 driver should wait for its trainer's exit before it publishes.
 
+Nor does it help to give turns only when the trainer is stuck. A trainer that sends much, or waits for an answer, is stuck under either
+wrapper. One that sends a line and leaves is stuck under neither, and that line may be the index that its wrapper must write beside the shards.
+To withhold it would show a checkpoint with no index as saved. Even a tracer sees no difference in time, by
+[the same argument](bug-wrapper-with-a-handler-goes-on.md) as for a wrapper with a handler: a save may be an upload too.
+
 Tests, in `tests/agent/shim/test_wrappers.py`: `test_a_wrapper_does_not_go_on_at_its_trainers_word` is expected to fail. The
 other wrapper is in `test_a_wrapper_may_write_what_its_trainer_sends_it_to_save`.
