@@ -13,6 +13,7 @@ from hocket.scheduler.core import snapshot
 from hocket.scheduler.core.commands import Submit
 from hocket.scheduler.replication import compaction, leadership
 from hocket.scheduler.replication.log import Log, Manifest
+from hocket.scheduler.timeouts import DRAFT_STALLED_S
 from hocket.store.client import Put
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import MemoryStore
@@ -107,6 +108,25 @@ def test_the_log_stays_as_it_is_however_many_writers_die(monkeypatch: pytest.Mon
         nodes[0].deliver(0.0, partial(propose, submit))
         world.timeline.run_until(120.0)
         assert any(job.key == "key" for job in world.checks.truth.jobs.values())
+
+
+def test_slow_writers_of_an_overdue_snapshot_do_not_undo_each_other_for_ever(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    put_chunk = Log.put_chunk
+
+    async def put_slowly(log: Log, position: int, number: int, chunk: bytes) -> bool:
+        await asyncio.sleep(2 * DRAFT_STALLED_S if number < 4 else 0)
+        return await put_chunk(log, position, number, chunk)
+
+    monkeypatch.setattr(leadership, "OVERDUE_LOG_BYTES", 200_000)
+    monkeypatch.setattr(snapshot, "CHUNK_BYTES", 16)
+    monkeypatch.setattr(Log, "put_chunk", put_slowly)
+    with closing(World(0)) as world:
+        world.timeline.run_until(42.0)
+        monkeypatch.setattr(compaction, "LEAST_LOG_BYTES", 190_000)
+        world.timeline.run_until(200.0)
+        assert b"hocket/snapshot" in world.store.pasts[-1]
 
 
 def test_two_drafts_of_one_position_are_never_mixed() -> None:
