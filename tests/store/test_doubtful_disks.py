@@ -10,6 +10,7 @@ from hocket.model.errors import HocketError
 from hocket.store.client import Put, Range
 from hocket.store.layout import Damaged
 from hocket.store.managed import rules, wal
+from hocket.store.managed.process import Etcd
 from hocket.store.managed.rules import Order, Position, Seed, Stop, Stopped, decide
 from hocket.store.operator import operate
 from tests.store.members import Members, running_members
@@ -27,17 +28,27 @@ def doubtful(index: int, generation: int = 1) -> Stopped:
 
 
 async def write_last_without(members: Members, *left_out: int) -> tuple[Path, int]:
-    """Cuts the power after a write. Returns A's log, and the start of a page within that write."""
+    """Cuts the power after a write, before A's database has it.
+
+    Returns A's log, and the start of a page within that write.
+    """
     await members.stop_replica(*members.all)
     if left_out:
         await members.make_leader(A)
         await members.kill(*left_out)
+    async with Etcd(members.pid(A)).paused():
+        before = database_of(members, A).read_bytes()
     await members.insist(Put(b"last", VALUE))
     await members.kill(*members.all)
+    database_of(members, A).write_bytes(before)
     file = max(log_of(members, A).glob("*.wal"))
     end = max(record.end for record in wal._records(file) if VALUE in record.data)
     overwrite(file, end, bytes(8 * PAGE))  # whatever etcd wrote of its own accord before the cut
     return file, (file.read_bytes().rindex(VALUE) // PAGE + 1) * PAGE
+
+
+def database_of(members: Members, member: int) -> Path:
+    return log_of(members, member).with_name("snap") / "db"
 
 
 def overwrite(file: Path, at: int, data: bytes) -> None:
@@ -96,7 +107,7 @@ def test_a_write_that_a_power_cut_tore_makes_nobody_wait(tmp_path: Path) -> None
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, reason="it is just what a power cut leaves of an unfinished write")
+@pytest.mark.xfail(strict=True, reason="log and database are just as they were before the write")
 def test_the_loss_of_the_last_pages_of_an_acknowledged_write_is_noticed(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members:

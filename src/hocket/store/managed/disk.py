@@ -21,7 +21,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from hocket.store.layout import Damaged
-from hocket.store.managed import wal
+from hocket.store.managed import database, wal
 from hocket.store.managed.maintenance import QUOTA_BYTES
 from hocket.store.managed.rules import Position
 
@@ -76,7 +76,7 @@ class MemberDisk:
         if life is None:
             raise Damaged(f"{current / _LIFE} cannot be read")
         try:
-            end = wal.verified_end(current / _WAL)
+            end = _end_of_log(current)
         except Damaged:
             if life.caught_up:
                 raise
@@ -173,6 +173,13 @@ class MemberDisk:
     def _sync_folder(self, entry: Path) -> None:
         for path in (entry, self.folder, self.folder.parent):
             sync(path)
+
+
+def _end_of_log(folder: Path) -> wal.End:
+    applied, end = database.applied_index(folder / DATABASE), wal.verified_end(folder / _WAL)
+    if applied > end.index:
+        raise Damaged(f"its log ends at entry {end.index}, but its database has applied {applied}")
+    return end
 
 
 def _life_in(folder: Path) -> Life | None:

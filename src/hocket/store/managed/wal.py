@@ -10,7 +10,8 @@ zeros, and no later write follows it. Any other frame that does not check out is
 But a sector that was lost from the last write, after it was acknowledged, leaves the same. The
 kernel writes whole pages, so a crash nearly always leaves a log that is whole up to the end of a
 page, with nothing after that. Such a file is just as it once was: if it had been synced since, the
-disk was rolled back. Any other torn tail is *doubtful*, and `rules` says when that matters.
+disk was rolled back, which only its `database` may show. Any other torn tail is *doubtful*, and
+`rules` says when that matters.
 """
 
 import contextlib
