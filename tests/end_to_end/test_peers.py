@@ -408,3 +408,19 @@ def test_a_shim_whose_job_was_forgotten_waits_for_no_other(
         client.cancel(job.id)
         job.agents[1].resume()
     job.end()
+
+
+@pytest.mark.usefixtures("with_agents_that_leave")
+def test_a_script_s_other_server_keeps_its_time_limit_until_the_script_starts(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (tmp_path / "leaves-before-0").touch()
+    job = Pair(lab, client, tmp_path, "true", process_per="job", time_limit_s=3.0)
+    try:
+        eventually(lambda: has_left(job.agents[0]))
+        shim = job.shim(1)
+        assert not psutil.wait_procs([shim], timeout=5)[0]
+        assert shim.children()  # it still asks
+    finally:
+        job.agents[0].resume()
+    assert job.end().state == "succeeded"

@@ -103,6 +103,17 @@ def test_a_servers_name_means_the_server_that_has_it_now(tmp_path: Path) -> None
         assert list(read_revoked(served.site)) == [f"server-{count}"]
 
 
+def test_so_it_does_when_credentials_are_issued(tmp_path: Path) -> None:
+    with Served(tmp_path, 1) as served:
+        admin = served.client()
+        name, count = admin.servers()[1].name, len(admin.servers())
+        admin.call(routes.DRAIN, api.Reason("broken"), server=name)
+        assert hocket(served, f"server remove {name}") == 0
+        assert hocket(served, f"server add {name} --rack 0") == 0
+        assert hocket(served, f"issue server {name}") == 0
+        assert served.site.credentials_file(Identity.server(count)).exists()
+
+
 def test_a_revocation_by_a_clock_that_was_ahead_shuts_nobody_out_for_good(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

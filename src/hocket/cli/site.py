@@ -9,7 +9,8 @@ from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import note
-from hocket.client import Client, Refused
+from hocket.client import Client
+from hocket.client.timeouts import WITHIN_S
 from hocket.model import words
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
@@ -19,6 +20,7 @@ from hocket.site.config import ReplicaAddress, Site, find_site, site_folder
 from hocket.site.identity import Identity, Role
 from hocket.site.topology import import_topology as read_topology
 
+FIRST_ISSUE_WAIT_S = 3.0  # for a scheduler, which a new site does not have yet
 NEXT_STEPS = """\
 Made {folder}, with credentials for {servers} servers and for operator {operator}.
 Keep it safe: it can issue any credentials. Next (docs/deploying.md has each step):
@@ -82,6 +84,8 @@ def issue(
     from hocket.site.create import export_site
 
     found = find_site(site)
+    if role == "server":
+        names = _present_numbers(found, names, or_by_the_file=True)
     identities = _identities(found, role, names)
     authority.issue(found, identities, days)
     for identity in identities:
@@ -157,18 +161,22 @@ def _identities(site: Site, role: Role, names: list[str]) -> list[Identity]:
     return [_identity(role, name) for name in names]
 
 
-def _present_numbers(site: Site, names: list[str]) -> list[str]:
+def _present_numbers(site: Site, names: list[str], or_by_the_file: bool = False) -> list[str]:
     """Only the scheduler knows which server has a name now, since names are used again."""
     numbers = list(filter(_is_numbers, names))
     if hosts := host_names(*(name for name in names if not _is_numbers(name))):
         try:
-            with Client.for_site(site.folder) as client:
+            within_s = FIRST_ISSUE_WAIT_S if or_by_the_file else WITHIN_S
+            with Client.for_site(site.folder, within_s=within_s) as client:
                 number_of = {server.name: server.server for server in client.servers()}
             numbers += [str(number_of[host]) for host in hosts]
         except KeyError as error:
             raise HocketError(f"there is no server {error}; give a removed one's number") from None
-        except Refused as error:
-            raise HocketError(f"give servers' numbers, since {error}") from None
+        except HocketError as error:
+            if not or_by_the_file:
+                raise HocketError(f"give servers' numbers, since {error}") from None
+            numbers = [number for name in names for number in _numbers(site, "server", name)]
+            note(f"No scheduler answers, so servers are numbered as in {site.cluster_file}.")
     return numbers
 
 

@@ -228,6 +228,7 @@ class Exit(Struct, frozen=True, omit_defaults=True):
         | None
     ) = None
     checkpoint_changed: bool = False  # the spec's `checkpoint` was written meanwhile
+    ran_s: Annotated[float, Meta(ge=0, le=1e10)] | None = None  # until then, if it has a time limit
     fault: Line = ""  # what went wrong with the save
     output: Annotated[str, Meta(max_length=1024)] = ""  # its last lines, if something did
 

@@ -126,3 +126,12 @@ def test_no_trainer_waits_for_a_peer_whose_agent_left_after_it_was_ready(site: D
     assert (site.state_of(job), await_peers(site)) == ("starting", [True, True])
     site.report(1, job)
     assert await_peers(site) == [False, False] and site.state.changes.servers == {0, 1}
+
+
+def test_the_time_limit_of_a_script_s_other_servers_begins_with_the_script(site: Driver) -> None:
+    site.place(job := site.submit(JobSpec(("script",), 16, process_per="job")), 0, 1)
+    site.ready(job, 0, 1)
+    site.report(1, job)
+    assert await_peers(site) == [False, True]
+    site.report(0, job)
+    assert await_peers(site) == [False, False] and 1 in site.state.changes.servers

@@ -341,3 +341,15 @@ def test_a_script_that_only_ran_steps_is_no_evidence(
 ) -> None:
     leave(site, job := stopped(site), replace(SAVED, save="no_trainer"), other)
     assert (site.state_of(job), site.state.jobs[job].stops[0].outcome) == ("queued", outcome)
+
+
+@pytest.mark.parametrize("checkpoint", ["/run", None])
+def test_a_stop_uses_up_the_time_that_the_job_ran(site: Driver, checkpoint: str | None) -> None:
+    """Its agent started it 1,000 s late. Without a checkpoint, its save is unconfirmed."""
+    job = site.run(replace(STOPPABLE, checkpoint=checkpoint, time_limit_s=3600.0), 0, 1)
+    site.wait(2000)
+    site.do(commands.Requeue(job, "alice"))
+    for server, ran_s in (0, 1000.0), (1, 1500.0):
+        site.report(server, job, replace(SAVED, checkpoint_changed=bool(checkpoint), ran_s=ran_s))
+    assert site.state.jobs[job].stops[-1].outcome == ("saved" if checkpoint else "unconfirmed")
+    assert site.state.jobs[job].time_left_s == 3600 - 1000 + STOPPABLE.save_limit_s

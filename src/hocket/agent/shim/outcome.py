@@ -19,6 +19,7 @@ class Saved(TypedDict, total=False):
     checkpoint_changed: bool
     fault: str
     output: str
+    ran_s: float
 
 
 class Blame(TypedDict, total=False):

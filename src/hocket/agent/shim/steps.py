@@ -9,6 +9,7 @@ refusal, or in the forked process. Standard library only, for the shim.
 """
 
 import binascii
+import os
 import signal
 import threading
 import time
@@ -23,7 +24,7 @@ from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
 from hocket.agent.shim.peers import Peers
-from hocket.agent.shim.signals import is_shutting_down, wake_main_thread
+from hocket.agent.shim.signals import BEGIN, is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import Step
 from hocket.agent.shim.step_news import StepNews
@@ -215,6 +216,8 @@ class Steps:
             if self._is_closed:
                 raise _too_late()
             self._to_start.append(_Waiting(name, body, is_own, outcome))
+        if is_own:
+            os.kill(os.getpid(), BEGIN)  # since the job's command has
         wake_main_thread()
         if error := outcome.get():
             raise error

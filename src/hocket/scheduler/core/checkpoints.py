@@ -127,6 +127,8 @@ def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) 
     """Adds a task's exit to the stop's record, whose outcome is that of the first worst task."""
     job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
     job = replace(job, had_trainers=job.had_trainers or end.save == "in_time")
+    if end.ran_s is not None and (job.counted_s is None or end.ran_s < job.counted_s):
+        job = replace(job, counted_s=end.ran_s)
     outcome = _outcome_of_task(end, verdict)
     if _WORSE.index(outcome) <= _WORSE.index(job.stops[-1].outcome):
         return job
@@ -172,12 +174,13 @@ def conclude(state: State, job: Job) -> Job:
         did_not = "is not known to have saved" if outcome == "unconfirmed" else "did not save"
         job = state.put_job(job, f"{did_not}: {job.stops[-1].fault or 'its time ran out'}")
         _set_failed_save(state, job, has_failed=True)
-    if outcome != "saved":
+    if outcome == "saved":
+        _set_failed_save(state, job, has_failed=False)
+    elif outcome != "unconfirmed" or job.counted_s is None:  # as it is in older entries
         return job
-    _set_failed_save(state, job, has_failed=False)
-    loading_s = min(job.spec.save_limit_s, job.lasted_s / 2)
-    limit_used_s = job.limit_used_s + job.lasted_s - loading_s
-    return replace(job, ran_s=job.ran_s + job.lasted_s, limit_used_s=limit_used_s)
+    ran_s = job.lasted_s if job.counted_s is None else min(job.lasted_s, job.counted_s)
+    limit_used_s = job.limit_used_s + ran_s - min(job.spec.save_limit_s, ran_s / 2)
+    return replace(job, ran_s=job.ran_s + ran_s, limit_used_s=limit_used_s)
 
 
 def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:

@@ -70,7 +70,7 @@ def task_started(state: State, number: int, task: Task) -> None:
     job = replace(job, started_tasks=job.started_tasks + 1, standing=None)
     if job.spec.runs_once:  # see `standby.awaits_its_peers`
         state.changes.servers.add(job.placement.servers[0])
-    elif not standby.processes_must_wait(job):
+    if job.started_tasks == len(job.peers):  # see `standby.processes_must_wait`
         state.changes.servers.update(job.placement.servers)
     if state.servers[number].connected_s > job.placed_uptime_s:
         job = replace(job, late_launch_s=state.ledger.uptime_s - job.placed_uptime_s)

@@ -102,6 +102,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save
     checkpoint_changed: bool = False  # during its latest stop, as some task has seen
     early_outcome: StopOutcome = "finished"  # of tasks that left before a limit's stop was known
+    counted_s: float | None = None  # how long it had run by that stop, as its shims have counted
     had_trainers: bool = False  # likewise, that left well
     queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint

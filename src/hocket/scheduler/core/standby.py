@@ -36,8 +36,10 @@ def awaits_its_peers(job: Job, task: Task) -> bool:
     return is_command and job.started_tasks < len(job.placement.servers) - 1
 
 
-def processes_must_wait(job: Job) -> bool:
-    return not job.spec.runs_once and job.started_tasks < len(job.peers) > 1
+def processes_must_wait(job: Job, node_rank: int) -> bool:
+    """A task that only serves steps waits too, so that its time limit begins with the command's."""
+    is_command = job.spec.runs_once and node_rank == 0
+    return not is_command and job.started_tasks < len(job.peers) > 1
 
 
 def as_reported(server: Server, status: Status | None) -> tuple[Task, ...]:

@@ -133,6 +133,7 @@ def _start(state: State, job: Job, start: Start, knew_sizes: bool, more_ports: b
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         late_launch_s=0.0,
+        counted_s=None,
         started_tasks=0,
         gone_tasks=0,
         stalled_tasks=0,
