@@ -2,6 +2,7 @@
 
 At the moment that the file `moment` names, it makes `MOMENT-RANK` and waits for a file `go`.
 If there is a file `polite`, it leaves only on its own signal, as with `SaveSignal`.
+After a few attempts it sets no handler, so that it finishes even if its start outlasts its limit.
 """
 
 import itertools
@@ -11,6 +12,7 @@ import time
 from pathlib import Path
 
 STEPS = 6
+ATTEMPTS_THAT_SAVE = 3
 RANK = os.environ.get("SLURM_PROCID") or os.environ.get("NODE_RANK")
 ATTEMPT = os.environ.get("HOCKET_ATTEMPT")
 
@@ -38,7 +40,8 @@ def gather(turn: int, word: str) -> set[str]:
 def main() -> None:
     told, checkpoint = [], Path(f"run/{RANK}")
     wait_at("starting")
-    signal.signal(signal.SIGTERM, lambda *_: told.append(True))
+    if int(ATTEMPT or 1) <= ATTEMPTS_THAT_SAVE:
+        signal.signal(signal.SIGTERM, lambda *_: told.append(True))
     step = min(map(int, gather(0, checkpoint.read_text() if checkpoint.exists() else "0")))
     for turn in itertools.count(1):
         stays = step == STEPS // 2 and (stays_at("training") or stays_at("before saving"))

@@ -48,7 +48,8 @@ LATE_CANCELLATION = "cancellation, with a late agent"
 BARE_SHUTDOWN = "shutdown that reaches the trainer before its shim"
 ON_A_PEERS_WORD = RUDE_SHUTDOWN, LATE_CANCELLATION, BARE_SHUTDOWN
 FAILURES = "shutdown", "lost server", RUDE_SHUTDOWN, BARE_SHUTDOWN
-INTERRUPTIONS = "stop", "limit", "late agent", "shutdown", "lost server", *ON_A_PEERS_WORD[:2]
+STOPS = "stop", "limit", "late agent"
+INTERRUPTIONS = *STOPS, "shutdown", "lost server", *ON_A_PEERS_WORD[:2]
 MOMENTS = "starting", "training", "saving", "ending"
 LIMIT_S = 5.0
 LATE_S = 1.0  # time enough for a trainer that was signalled too soon to save
@@ -80,6 +81,8 @@ class Trial:
                 self._client.requeue(self._job)
         self._await(self._moment)
         self._interrupt()
+        if self._moment == "training" and self._interruption in STOPS:  # or it might finish first
+            eventually(lambda: any(self._folder.glob("saved-*")) or self._status().finished_s)
         (self._folder / "go").touch()
         eventually(lambda: self._status().finished_s)
         self._judge(wrapper, self._status())
