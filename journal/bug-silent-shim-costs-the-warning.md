@@ -8,6 +8,7 @@ An independent tester of the fix in `bug-cancellation-publishes-half-a-model.md`
 | The same always, if `--enter-network` named a command that forks. | The messenger left unless the shim was its parent. | It leaves when the shim closes its output. |
 | A save was killed half-way after a late word, a trap had 5 s or never ran, and a job that was cancelled during a stop's hold could miss its warning. | The wait was taken out of the grace. | The grace counts from the end of the wait. |
 | A script went on after something had sent SIGCONT to all of its server. | It was paused only once. | It is paused again at each look, which leaves a moment. |
+| A trainer under `timeout` could get SIGHUP for its warning. Seen only with the wait for peers taken out. | Its shell had yet to pause, died at once, and orphaned a paused group. | The shim waits until it sees them paused. |
 
 The cost: while a server is silent, a job may outlast its cancellation by twice its grace, if it has a wrapped trainer and also something
 that is slow to leave. A task that needs over a second to end costs one more report. `Launch.all_held` is new, and `TaskStatus.held` may now be
@@ -19,7 +20,7 @@ servers for as long as that takes. A server could instead hold its own scripts w
 shims, and was not tried. The opposite risk is left where a shim wrongly seems gone, because it was killed or a firewall refuses its port, or where only the
 silent server has a wrapper. Each of those also needs a late agent.
 
-Tests, in `tests/end_to_end/test_peers.py`: `test_shims_that_cannot_reach_each_other_take_the_schedulers_word`,
+Tests: `tests/agent/shim/test_standstill.py`, and in `tests/end_to_end/test_peers.py`: `test_shims_that_cannot_reach_each_other_take_the_schedulers_word`,
 `test_a_server_whose_part_has_ended_is_not_waited_for`, `test_shims_reach_each_other_in_a_network_that_is_not_their_own`,
 `test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim`,
 `test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_silent_shim`,

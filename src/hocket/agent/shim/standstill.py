@@ -6,24 +6,36 @@ until all do, and is then signalled before it is continued. Standard library onl
 """
 
 import signal
+import time
 from collections.abc import Iterable, Mapping
 
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
 from hocket.agent.shim.steps import Steps
-from hocket.agent.timeouts import PEERS_WAIT_S
+from hocket.agent.timeouts import PAUSING_S, PEERS_WAIT_S, WRAPPER_TURN_S
 
 MOST_PROCESSES = 10_000
 
 
 def pause_all(children: Iterable[int]) -> list[Process]:
-    """Parents come first, so that none sees its child pause."""
+    """Parents come first, so that none sees its child pause.
+
+    It waits a while for them, since one that has yet to pause would die of its warning too soon.
+    """
     paused = list(filter(None, map(read_process, children)))
     for process in paused:  # which grows
         process.send(signal.SIGSTOP)
         if len(paused) < MOST_PROCESSES:
             paused += process.children()
+    until_s = time.monotonic() + PAUSING_S
+    for process in paused:
+        while time.monotonic() < until_s and _still_runs(process):
+            time.sleep(WRAPPER_TURN_S)
     return paused
+
+
+def _still_runs(process: Process) -> bool:
+    return (now := process.now()) is not None and not (now.is_paused or now.state == "Z")
 
 
 def continue_all(paused: list[Process], last_signals: Mapping[Process, int]) -> None:
