@@ -66,7 +66,9 @@ def train(
     for _ in range(STEPS):
         arguments = TrainingArguments(folder, max_steps=STEPS, eval_strategy="epoch", **options)
         data, held_out = Stream() if is_stream else Augmented(), [{"x": 0.0, "labels": 0.0}]
-        trainer = Trainer(Model(), arguments, collate, data, held_out, callbacks=[SaveOnSignal()])
+        trainer = Trainer(
+            Model(), arguments, collate, data, held_out, callbacks=[SaveOnSignal(["seen"])]
+        )
         if loader:
             trainer.get_train_dataloader = partial(loader, data, collate_fn=collate)
         if order:
@@ -159,7 +161,9 @@ def test_a_stop_changes_nothing_that_evaluation_s_workers_draw(tmp_path: Path) -
         for _ in range(2):
             arguments = TrainingArguments(folder := tmp_path / str(stop_at), **options)
             data = Augmented()
-            trainer = OwnLoader(Model(), arguments, None, data, data, callbacks=[SaveOnSignal()])
+            trainer = OwnLoader(
+                Model(), arguments, None, data, data, callbacks=[SaveOnSignal(["seen"])]
+            )
             with suppress(SystemExit):
                 trainer.train(resume_from_checkpoint=last_checkpoint(folder))
     assert len(set(runs[0])) == 3 * SAMPLES

@@ -49,7 +49,7 @@ def train(
     usual |= {"disable_tqdm": True, "num_train_epochs": 3, "save_total_limit": 2}
     for _ in range(50):
         arguments = TrainingArguments(folder, **{"lr_scheduler_type": "constant"} | usual | options)
-        callbacks = [SaveOnSignal(), *[EarlyStoppingCallback(patience)] * bool(patience)]
+        callbacks = [SaveOnSignal(["events"]), *[EarlyStoppingCallback(patience)] * bool(patience)]
         model, data = Model(), Stream() if is_stream else rows
         trainer = Trainer(
             model, arguments, train_dataset=data, eval_dataset=rows, callbacks=callbacks

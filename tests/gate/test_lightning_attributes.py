@@ -90,7 +90,7 @@ def train(
     while True:
         lightning.seed_everything(0)
         Model.tally, Module.data = Tally(), Data()
-        callbacks = [Model.tally, SaveOnSignal(path, trusted)]
+        callbacks = [Model.tally, SaveOnSignal(path, [*trusted, "found"])]
         trainer = lightning.Trainer(callbacks=callbacks, max_epochs=EPOCHS, **options)
         try:
             trainer.fit(Model(), Module(), ckpt_path=path if path.exists() else None)
@@ -198,7 +198,6 @@ def test_no_run_goes_on_without_an_object_that_it_had(
     assert len(train(path, range(0), hooks, name)) == SAMPLES * EPOCHS - IN_SECOND_EPOCH[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the callback cannot see this state")
 def test_a_stop_keeps_what_a_hook_changed_elsewhere(tmp_path: Path) -> None:
     elsewhere: dict[str, int] = {}
     hooks: dict[str, Hook] = {

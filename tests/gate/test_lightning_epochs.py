@@ -136,7 +136,7 @@ def train(path: Path, signals_at: range, case: str, *trusted: str) -> list[objec
     quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
     while True:
         lightning.seed_everything(0)
-        callbacks = [counter := Counter(), SaveOnSignal(path, trusted)]
+        callbacks = [counter := Counter(), SaveOnSignal(path, [*trusted, "events"])]
         trainer = lightning.Trainer(callbacks=callbacks, max_epochs=EPOCHS, **quiet)
         model, (training, validation) = Model(), loaders_of(case)
         try:

@@ -55,7 +55,9 @@ def train(path: Path, signal_at: int | None, samples: int, **options: Any) -> li
     for _ in range(1 if signal_at is None else 2):
         sampler = DistributedSampler(range(samples), num_replicas=1, rank=0)
         loaders = DataLoader(range(samples), sampler=sampler, num_workers=1), DataLoader([0])
-        trainer = lightning.Trainer(barebones=True, callbacks=[SaveOnSignal(path)], **options)
+        trainer = lightning.Trainer(
+            barebones=True, callbacks=[SaveOnSignal(path, ["events"])], **options
+        )
         with suppress(SystemExit):
             trainer.fit(Model(), *loaders, ckpt_path=path if path.exists() else None)
     return events

@@ -122,7 +122,9 @@ def train(
     options |= {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
     while True:
         lightning.seed_everything(0)
-        trainer = lightning.Trainer(callbacks=[SaveOnSignal(path)], max_epochs=3, **options)
+        trainer = lightning.Trainer(
+            callbacks=[SaveOnSignal(path, ["events"])], max_epochs=3, **options
+        )
         workers = order == "shuffled"
         validation = DataLoader([0], num_workers=int(workers), persistent_workers=workers)
         model, checkpoint = Model(), path if path.exists() else None

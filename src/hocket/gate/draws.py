@@ -7,6 +7,9 @@ from typing import Any, NamedTuple
 
 import torch
 
+from hocket.gate import generators as own_generators
+from hocket.gate.holders import Survey
+
 
 class DataDraws:
     """States of the global generators that only an epoch's data draws from.
@@ -70,13 +73,16 @@ class SeededBatches(_StandIn):
     """Stands in for a loader's dataset, and draws anew for each batch that it loads and collates.
 
     What it draws depends on its key and the batch's place and indices, and not on other batches.
+    That goes for the dataset's and the collator's own generators too.
     """
 
+    _own: Any  # the generators, by name, once a batch has been loaded
+
     def __init__(self, dataset: Any, collate: Any) -> None:
-        vars(self).update(_real=dataset, _collate=collate, _key=None)
+        vars(self).update(_real=dataset, _collate=collate, _key=None, _own=None)
 
     def set_key(self, key: object) -> None:
-        vars(self).update(_key=key)
+        vars(self).update(_key=key, _own=None)
 
     def __len__(self) -> int:
         return len(self._real)
@@ -85,15 +91,39 @@ class SeededBatches(_StandIn):
         return self._real[index]
 
     def __getitems__(self, indices: Any) -> "_Collated":
+        """Loading may make a generator that is yet to be seeded, and is then done again."""
+        if self._own is not None:
+            return self._load(indices, self._own)
+        batch = self._load(indices, known := self._find_generators())
+        vars(self).update(_own=self._find_generators())
+        return batch if self._own == known else self._load(indices, self._own)
+
+    def parts(self) -> tuple[Any, Any]:
+        return self._real, self._collate
+
+    def _find_generators(self) -> dict[str, Any]:
+        survey = Survey(None)
+        for name, part in zip(("dataset", "collator"), self.parts(), strict=True):
+            survey.add(name, part, is_data=True)
+        things = {name: holder.thing for name, holder in survey.holders().items()}
+        return {name: it for name, it in things.items() if own_generators.is_generator(it)}
+
+    def _load(self, indices: Any, own: dict[str, Any]) -> "_Collated":
         """It leaves the generators as they were, since a callback may load beside the model."""
         before = get_draws([torch.default_generator])
-        _seed(*_seeds_of((self._key, getattr(indices, "place", None), list(indices))))
+        own_before = [(each, own_generators.state_of(each)) for each in own.values()]
+        key = self._key, getattr(indices, "place", None), list(indices)
+        _seed(*_seeds_of(key))
+        for name, each in own.items():
+            own_generators.seed(each, _seeds_of((key, name))[2])
         try:
             if fetch := getattr(self._real, "__getitems__", None):
                 return _Collated(self._collate(fetch(getattr(indices, "given", indices))))
             return _Collated(self._collate([self._real[at] for at in indices]))
         finally:
             set_draws([torch.default_generator], before)
+            for each, state in own_before:
+                own_generators.set_state(each, state)
 
 
 class _Collated(NamedTuple):

@@ -1,13 +1,14 @@
 """What one process of a Lightning run has done in its epoch, which Lightning's checkpoint lacks.
 
 That is its place in the data, the random generators, the metrics that schedulers and early stopping
-watch, and `lightning_attributes`. The place is found again by iterating the loader with the
+watch, and `attributes`. The place is found again by iterating the loader with the
 generators as they were at the epoch's start, and dropping the batches that were done. A loader with
 a state finds its own.
 
 A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
 """
 
+from collections.abc import Collection
 from copy import deepcopy
 from functools import partial
 from itertools import islice
@@ -16,6 +17,7 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_map_only
 
+from hocket.gate.attributes import Attributes
 from hocket.gate.draws import (
     DataDraws,
     draw_from_each_global_generator,
@@ -23,13 +25,15 @@ from hocket.gate.draws import (
     renew_workers,
     set_draws,
 )
-from hocket.gate.lightning_attributes import Attributes, Key, differing, is_dataset
+from hocket.gate.holders import Holder, Survey, is_of_library
 
 _BATCHES_COMPARED = 100
 
 
 class Progress:
-    def __init__(self, trainer: Any, saved: Any, is_after_stop: bool) -> None:
+    def __init__(
+        self, trainer: Any, saved: Any, is_after_stop: bool, trusted: Collection[str]
+    ) -> None:
         """`saved` is this process's `state`, if it has one."""
         self._trainer, self._fit_loop, self._saved = trainer, trainer.fit_loop, saved
         loop = self._fit_loop.epoch_loop
@@ -39,17 +43,15 @@ class Progress:
         self._draws_at_start: Any = saved and saved["draws_at_start"]
         self._earlier_loaders: list[Any] = []
         self._earlier_draws: Any = None
-        self._marks_at_end: dict[Key, Any] = {}
-        self._set_between_epochs: set[Key] = set()
+        self._trusted = trusted
         self._unmerged: dict[str, Any] = dict(saved["logged"]) if saved else {}
 
     def before_hooks(self) -> None:
         """Comes before an epoch's `on_train_epoch_start`, whether that is repeated or not."""
         if self._is_first_epoch:
-            self._attributes = Attributes(self._trainer, has_datasets=not self._has_state())
-            self._attributes.restore((self._saved or {}).get("attributes_before_hooks", {}))
-        self._marks = self._attributes.marks()
-        self._attributes_before_hooks, _ = self._attributes.changes(self._marks)
+            self._attributes = attributes_of(self._trainer, self._trusted)
+            self._attributes.restore_before_hooks(self._saved or {})
+        self._attributes.before_hooks()
         self._fit_loop.setup_data()
         if self._is_first_epoch and self._saved:
             self._draws_before_hooks = self._saved.get("draws_before_hooks", self._draws_at_start)
@@ -61,9 +63,7 @@ class Progress:
         """Stands in for the epoch loop's `on_run_start`, which is `usual`."""
         is_first, self._is_first_epoch = self._is_first_epoch, False
         saved = self._saved if is_first else None
-        marks = self._attributes.marks()
-        self._set_by_hooks = differing(self._marks, marks)
-        self._set_between_epochs |= differing(self._marks_at_end or self._marks, marks)
+        self._attributes.after_hooks()
         if is_first:
             self._prepare()
         renew_workers(self._loaders())
@@ -117,35 +117,32 @@ class Progress:
                 metric.cumulated_batch_size = metric.cumulated_batch_size + count
         if self._fit_loop.epoch_loop.batch_progress.is_last_batch:
             self._unmerged.clear()
-            self._marks_at_end = self._attributes.marks()
+            self._attributes.after_last_batch()
 
     def state(self) -> Any:
         loaders = self._fit_loop._combined_loader._state_dicts()
-        attributes, lost = self._attributes.changes(self._attributes.marks())
         state = {
-            "attributes_before_hooks": self._attributes_before_hooks,
-            "attributes": attributes,
-            "lost": [".".join(key) for key in lost if not self._is_made_again(key)],
             "draws_before_reading_ahead": self._is_read_ahead() and self._earlier_draws,
             "draws_before_hooks": self._draws_before_hooks,
             "draws_at_start": self._draws_at_start,
             "draws": get_draws(self._generators()),
             "accumulation": self._trainer.accumulate_grad_batches,  # set as an epoch starts
-            "is_trained": {name: each.requires_grad for name, each in self._parameters().items()},
             "watched": dict(self._trainer.callback_metrics),
             "metrics": {name: each.metric_state for name, each in self._metrics().items()},
             "logged": self._unmerged | self._logged(),
         }
         state = tree_map_only(torch.Tensor, lambda tensor: tensor.detach().cpu(), state)
+        state |= self._attributes.state()
         return state | {"loaders": self._earlier_loaders if self._is_read_ahead() else loaders}
+
+    def attributes(self) -> Any:
+        return {} if self._is_first_epoch else self._attributes.state(is_epoch_over=True)
 
     def _restore(self, saved: Any) -> None:
         trainer, device = self._trainer, self._trainer.strategy.root_device
         set_draws(self._generators(), saved["draws"])
-        self._attributes.restore(saved.get("attributes", {}))
+        self._attributes.restore(saved)
         trainer.accumulate_grad_batches = saved["accumulation"]
-        for name, each in self._parameters().items():
-            each.requires_grad_(saved.get("is_trained", {}).get(name, each.requires_grad))
         watched, metrics = tree_map_only(
             torch.Tensor, lambda tensor: tensor.to(device), (saved["watched"], saved["metrics"])
         )
@@ -153,11 +150,6 @@ class Progress:
         for name, metric in self._metrics().items():
             for part, value in metrics.get(name, {}).items():
                 setattr(metric, part, value)
-
-    def _is_made_again(self, key: Key) -> bool:
-        """By the hooks that are repeated, or by a dataset as it loads, such as an open file."""
-        by_loading = is_dataset(key) and key not in self._set_between_epochs
-        return by_loading or key in self._set_by_hooks
 
     def _prepare(self) -> None:
         """Refuses a sampler whose order cannot be made again."""
@@ -201,9 +193,6 @@ class Progress:
             found.append(torch.cuda.default_generators[device.index])
         return found
 
-    def _parameters(self) -> dict[str, Any]:
-        return dict(self._trainer.lightning_module.named_parameters())
-
     def _metrics(self) -> dict[str, Any]:
         modules = self._trainer.lightning_module.named_modules()
         return {name: module for name, module in modules if _is_metric(module)}
@@ -215,6 +204,30 @@ class Progress:
             if metric.is_tensor and metric.meta.on_epoch and not metric.has_reset
             if metric.meta.fx != "on_train_epoch_start"  # which is called again
         }
+
+
+def attributes_of(trainer: Any, trusted: Collection[str]) -> Attributes:
+    return Attributes(trainer.lightning_module, partial(_holders, trainer), trusted)
+
+
+def _holders(trainer: Any) -> dict[str, Holder]:
+    """A loader with a state answers for itself, and for a dataset that has a state or no length."""
+    combined = trainer.fit_loop._combined_loader
+    loaders = combined.flattened if combined is not None else []
+    with_state = [each for each in loaders if hasattr(each, "load_state_dict")]
+    inside = [getattr(each, "dataset", None) for each in with_state]
+    saved = [it for it in inside if hasattr(it, "load_state_dict") or not hasattr(it, "__len__")]
+    schedulers = [config.scheduler for config in trainer.lr_scheduler_configs]
+    survey = Survey(trainer.lightning_module, [*with_state, *saved, *schedulers])
+    survey.add("datamodule", trainer.datamodule)
+    for callback in trainer.callbacks:
+        survey.add_subclass(callback, is_saved=not is_of_library(callback.state_dict))
+    for at, loader in enumerate(loaders):
+        survey.add(f"datasets[{at}]", getattr(loader, "dataset", loader), is_data=True)
+        survey.add(f"loaders[{at}]", loader, is_data=True)
+    given = trainer.fit_loop.epoch_loop.val_loop._data_source.instance
+    survey.add("validation", given, is_data=True)
+    return survey.holders()
 
 
 def _is_metric(module: object) -> bool:

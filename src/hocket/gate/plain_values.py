@@ -1,20 +1,24 @@
-"""Numbers, text, tensors, arrays and containers of those: seeing them change, and saving them.
+"""Numbers, text, tensors, arrays, generators and containers: seeing them change, and saving them.
 
 Any other value could only be pickled, and PyTorch would not load it with `weights_only`.
 """
 
+import operator
 import sys
-from collections import OrderedDict, defaultdict, deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Set
 from importlib import import_module
 from typing import Any
 
 import torch
 
+from hocket.gate import generators
+
 _SCALARS = type(None), bool, int, float, complex, str, bytes
 _SEQUENCES = {each.__name__: each for each in (list, tuple, set, frozenset, torch.Size)}
 _FACTORIES = {each.__name__: each for each in (list, set, dict, int, float)}
 DEEPEST = 16
+_NUMBERS_AN_ITEM, _FEWEST_ITEMS = 4096, 8
 
 
 class _Same:
@@ -30,19 +34,49 @@ class _Same:
         return id(self._value)
 
 
-def mark(value: Any, depth: int, weights: Set[int], around: tuple[int, ...] = ()) -> Any:
-    """Data may be large, so with a `depth` of 0 it does not look inside anything."""
-    if type(value) in _SCALARS:
-        return type(value), value
-    if depth and isinstance(value, (dict, list, tuple, set, deque)) and id(value) not in around:
-        parts = [*value, *value.values()] if isinstance(value, dict) else [*value]
-        return [mark(each, depth - 1, weights, (*around, id(value))) for each in parts]
-    if depth and _is_plain_array(value):
-        return value.shape, hash(value.tobytes())
-    if depth and _is_plain_tensor(value, weights):  # whose version misses a change by way of `data`
-        total = (value if value.is_complex() else value.float()).sum().item()
-        return _Same(value), value.is_inference() or value._version, repr(total)
-    return _Same(value)
+class _SameItems:
+    def __init__(self, items: list[Any]) -> None:
+        self._items = items
+
+    def __eq__(self, other: object) -> bool:
+        is_as_long = isinstance(other, _SameItems) and len(other._items) == len(self._items)
+        return is_as_long and all(map(operator.is_, self._items, other._items))  # type: ignore[attr-defined]
+
+    __hash__ = None  # type: ignore[assignment]
+
+
+class Marker:
+    def __init__(self, weights: Set[int]) -> None:
+        self._weights = weights
+
+    def mark(self, value: Any, most: int, around: tuple[int, ...] = ()) -> Any:
+        """Data may be large, so it looks at about the `most` numbers, evenly spaced."""
+        kind = type(value)
+        if kind in _SCALARS:
+            return kind, value
+        if len(around) >= DEEPEST or id(value) in around:
+            return _Same(value)
+        if issubclass(kind, (dict, list, tuple, set, deque)):
+            parts = [*value, *value.values()] if isinstance(value, dict) else [*value]
+            return self._mark_parts(parts, most, (*around, id(value)))
+        if _is_plain_array(value):
+            seen = value.flat[:: value.size // most + 1] if value.size > most else value
+            return value.shape, hash(seen.tobytes())
+        data = value.data if kind is torch.nn.Parameter else value
+        if _is_plain_tensor(data, self._weights):  # whose version misses a change by way of `data`
+            if (count := data.numel()) > most:
+                data = data.take(torch.arange(0, count, count // most + 1, device=data.device))
+            total = (data if data.is_complex() else data.float()).sum().item()
+            return _Same(value), value.is_inference() or value._version, repr(total)
+        return _Same(value)
+
+    def _mark_parts(self, parts: list[Any], most: int, around: tuple[int, ...]) -> Any:
+        if set(map(type, parts)).issubset(_SCALARS):
+            return parts
+        step = len(parts) // max(most // _NUMBERS_AN_ITEM, _FEWEST_ITEMS) + 1
+        each_most = max(most // len(parts), _NUMBERS_AN_ITEM)
+        marks = [self.mark(each, each_most, around) for each in parts[::step]]
+        return marks if step == 1 else (_SameItems(parts), marks)
 
 
 def storage_of(value: Any) -> int | None:
@@ -85,11 +119,16 @@ def pack(value: Any, depth: int, weights: Set[int]) -> tuple[str, Any]:
     if _is_plain_array(value):
         shape = value.shape if kind.__name__ == "ndarray" else None
         return "array", (value.dtype.str, shape, value.tobytes().decode("latin-1"))
+    if generators.is_generator(value):
+        return "generator", (
+            generators.kind_of(value),
+            pack(generators.state_of(value), 4, weights),
+        )
     if depth and (kind in _SEQUENCES.values() or kind is deque):
         items = [pack(each, depth - 1, weights) for each in value]
         return kind.__name__, (items, getattr(value, "maxlen", None))
     factory = getattr(value, "default_factory", None) if kind is defaultdict else None
-    is_dict = kind in (dict, OrderedDict) or factory in _FACTORIES.values()
+    is_dict = kind in (dict, OrderedDict, Counter) or factory in _FACTORIES.values()
     if depth and (is_dict or (depth == DEEPEST and kind.__name__ == "AttributeDict")):
         pairs = [pack(pair, depth - 1, weights) for pair in value.items()]
         return kind.__name__, (pairs, factory and factory.__name__)
@@ -104,6 +143,8 @@ def unpack(packed: tuple[str, Any], device: Any) -> Any:
         return content.encode("latin-1")
     if kind == "tensor":
         return content[0].to("cpu" if content[1] else device, copy=True)
+    if kind == "generator":
+        return generators.make(content[0], unpack(content[1], device))
     if kind == "array":
         dtype, shape, data = content
         flat = import_module("numpy").frombuffer(data.encode("latin-1"), dtype).copy()
@@ -115,4 +156,6 @@ def unpack(packed: tuple[str, Any], device: Any) -> Any:
         return deque(items, detail)
     if kind == "defaultdict":
         return defaultdict(_FACTORIES[detail], items)
+    if kind == "Counter":
+        return Counter(dict(items))
     return OrderedDict(items) if kind == "OrderedDict" else dict(items)

@@ -1,0 +1,227 @@
+"""The attributes of its `holders` that a run has changed since it began, and no checkpoint has.
+
+What they were before the first epoch is not saved, since each attempt sets that up again. A later
+value is saved if it is one of `plain_values`. Any other is named as lost, and the next attempt
+refuses to go on. So is a global flag, which may as well say what this process has set up.
+
+An attempt that resumes within an epoch repeats that epoch's first hooks. So the changes are saved
+twice: as they were before those hooks, and as they are.
+"""
+
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from typing import Any
+
+import torch
+
+from hocket.gate.holders import Holder, is_of_torch
+from hocket.gate.plain_values import DEEPEST, Marker, NotPlain, pack, storage_of, unpack
+
+Key = tuple[str, str]  # a holder's name, and its attribute
+
+_GONE = "gone", None
+_NUMBERS_SEEN_IN_DATA = 1 << 24  # of each attribute; a larger one is sampled
+
+
+class Attributes:
+    def __init__(
+        self, model: Any, find: Callable[[], dict[str, Holder]], trusted: Collection[str]
+    ) -> None:
+        """Make it before the first epoch's hooks. What is `trusted` is left alone."""
+        self._model, self._find, self._trusted = model, find, trusted
+        self._holders = find()
+        self._first_values = self._values()
+        self._first = self._marks(self._first_values)
+        self._touched: set[Key] = set()  # and so saved even if they are back at their first values
+        self._at_end: dict[Key, Any] = {}
+        self._set_between_epochs: set[Key] = set()
+        self._made_by_hooks: set[Key] = set()
+        self._saved_before_hooks: dict[Key, Any] = {}
+
+    def before_hooks(self) -> None:
+        self._values_before = self._values()
+        self._before = self._marks(self._values_before)
+        self._saved_before_hooks, _ = self._changes(self._values_before, self._before)
+
+    def after_hooks(self) -> None:
+        """A container that the hooks changed in its place is not made again by repeating them."""
+        values, before = self._values(), self._values_before
+        self._after = self._marks(values)
+        changed = _differing(self._before, self._after)
+        self._made_by_hooks = {key for key in changed if values.get(key) is not before.get(key)}
+        self._touched |= changed
+        self._set_between_epochs |= _differing(self._at_end or self._before, self._after)
+        self._values_before = self._before = {}
+
+    def after_last_batch(self) -> None:
+        self._at_end = self._marks(self._values())
+
+    def changed_since_hooks(self) -> set[Key]:
+        return _differing(self._after, self._marks(self._values()))
+
+    def state(self, is_epoch_over: bool = False) -> dict[str, Any]:
+        """Once an epoch is over its hooks are not repeated, so the next must make what is `due`."""
+        values = self._values()
+        saved, lost = self._changes(values, self._marks(values))
+        return {
+            "attributes_before_hooks": {} if is_epoch_over else self._saved_before_hooks,
+            "due": [key for key in lost if key in self._made_by_hooks],
+            "attributes": saved,
+            "lost": [_name_of(key) for key in lost if not self._is_made_again(key)],
+            "is_trained": {name: it.requires_grad for name, it in self._model.named_parameters()},
+        }
+
+    def refuse_unless_made(self, state: dict[str, Any]) -> None:
+        missing = [_name_of(key) for key in state.get("due", ()) if key not in self._made_by_hooks]
+        refuse_if_lost([{"lost": missing}], self._trusted)
+
+    def restore_before_hooks(self, state: dict[str, Any]) -> None:
+        self._restore(state.get("attributes_before_hooks", {}))
+
+    def restore(self, state: dict[str, Any], kept: Collection[Key] = ()) -> None:
+        self._restore(
+            {key: it for key, it in state.get("attributes", {}).items() if key not in kept}
+        )
+        for name, each in self._model.named_parameters():
+            each.requires_grad_(state.get("is_trained", {}).get(name, each.requires_grad))
+
+    def _restore(self, saved: dict[Key, Any]) -> None:
+        holders, devices = self._lasting_holders(), (it.device for it in self._model.parameters())
+        device = next(devices, "cpu")
+        for key, (packed, is_buffer, is_same) in saved.items():
+            name, attribute = key
+            if (holder := holders.get(name)) is None or _is_among(_name_of(key), self._trusted):
+                continue
+            self._touched.add(key)
+            if packed == _GONE:
+                holder.remove(attribute)
+                continue
+            value, old = unpack(packed, device), holder.attributes().get(attribute)
+            if (is_same or type(old).__name__ == "AttributeDict") and _has_refilled(old, value):
+                continue
+            if is_buffer:
+                unsaved = holder.thing._non_persistent_buffers_set
+                is_lasting = not (holder.is_saved or attribute in unsaved)
+                holder.thing.register_buffer(attribute, value, persistent=is_lasting)
+            else:
+                holder.set(attribute, value)
+
+    def _values(self) -> dict[Key, Any]:
+        return {
+            (name, attribute): value
+            for name, holder in self._lasting_holders().items()
+            for attribute, value in holder.attributes().items()
+            if not _is_among(_name_of((name, attribute)), self._trusted)
+        }
+
+    def _marks(self, values: dict[Key, Any]) -> dict[Key, Any]:
+        """For each attribute, something that is equal for as long as it has not changed."""
+        marker = Marker(self._weights())
+        return {
+            key: marker.mark(value, _NUMBERS_SEEN_IN_DATA if self._may_be_data(key) else 1 << 200)
+            for key, value in values.items()
+        }
+
+    def _changes(
+        self, values: dict[Key, Any], marks: dict[Key, Any]
+    ) -> tuple[dict[Key, Any], list[Key]]:
+        """Those that can be saved, and those that cannot."""
+        holders, weights, saved, lost = self._lasting_holders(), self._weights(), {}, []
+        changed = _differing(self._first, marks)
+        for key in sorted(changed | self._touched):
+            holder, value = holders.get(key[0]), values.get(key)
+            if holder is None or _follows_parameters(holder.thing, value):
+                continue
+            is_same = value is self._first_values.get(key)
+            if is_same and not holder.is_saved and _is_own_parameter(value, weights):
+                value = value.data  # type: ignore[union-attr]
+            try:
+                if holder.is_variable and type(value) is bool:
+                    raise NotPlain
+                packed = pack(value, DEEPEST, weights) if key in values else _GONE
+                saved[key] = packed, key[1] in _buffers_of(holder.thing), is_same
+            except NotPlain:
+                lost += [key] * (key in changed)
+        return saved, lost
+
+    def _is_made_again(self, key: Key) -> bool:
+        """By the hooks that are repeated, or by a dataset as it loads, such as an open file."""
+        by_loading = self._holders[key[0]].is_data and key not in self._set_between_epochs
+        return by_loading or key in self._made_by_hooks
+
+    def _may_be_data(self, key: Key) -> bool:
+        holder = self._holders[key[0]]
+        return holder.is_data or holder.is_variable or key[0].startswith("datamodule")
+
+    def _weights(self) -> set[int]:
+        """The storage of the tensors that the checkpoint has."""
+        buffers = [
+            buffer
+            for part in self._model.modules()
+            for name, buffer in part._buffers.items()
+            if name not in part._non_persistent_buffers_set
+        ]
+        return {each for each in map(storage_of, [*self._model.parameters(), *buffers]) if each}
+
+    def _lasting_holders(self) -> dict[str, Holder]:
+        """By their first names, which a later attempt gives them too."""
+        present = {id(each.thing) for each in self._find().values()}
+        return {name: each for name, each in self._holders.items() if id(each.thing) in present}
+
+
+def refuse_if_lost(states: Iterable[dict[str, Any]], trusted: Collection[str]) -> None:
+    names = {name for state in states for name in state.get("lost", ())}
+    if lost := sorted(name for name in names if not _is_among(name, trusted)):
+        raise ValueError(
+            f"SaveOnSignal could not save what the run had put in {', '.join(lost)}; restore it "
+            f"as the checkpoint is loaded if training depends on it, and then pass `trusted={lost}`"
+        )
+
+
+def _name_of(key: Key) -> str:
+    return ".".join(key)
+
+
+def _is_among(name: str, trusted: Collection[str]) -> bool:
+    return any(f"{name}.".startswith(f"{each}.") for each in trusted)
+
+
+def _differing(before: dict[Key, Any], after: dict[Key, Any]) -> set[Key]:
+    return {key for key in before.keys() | after.keys() if before.get(key) != after.get(key)}
+
+
+def _has_refilled(old: Any, value: Any) -> bool:
+    """What was changed in its place is restored there, since others may share it."""
+    if isinstance(old, dict) and isinstance(value, dict):
+        old.clear()
+        for key, each in value.items():
+            old[key] = each
+    elif type(old) is type(value) and type(old) in (list, set, deque):
+        old.clear()
+        (old.update if type(old) is set else old.extend)(value)
+    elif isinstance(old, torch.Tensor) and isinstance(value, torch.Tensor):
+        if (old.shape, old.dtype) != (value.shape, value.dtype) or old.is_inference():
+            return False
+        old.data.copy_(value)
+    elif type(old).__name__ == type(value).__name__ == "ndarray" and old.shape == value.shape:
+        old[...] = value
+    else:
+        return False
+    return True
+
+
+def _buffers_of(thing: Any) -> Collection[str]:
+    return thing._buffers if isinstance(thing, torch.nn.Module) else ()  # type: ignore[no-any-return, unused-ignore]
+
+
+def _is_own_parameter(value: Any, weights: set[int]) -> bool:
+    """Of a module beside the model, such as a copy that holds an average of its weights."""
+    return type(value) is torch.nn.Parameter and storage_of(value) not in weights
+
+
+def _follows_parameters(thing: Any, value: Any) -> bool:
+    """As the weights that `weight_norm` computes, or FSDP's views. Each step makes them again."""
+    if not isinstance(value, torch.Tensor):
+        return False
+    is_computed = is_of_torch(thing) and not value.is_leaf
+    return is_computed or isinstance(value._base, torch.nn.Parameter)

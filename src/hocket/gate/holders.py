@@ -1,0 +1,285 @@
+"""The places in which a training script can keep state that no checkpoint has.
+
+They are found from a few roots, such as the model, the callbacks and the loaders, by following
+attributes and small containers. A *holder* is one of these:
+
+- a root, a module of PyTorch, a random generator, or an object of the script's own classes;
+- a transform or a collator that is part of the data, even a library's;
+- a global variable, a closure or a class that the script's own code in any of those names.
+
+Any other object of a library, such as a logger or a client, has insides that are not ours to set.
+Each attempt finds a holder by the same way, which is its name.
+"""
+
+import sys
+from abc import ABC
+from argparse import Namespace
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache, partial
+from pathlib import Path
+from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, Generic
+
+import torch
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import DataLoader, Dataset, Sampler
+
+from hocket.gate import generators
+
+_LIBRARIES = "lightning", "pytorch_lightning", "lightning_fabric", "transformers", "hocket"
+_OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {"training"}
+_OF_LIGHTNING = {"_trainer", "trainer", "_current_fx_name", "_metric_attributes", "log", "log_dict"}
+_MOST_FOUND, _MOST_ITEMS_FOLLOWED, _DEEPEST_ITEM = 20_000, 256, 2
+
+
+@dataclass
+class Holder:
+    thing: Any  # an object, a closure's cell, or the dictionary of a module's globals
+    is_data: bool = False
+    is_saved: bool = False  # as to its parameters and buffers, by the checkpoint
+    only: set[str] | None = None  # of its attributes
+
+    @property
+    def is_variable(self) -> bool:
+        return type(self.thing) in (dict, CellType) or isinstance(self.thing, type)
+
+    def attributes(self) -> dict[str, Any]:
+        thing = self.thing
+        if generators.is_generator(thing):
+            return {"state": generators.state_of(thing)}
+        if isinstance(thing, CellType):
+            with suppress(ValueError):
+                return {"value": thing.cell_contents}
+            return {}
+        found = dict(thing if type(thing) is dict else vars(thing))
+        if isinstance(thing, torch.nn.Module):
+            found = _of_module(thing, found, self.is_saved)
+        return {
+            name: value
+            for name, value in found.items()
+            if (self.only is None or name in self.only) and not name.startswith("__")
+            if self.is_variable or not (name in _OF_LIGHTNING or _is_method(thing, name, value))
+        }
+
+    def set(self, attribute: str, value: Any) -> None:
+        if generators.is_generator(thing := self.thing):
+            generators.set_state(thing, value)
+        elif isinstance(thing, CellType):
+            thing.cell_contents = value
+        elif isinstance(thing, type):
+            setattr(thing, attribute, value)
+        else:
+            (thing if type(thing) is dict else vars(thing))[attribute] = value
+
+    def remove(self, attribute: str) -> None:
+        if type(self.thing) is dict:
+            self.thing.pop(attribute, None)
+        else:
+            with suppress(AttributeError):
+                delattr(self.thing, attribute)
+
+
+class Survey:
+    """Give it the roots, and then take its `holders`."""
+
+    def __init__(self, model: Any, left_out: Iterable[object] = ()) -> None:
+        """It leaves out the metrics of torchmetrics, whose state is not in plain attributes."""
+        self._found: dict[str, Holder] = {}
+        self._due: list[tuple[str, Holder]] = []
+        self._code: list[Any] = []
+        self._known = {id(each): each for each in (*left_out, *generators.global_ones())}
+        for name, part in model.named_modules(prefix="model") if model is not None else ():
+            self._known[id(part)] = part
+            if not hasattr(part, "metric_state"):
+                self._keep(name, Holder(part, is_saved=True))
+        self._follow()
+
+    def add(self, name: str, root: Any, is_data: bool = False) -> None:
+        if _is_object(root) and id(root) not in self._known:
+            self._keep(name, Holder(root, is_data))
+        else:
+            self._meet(name, root, is_data)
+        self._follow()
+
+    def add_subclass(self, root: Any, is_saved: bool = False) -> None:
+        """Of a library's class. What that class keeps is not watched, and nothing if `is_saved`."""
+        if is_own(type(root), is_wholly=False) and id(root) not in self._known:
+            own, inherited = (_names_in(type(root), is_own) for is_own in (True, False))
+            is_bare = not any(
+                "__init__" in vars(kind) and not is_own(kind, is_wholly=False)
+                for kind in type(root).__mro__[:-1]
+            )
+            only = set() if is_saved else None if is_bare else own - inherited
+            self._keep(type(root).__name__, Holder(root, only=only))
+            self._follow()
+
+    def holders(self) -> dict[str, Holder]:
+        """Code comes last, so that a dataset is not named after a variable that has it too."""
+        for code in self._code:  # which grows
+            if isinstance(code, type):
+                self._read_class(code)
+            else:
+                self._read_function(code)
+            self._follow()
+        return self._found
+
+    def _keep(self, name: str, holder: Holder) -> None:
+        while name in self._found:
+            name += "'"
+        self._found[name], self._known[id(holder.thing)] = holder, holder.thing
+        self._due.append((name, holder))
+
+    def _follow(self) -> None:
+        for name, holder in self._due:  # which grows
+            if not generators.is_generator(holder.thing):
+                self._meet(name, type(holder.thing), False)
+                for attribute, value in holder.attributes().items():
+                    self._meet(f"{name}.{attribute}", value, holder.is_data)
+        self._due = []
+
+    def _meet(self, name: str, value: Any, is_data: bool, depth: int = _DEEPEST_ITEM) -> None:
+        kind = type(value)
+        if id(value) in self._known or len(self._found) > _MOST_FOUND:
+            return
+        if kind in (list, tuple, dict):
+            if depth and len(value) <= _MOST_ITEMS_FOLLOWED:
+                for at, item in enumerate(list(value.values() if kind is dict else value)):
+                    self._meet(f"{name}[{at}]", item, is_data, depth - 1)
+        elif kind is MethodType:
+            self._meet(name, (value.__self__, value.__func__), is_data)
+        elif kind is partial:
+            self._meet(name, (value.func, *value.args, *value.keywords.values()), is_data)
+        elif kind is FunctionType or issubclass(kind, type):
+            self._known[id(value)] = value
+            self._code.append(value)
+        elif issubclass(kind, DataLoader):
+            self._known[id(value)] = value
+            self._meet(name, vars(value).get("dataset"), True)
+            for part in "collate_fn", "sampler", "batch_sampler":
+                self._meet(f"{name}.{part}", vars(value).get(part), True)
+        elif generators.is_generator(value):
+            self._keep(name, Holder(value, is_data))
+        elif _is_object(value) and _is_holder(kind, is_data):
+            self._keep(name, Holder(value, is_data or _is_data(kind)))
+
+    def _read_class(self, kind: type) -> None:
+        if is_own(kind, is_wholly=False):
+            self._keep(kind.__name__, Holder(kind))
+            for function in _functions_of(kind):
+                self._meet("", function, False)
+            self._meet("", kind.__bases__, False)
+
+    def _read_function(self, function: FunctionType) -> None:
+        self._meet("", vars(function).get("__wrapped__"), False)
+        if _is_installed(function.__globals__.get("__name__", "")):
+            return
+        for name, cell in zip(
+            function.__code__.co_freevars, function.__closure__ or (), strict=True
+        ):
+            if id(cell) not in self._known:
+                self._keep(name, Holder(cell))
+        defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+        self._meet(f"{function.__name__}.defaults", defaults, False)
+        names, spaces = _names_of(function.__code__), [function.__globals__]
+        for space in spaces:  # which grows
+            self._read_globals(space, names)
+            for module in map(space.get, sorted(names)):
+                is_ours = type(module) is ModuleType and not _is_installed(module.__name__)
+                if is_ours and all(vars(module) is not each for each in spaces):
+                    spaces.append(vars(module))
+
+    def _read_globals(self, space: dict[str, Any], names: Collection[str]) -> None:
+        name = f"globals({space.get('__name__')})"
+        self._found.setdefault(name, Holder(space, only=set())).only.update(names)  # type: ignore[union-attr]
+        self._due.append((name, Holder(space, only=set(names))))
+
+
+def is_of_library(defined: object) -> bool:
+    return (defined.__module__ or "").partition(".")[0] in _LIBRARIES
+
+
+def is_own(kind: type, is_wholly: bool = True) -> bool:
+    """Whether the script's code defines it, and with `is_wholly` all that it inherits."""
+    kinds = [each for each in kind.__mro__ if each not in (object, ABC, Generic)]
+    return bool(kinds) and not any(
+        _is_installed(k.__module__) for k in kinds[: None if is_wholly else 1]
+    )
+
+
+def is_of_torch(thing: Any) -> bool:
+    return type(thing).__module__.startswith("torch.")
+
+
+def _is_object(value: Any) -> bool:
+    kind = type(value)
+    is_other = issubclass(kind, (type, FunctionType, ModuleType, DataLoader, torch.Tensor, dict))
+    return bool(kind.__dictoffset__) and not is_other and kind not in (MethodType, partial)
+
+
+def _is_holder(kind: type, is_data: bool) -> bool:
+    if is_own(kind) or kind in (SimpleNamespace, Namespace):
+        return True
+    if issubclass(kind, torch.nn.Module):
+        return not kind.__module__.startswith(("torch.nn.parallel", "lightning", "pytorch_light"))
+    if is_of_library(kind) and not kind.__module__.startswith("transformers"):
+        return False
+    is_transform = is_data and any("__call__" in vars(each) for each in kind.__mro__)
+    return is_transform or issubclass(kind, (Dataset, Sampler, LRScheduler))
+
+
+def _is_data(kind: type) -> bool:
+    is_iterable = hasattr(kind, "__getitem__") or hasattr(kind, "__iter__")
+    return is_iterable and not issubclass(kind, torch.nn.Module)
+
+
+@cache
+def _is_installed(module: str) -> bool:
+    file = getattr(sys.modules.get(module), "__file__", None) or ""
+    package = module.partition(".")[0]
+    is_package = not {"site-packages", "dist-packages"}.isdisjoint(Path(file).parts)
+    return is_package or package in sys.stdlib_module_names or package in (*_LIBRARIES, "torch")
+
+
+def _functions_of(kind: type) -> Iterator[FunctionType]:
+    for member in list(vars(kind).values()):
+        if isinstance(member, (staticmethod, classmethod)):
+            yield member.__func__  # type: ignore[misc]
+        elif isinstance(member, property):
+            yield member.fget  # type: ignore[misc]
+        elif isinstance(member, FunctionType):
+            yield member
+
+
+def _names_in(kind: type, of_own_code: bool) -> set[str]:
+    kinds = [each for each in kind.__mro__ if is_own(each, is_wholly=False) == of_own_code]
+    functions = [function for each in kinds for function in _functions_of(each)]
+    functions += [getattr(each, "__wrapped__", None) for each in functions]  # type: ignore[misc]
+    return {name for f in functions if type(f) is FunctionType for name in _names_of(f.__code__)}
+
+
+def _names_of(code: CodeType) -> set[str]:
+    inner = [_names_of(each) for each in code.co_consts if isinstance(each, CodeType)]
+    return set(code.co_names).union(*inner)
+
+
+def _of_module(module: Any, found: dict[str, Any], is_saved: bool) -> dict[str, Any]:
+    unsaved = module._non_persistent_buffers_set
+    found.update(module._modules.items())
+    found.update(
+        (name, it) for name, it in module._buffers.items() if name in unsaved or not is_saved
+    )
+    if not is_saved:
+        found.update(module._parameters.items())
+    return {
+        name: value
+        for name, value in found.items()
+        if name not in _OF_ANY_MODULE and not (name.startswith("_") and is_of_torch(module))
+    }
+
+
+def _is_method(thing: Any, name: str, value: Any) -> bool:
+    """Which is as good as no attribute. Under DDP, Lightning leaves `forward` so."""
+    is_bound = type(value) is MethodType and value.__self__ is thing
+    return is_bound and value.__func__ is getattr(type(thing), name, None)

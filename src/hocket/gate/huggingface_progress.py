@@ -1,0 +1,121 @@
+"""What one process of a Hugging Face run has changed, which the Trainer's checkpoint lacks.
+
+That is its `attributes`, which a stop writes into the checkpoint's folder. In the epoch in which
+it resumes the Trainer calls `on_epoch_begin` again. That call is given what the first one found,
+and what it does to anything in the checkpoint is undone.
+"""
+
+from collections.abc import Callable, Collection
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch.utils.data import IterableDataset
+
+from hocket.gate.attributes import Attributes, refuse_if_lost
+from hocket.gate.draws import SeededBatches, get_draws, set_draws
+from hocket.gate.holders import Holder, Survey, is_of_library
+
+
+class Progress:
+    def __init__(self, trainer: Any, loader: Any, folder: Any, trusted: Collection[str]) -> None:
+        """`folder` is the checkpoint from which it resumes, if any."""
+        self._trainer, self._folder, self._trusted = trainer, folder, trusted
+        self._loader = getattr(loader, "base_dataloader", loader)
+        self._saved: dict[str, Any] = {}  # until it has been restored
+        self._noted: dict[str, Any] = {}
+        self._is_first_epoch = True
+        if folder and (file := self._file_in(Path(folder))).exists():
+            self._saved = torch.load(file, weights_only=True)
+            refuse_if_lost([self._saved], trusted)
+
+    def begin_epoch(self, hooks: Callable[[], Any]) -> Any:
+        if self._is_first_epoch:
+            self._attributes, self._is_first_epoch = self._watch(), False
+        saved = self._saved
+        if saved.get("is_epoch_over"):
+            self._attributes.restore(self._saved)
+            self._saved = {}
+            self._load_draws_early()
+        elif self._saved:
+            self._attributes.restore_before_hooks(self._saved)
+            set_draws([torch.default_generator], self._saved["draws_before_hooks"])
+        self._draws_before_hooks = get_draws([torch.default_generator])
+        self._attributes.before_hooks()
+        result = hooks()
+        self._attributes.after_hooks()
+        self._attributes.refuse_unless_made(saved)
+        if (
+            self._saved
+            and self.has_own("on_epoch_begin")
+            and not self._trainer.is_deepspeed_enabled
+        ):
+            self._trainer._load_from_checkpoint(self._folder)
+            self._trainer._load_optimizer_and_scheduler(self._folder)
+        return result
+
+    def load(self, usual: Callable[[], Any]) -> Any:
+        """Workers and streams begin with the epoch's first attributes, as they did before."""
+        saved, self._saved = self._saved, {}
+        if not saved:
+            return usual()
+        is_stream = isinstance(getattr(self._loader, "dataset", None), IterableDataset)
+        if not (is_stream or getattr(self._loader, "num_workers", None)):
+            self._attributes.restore(saved)
+            return usual()
+        batches = usual()
+        self._attributes.restore(saved, kept=self._attributes.changed_since_hooks())
+        return batches
+
+    def end_epoch(self) -> None:
+        if self._saved:  # since it had no batch left
+            self.load(lambda: None)
+        self._attributes.after_last_batch()
+
+    def restore_ended(self) -> None:
+        """For the rest of the script, which this attempt runs without any training."""
+        self._watch().restore(self._saved)
+
+    def has_own(self, event: str) -> bool:
+        callbacks = self._trainer.callback_handler.callbacks
+        return not all(is_of_library(getattr(each, event)) for each in callbacks)
+
+    def note(self, is_epoch_over: bool) -> None:
+        self._noted = self._attributes.state(is_epoch_over)
+        self._noted |= {
+            "is_epoch_over": is_epoch_over,
+            "draws_before_hooks": self._draws_before_hooks,
+        }
+
+    def write(self, folder: Path) -> None:
+        if self._noted:
+            draft = (file := self._file_in(folder)).with_suffix(".new")
+            with draft.open("wb") as stream:
+                torch.save(self._noted, stream)
+            draft.replace(file)
+
+    def _file_in(self, folder: Path) -> Path:
+        arguments = self._trainer.args
+        return folder / f"hocket_{arguments.process_index}_of_{arguments.world_size}.pt"
+
+    def _load_draws_early(self) -> None:
+        """The Trainer would do so after the hooks, as if they had drawn nothing."""
+        trainer = self._trainer
+        trainer._load_rng_state(self._folder)
+        trainer._load_rng_state = lambda folder: vars(trainer).pop("_load_rng_state")
+
+    def _watch(self) -> Attributes:
+        return Attributes(self._trainer.model, self._holders, self._trusted)
+
+    def _holders(self) -> dict[str, Holder]:
+        trainer, dataset = self._trainer, getattr(self._loader, "dataset", None)
+        survey = Survey(trainer.model, [trainer.lr_scheduler])
+        parts = dataset.parts() if isinstance(dataset, SeededBatches) else (self._loader,)
+        survey.add("train_dataset", trainer.train_dataset, is_data=True)
+        survey.add("data_collator", trainer.data_collator, is_data=True)
+        survey.add("eval_dataset", trainer.eval_dataset, is_data=True)
+        survey.add("loader", parts, is_data=True)
+        survey.add("compute_loss_func", trainer.compute_loss_func)
+        for each in trainer, *trainer.callback_handler.callbacks:
+            survey.add_subclass(each)
+        return survey.holders()
