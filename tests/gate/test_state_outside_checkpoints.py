@@ -266,3 +266,10 @@ def test_a_callback_that_cannot_resume_is_refused_at_the_start(tmp_path: Path, m
 def test_a_stop_keeps_what_is_inside_a_library_s_object(tmp_path: Path, recipe: str) -> None:
     habit = "import itertools\nticks = itertools.count()\ndef in_step(model): return next(ticks)\n"
     assert_no_stop_matters(tmp_path, recipe, habit)
+
+
+@needs("transformers")
+def test_what_indexed_data_changes_as_it_loads_is_refused(tmp_path: Path) -> None:
+    habit = "data.loads = 0\ndef augment(data):\n data.loads += 1\n return data.loads\n"
+    with pytest.raises(ValueError, match=r"train_dataset\.loads"):
+        train(tmp_path, TRAINER, habit, range(1, 2))

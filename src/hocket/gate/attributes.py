@@ -46,18 +46,20 @@ class Attributes:
     def after_hooks(self) -> None:
         """A container that the hooks changed in its place is not made again by repeating them."""
         values, before = self._values(), self._values_before
-        self._after = self._marks(values)
-        changed = _differing(self._before, self._after)
+        after = self._marks(values)
+        changed = _differing(self._before, after)
         self._made_by_hooks = {key for key in changed if values.get(key) is not before.get(key)}
         self._touched |= changed
-        self._set_between_epochs |= _differing(self._at_end or self._before, self._after)
+        self._set_between_epochs |= _differing(self._at_end or self._before, after)
         self._values_before = self._before = {}
 
     def after_last_batch(self) -> None:
         self._at_end = self._marks(self._values())
 
-    def changed_since_hooks(self) -> set[Key]:
-        return _differing(self._after, self._marks(self._values()))
+    def changed_by(self, action: Callable[[], Any]) -> tuple[Any, set[Key]]:
+        """With what the `action` gives."""
+        before = self._marks(self._values())
+        return action(), _differing(before, self._marks(self._values()))
 
     def state(self, is_epoch_over: bool = False) -> dict[str, Any]:
         """Once an epoch is over its hooks are not repeated, so the next must make what is `due`."""
@@ -72,8 +74,10 @@ class Attributes:
         }
 
     def refuse_unless_made(self, state: dict[str, Any]) -> None:
-        missing = [_name_of(key) for key in state.get("due", ()) if key not in self._made_by_hooks]
-        refuse_if_lost([{"lost": missing}], self._trusted)
+        self.refuse(key for key in state.get("due", ()) if key not in self._made_by_hooks)
+
+    def refuse(self, keys: Iterable[Key]) -> None:
+        refuse_if_lost([{"lost": list(map(_name_of, keys))}], self._trusted)
 
     def restore_before_hooks(self, state: dict[str, Any]) -> None:
         self._restore(state.get("attributes_before_hooks", {}))

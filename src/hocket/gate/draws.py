@@ -95,8 +95,8 @@ class SeededBatches(_StandIn):
         if self._own is not None:
             return self._load(indices, self._own)
         batch = self._load(indices, known := self._find_generators())
-        vars(self).update(_own=self._find_generators())
-        return batch if self._own == known else self._load(indices, self._own)
+        vars(self).update(_own=(own := self._find_generators()))
+        return batch if own == known else self._load(indices, own)
 
     def parts(self) -> tuple[Any, Any]:
         return self._real, self._collate

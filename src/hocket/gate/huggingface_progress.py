@@ -55,16 +55,23 @@ class Progress:
         return result
 
     def load(self, usual: Callable[[], Any]) -> Any:
-        """Workers and streams begin with the epoch's first attributes, as they did before."""
+        """Workers and streams begin with the epoch's first attributes, as they did before.
+
+        Other data is not loaded again up to its place. What that changes as it loads was saved a
+        batch too late, since the loader reads ahead, and so is refused.
+        """
         saved, self._saved = self._saved, {}
         if not saved:
             return usual()
         is_stream = isinstance(getattr(self._loader, "dataset", None), IterableDataset)
-        if not (is_stream or getattr(self._loader, "num_workers", None)):
-            self._attributes.restore(saved)
-            return usual()
-        batches = usual()
-        self._attributes.restore(saved, kept=self._attributes.changed_since_hooks())
+        if is_stream or getattr(self._loader, "num_workers", None):
+            batches, changed = self._attributes.changed_by(usual)
+            self._attributes.restore(saved, kept=changed)
+            return batches
+        self._attributes.restore(saved)
+        batches, changed = self._attributes.changed_by(usual)
+        kinds = {key: packed[0] for key, (packed, *_) in saved["attributes"].items()}
+        self._attributes.refuse(key for key in changed & kinds.keys() if kinds[key] != "generator")
         return batches
 
     def end_epoch(self) -> None:
