@@ -77,6 +77,15 @@ class Meeting(Struct, frozen=True, array_like=True, gc=False):
     follows: bool = False  # this task only serves the steps of a command that runs on that server
 
 
+class Holding(Struct, frozen=True, array_like=True, gc=False):
+    """What a task counts for against its tenant's quota."""
+
+    job: Name
+    tenant: Name
+    user: Line
+    accelerators: Annotated[int, Meta(ge=0, le=MAX_TASKS)]
+
+
 class Launch(Struct, frozen=True, gc=False):
     """One task of one attempt. The agent itself enforces the spec's time limit."""
 
@@ -110,6 +119,10 @@ class Launch(Struct, frozen=True, gc=False):
     def settled_peers(self) -> tuple[int, ...]:
         """The node ranks where no script can go on, so that its shim need not ask them."""
         return tuple(range(len(self.peers))) if self.all_held else self.lost_peers
+
+    @property
+    def holding(self) -> Holding:
+        return Holding(self.job, self.spec.tenant, self.user, len(self.slots))
 
     @property
     def meeting(self) -> Meeting | None:
@@ -260,6 +273,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     machine: Machine = UNMEASURED  # likewise only until then
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
     meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it
+    holdings: Annotated[tuple[Holding, ...], Meta(max_length=MAX_TASKS)] = ()  # likewise
     # Likewise: tasks of several servers that ended well, though a backup may have them running.
     finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
 

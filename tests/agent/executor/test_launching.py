@@ -1,11 +1,13 @@
 """What comes between an order and a process: the launcher, the launch table, and readiness."""
 
 import os
+import resource
 import shutil
 from pathlib import Path
 
 import pytest
 
+from hocket.agent.executor.disk import AgentDisk
 from hocket.agent.executor.launcher import find_launcher
 from hocket.agent.executor.shims import format_record, parse_record
 from hocket.model.errors import HocketError
@@ -121,3 +123,14 @@ def test_the_rest_of_a_burst_starts_once_its_first_jobs_have_lasted(
     unstarted.start(scheduler, "--ramp-up=0.2")
     scheduler.desire(*(launch(str(slot), "sleep 600", slots=(slot,)) for slot in range(8)))
     eventually(lambda: all(scheduler.task(str(slot)) for slot in range(8)))
+
+
+def test_a_server_with_too_little_room_for_a_launch_is_unready(tmp_path: Path) -> None:
+    limit = resource.getrlimit(resource.RLIMIT_FSIZE)
+    (disk := AgentDisk(tmp_path)).try_writing()
+    resource.setrlimit(resource.RLIMIT_FSIZE, (8192, limit[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            disk.try_writing()
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limit)

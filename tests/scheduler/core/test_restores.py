@@ -5,9 +5,11 @@ from typing import Any
 import pytest
 
 from hocket.model.api import NewServer
-from hocket.model.messages import Meeting, Status, TaskStatus
+from hocket.model.messages import Holding, Meeting, Status, TaskStatus
+from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.presence import desired
 from tests.scheduler.core.driver import OK, START_S, Driver, dated_key
 from tests.scheduler.invariants import contents, loaded
@@ -136,3 +138,28 @@ def test_a_restore_spares_a_job_whose_other_task_has_finished_since_the_backup(
     assert site.state_of(job) == "running" and not site.state.orphans
     site.report(0, job, OK, boot="again")
     assert site.state_of(job) == "succeeded"
+
+
+def test_a_forgotten_job_counts_against_its_tenant_s_quota(site: Driver) -> None:
+    site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
+    site.now_s = RESTORED_S + 60
+    register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
+    assert QuotaSet("default", 0) in site.state.changes.facts
+    assert QuotaSet("default", 0) in briefing(loaded(snapshot.encode(site.state)))
+    register(site, 1)
+    site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
+    assert site.state_of(job) == "queued"
+    site.report(0, boot="again")
+    assert QuotaSet("default", 8) in site.state.changes.facts
+    site.place(job, 1)
+    assert site.state_of(job) == "starting"
+
+
+@pytest.mark.xfail(strict=True, reason="a server that is unheard may run any tenant's job")
+def test_so_does_one_whose_server_has_yet_to_be_heard(site: Driver) -> None:
+    site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
+    site.now_s = RESTORED_S + 60
+    register(site, 1)
+    site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
+    register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
+    assert site.state_of(job) == "queued"

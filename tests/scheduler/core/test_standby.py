@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from hocket.model.messages import NOT_CHECKED_YET, Status
+from hocket.model.messages import NOT_CHECKED_YET, Exit, Status
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
@@ -135,3 +135,28 @@ def test_the_time_limit_of_a_script_s_other_servers_begins_with_the_script(site:
     assert await_peers(site) == [False, True]
     site.report(0, job)
     assert await_peers(site) == [False, False] and 1 in site.state.changes.servers
+
+
+@pytest.mark.parametrize(
+    ("spec", "end", "state"),
+    [
+        (PAIR, Exit("unstarted"), "queued"),
+        (
+            JobSpec(("script",), 16, process_per="job"),
+            Exit("exited", 0, cut_short="told"),
+            "queued",
+        ),
+        (PAIR, Exit("exited", 143), "failed"),
+    ],
+)
+def test_a_gang_that_one_server_cannot_start_fails_only_if_a_process_began(
+    site: Driver, spec: JobSpec, end: Exit, state: str
+) -> None:
+    site.place(job := site.submit(spec), 0, 1)
+    site.ready(job, 0, 1)
+    site.report(1, job)
+    site.report(0, problem="its disk is full")
+    site.do(commands.AbortGang(job, 1, awaits_exits=True))
+    site.report(0, job, Exit("unstarted"))
+    site.report(1, job, end)
+    assert site.state_of(job) == state

@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from hocket.model.messages import Desired, Exit, Launch, Meeting, NewEpoch, Pong, Status
+from hocket.model.messages import Desired, Exit, Holding, Launch, Meeting, NewEpoch, Pong, Status
 from hocket.model.plan import Turns
 
 
@@ -27,6 +27,7 @@ class Survivor(Struct, frozen=True):
     exit: Exit | None = None
     stalled_s: float = 0.0  # as the last agent reported it
     meeting: Meeting | None = None
+    holding: Holding | None = None
 
 
 class Disconnected(Struct, frozen=True):

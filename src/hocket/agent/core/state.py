@@ -53,6 +53,7 @@ from hocket.model.messages import (
     RELEASED_ATTEMPTS,
     Desired,
     Exit,
+    Holding,
     Launch,
     Meeting,
     NewEpoch,
@@ -72,6 +73,7 @@ class _Task:
     version: int
     exit: Exit | None = None
     meeting: Meeting | None = None
+    counts_as: Holding | None = None
     starting: bool = False
     listed: bool = True  # in the status; a task that is starting is not, except in an inventory
     planned: bool = True  # false until this boot has applied a plan to it
@@ -123,6 +125,7 @@ class AgentState:
                 found.version,
                 found.exit,
                 found.meeting,
+                found.holding,
                 planned=False,
                 stalled_s=found.stalled_s,
             )
@@ -267,6 +270,7 @@ class AgentState:
                     launch.slots,
                     launch.version,
                     meeting=launch.meeting,
+                    counts_as=launch.holding,
                     starting=True,
                     listed=False,
                 )
@@ -319,6 +323,7 @@ class AgentState:
         )
         standby = () if self._unready else (one for one in self.launches if one.standby)
         meetings = (task.meeting for task in self._tasks.values() if task.meeting and not task.exit)
+        holdings = (it.counts_as for it in self._tasks.values() if it.counts_as and not it.exit)
         status = Status(
             self.incarnation,
             self._replaces,
@@ -330,6 +335,7 @@ class AgentState:
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
             meeting=None if self.registered else next(meetings, None),
+            holdings=() if self.registered else tuple(holdings),
             finished=() if self.registered else tuple(self._finished),
             machine=UNMEASURED if self.registered else self._machine,
             ready=tuple(TaskStatus(it.job, it.attempt) for it in standby if self._may_start(it)),

@@ -35,6 +35,7 @@ KEPT_LOG_BYTES = 4 << 30
 AUDIT_BYTES = 64 << 20
 
 _MARK = "submission-"
+LAUNCH_BYTES = 256 * 1024  # room for the folders and the record of a large launch
 
 
 class AgentDisk:
@@ -101,8 +102,8 @@ class AgentDisk:
     def try_writing(self) -> None:
         """Tests the disk, and raises the OSError that a launch would meet."""
         self.create()
-        with tempfile.TemporaryFile(dir=self.folder / "held", buffering=0) as file:
-            file.write(b"test")
+        with tempfile.TemporaryFile(dir=self.folder / "held") as file:
+            file.write(bytes(LAUNCH_BYTES))
 
     def records(self) -> Iterator[tuple[int, Orders, Exit | None]]:
         check_format(self.folder)

@@ -228,7 +228,8 @@ class ProcessRunner:
         version = await task.channel.version() if task.channel else 0
         stalled_s = note.stalled_s if note else 0.0
         meeting = task.shim.meeting() if task.shim else None
-        return Survivor(name, tuple(task.entry.slots), version, exit, stalled_s, meeting)
+        holding = task.shim.holding() if task.shim else None
+        return Survivor(name, tuple(task.entry.slots), version, exit, stalled_s, meeting, holding)
 
     def _is_live(self, tag: int) -> bool:
         return any(task.entry.tag == tag and not task.ended for task in [*self._tasks.values()])

@@ -51,7 +51,7 @@ from hocket.agent.shim.tags import (
 from hocket.agent.timeouts import KILL_AGAIN_S
 from hocket.gate.channel import CHANNEL_BYTES, Timing, pack_timing
 from hocket.model.errors import HocketError
-from hocket.model.messages import Exit, Meeting
+from hocket.model.messages import Exit, Holding, Meeting
 from hocket.model.spec import as_line
 
 _ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
@@ -94,6 +94,10 @@ class ShimHandle:
         """An earlier release's orders do not say."""
         place = self.read_record()[0].get("meeting")
         return msgspec.convert(place, Meeting) if place else None
+
+    def holding(self) -> Holding | None:
+        """Nor this."""
+        return msgspec.convert(self.read_record()[0].get("holding"), Holding | None)
 
     def descendants(self) -> set[int]:
         found: set[int] = set()

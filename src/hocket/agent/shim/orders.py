@@ -66,6 +66,7 @@ class Orders(TypedDict):
     output_wait_s: float  # for its output files, once it has ended well
     save_limit_s: float | None  # none: the job is not stoppable
     has_peers: bool  # the job has tasks on other servers
+    holding: list[str | int]  # a `model.messages.Holding`, for a later agent
     meeting: list[int] | None  # then its first server and its port there, for a later agent
     peers: list[tuple[str, int]]  # where their shims listen, by node rank, if they can be asked
     node_rank: int

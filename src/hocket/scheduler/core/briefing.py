@@ -20,7 +20,7 @@ def briefing(state: State) -> Iterator[planning.Fact]:
         *remembered(state),
         *([ledger.fair_share.fact()] if ledger.fair_share.on else []),
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
-        *(planning.QuotaSet(*quota) for quota in ledger.quotas.items()),
+        *map(state.quota_fact, ledger.quotas),
         *_sizes(state),
         *(fact for job in state.placed() if job.partly_released for fact in lingering(state, job)),
         *(

@@ -124,6 +124,7 @@ class AbortGang(_Command, frozen=True):
 
     job: str
     attempt: int
+    awaits_exits: bool = False  # which show whether any process began; false only in older entries
 
 
 class RestartHung(_Command, frozen=True):

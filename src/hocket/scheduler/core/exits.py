@@ -46,7 +46,8 @@ def _judge_own_exit(state: State, job: Job, task: Task, end: Exit, verdict: Verd
     is_failing = job.stop_cause == "failure" or not (job.stop_cause or end.code == 0)
     if end.out_of_memory_gib is not None and is_failing and verdict not in _AGAINST_ITS_WILL:
         return stop_for_memory(state, job, end, state.server_name(number))
-    if job.stop_cause == "withdrawal" and end.cause != "unstarted":
+    only_serves = job.spec.runs_once and task.node_rank > 0 and state.changes.in_any_order
+    if job.stop_cause == "withdrawal" and end.cause != "unstarted" and not only_serves:
         return stop(state, job, "failure", f"{job.reason}, and task {task.node_rank} may have run")
     if job.stop_cause == "failure":
         return blame_anew(state, job, number, end, verdict, failure)

@@ -132,7 +132,8 @@ def abort_gang(state: State, command: AbortGang) -> None:
         if standby.is_on_standby(state, job):
             _withdraw(state, job, reason)
         else:
-            stop(state, job, "failure" if job.started_tasks else "withdrawal", reason)
+            has_failed = job.started_tasks and not command.awaits_exits
+            stop(state, job, "failure" if has_failed else "withdrawal", reason)
 
 
 def _withdraw(state: State, job: Job, reason: str) -> None:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Done
-from hocket.model.planning import LinkChanged, QuotaSet, TimingSwitched
+from hocket.model.planning import LinkChanged, TimingSwitched
 from hocket.scheduler.core import bad_servers, commands, elements, gang_ports, pools, transitions
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
@@ -122,7 +122,7 @@ def set_link(state: State, command: commands.SetLink) -> Done:
 def set_quota(state: State, command: commands.SetQuota) -> Done:
     quotas, tenant = state.ledger.quotas, command.tenant
     _set_for_tenant(quotas, tenant, command.accelerators)
-    state.changes.facts.append(QuotaSet(tenant, command.accelerators))
+    state.changes.facts.append(state.quota_fact(tenant))
     return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
 
 

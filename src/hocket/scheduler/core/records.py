@@ -16,7 +16,7 @@ from hocket.model.dependencies import Dependency
 from hocket.model.job import Profile, RecipeStats, Request
 from hocket.model.job_control import JobUpdate
 from hocket.model.mesh import Mesh
-from hocket.model.messages import Meeting, Peer
+from hocket.model.messages import Holding, Meeting, Peer
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Standing
 from hocket.model.resources import UNMEASURED, Machine
@@ -348,6 +348,7 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     times_set_aside: int = 0  # in a row
     gangs: tuple[str, ...] = ()  # jobs that may still have a port here; see `gang_ports`
     orphans_meeting: Meeting | None = None  # it counts only while there are orphans
+    holdings: tuple[Holding, ...] = ()  # of the orphans that a restore left it
     issued_ms: int = 0  # the date of the credentials with which its agent registered
 
     @property

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
-from hocket.model.planning import Fact, ServerChanged, ServersSized
+from hocket.model.planning import Fact, QuotaSet, ServerChanged, ServersSized
 from hocket.scheduler.core.array_index import ArrayIndex
 from hocket.scheduler.core.commands import Refused, Result
 from hocket.scheduler.core.counters import ServerCounters
@@ -74,6 +74,7 @@ class State:
         self.orphaned_elements: dict[str, Counter[str]] = {}  # by array: on how many servers
         self.counters = ServerCounters()
         self.held_by: Counter[str] = Counter()  # accelerators, by tenant
+        self.held_by_orphans: Counter[str] = Counter()  # and those that a restore forgot
         self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
         self.active_bytes = 0
         self.active_bytes_of: Counter[str] = Counter()  # by user
@@ -197,6 +198,8 @@ class State:
             self._count_orphans(old, -1)
             self._count_orphans(server, +1)
         self._index_orphans_port(number, old, server)
+        if server.holdings != old.holdings:
+            self._count_holdings(old, server)
         self.orphans.pop(number, None)
         if server.orphans:
             self.orphans[number] = server.orphans
@@ -210,6 +213,11 @@ class State:
             self.changes.facts.append(ServersSized((number,), *server.planned_size))
         if server.usable != old.usable:
             self.changes.facts.append(self.server_fact(number))
+
+    def quota_fact(self, tenant: str) -> QuotaSet:
+        """The planner knows nothing of orphans, so it gets only what they leave."""
+        quota = self.ledger.quotas.get(tenant)
+        return QuotaSet(tenant, quota and max(0, quota - self.held_by_orphans[tenant]))
 
     def server_fact(self, number: int) -> ServerChanged:
         server = self.servers[number]
@@ -274,6 +282,13 @@ class State:
                 del self.dependents[other][job.id]
                 if not self.dependents[other]:
                     del self.dependents[other]
+
+    def _count_holdings(self, old: Server, server: Server) -> None:
+        for sign, holdings in (-1, old.holdings), (+1, server.holdings):
+            for each in holdings:
+                self.held_by_orphans[each.tenant] += sign * each.accelerators
+        tenants = {each.tenant for each in (*old.holdings, *server.holdings)}
+        self.changes.facts += map(self.quota_fact, sorted(tenants & self.ledger.quotas.keys()))
 
     def _index_orphans_port(self, number: int, old: Server, server: Server) -> None:
         if old.orphans and (meeting := old.orphans_meeting):

@@ -64,4 +64,4 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
             yield RestartHung(job.id, job.attempt)
     for job in state.by_state["starting"].values():
         if launch_obstacle(state, job):
-            yield AbortGang(job.id, job.attempt)
+            yield AbortGang(job.id, job.attempt, awaits_exits=True)
