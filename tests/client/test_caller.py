@@ -1,6 +1,7 @@
 """The client against scripted replicas, over real TLS sockets."""
 
 import json
+import multiprocessing
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -29,6 +30,7 @@ class Script:
         self.steps = list(steps)
         self.bodies: list[bytes] = []
         self.keys: list[str] = []
+        self.ports: list[int] = []
         self.over = threading.Event()
 
     def handler(self) -> type[BaseHTTPRequestHandler]:
@@ -40,6 +42,7 @@ class Script:
             def do_POST(self) -> None:
                 script.bodies.append(self.rfile.read(int(self.headers["Content-Length"] or 0)))
                 script.keys.append(self.headers[routes.KEY_HEADER])
+                script.ports.append(self.client_address[1])
                 script.play(self)
 
             def do_GET(self) -> None:
@@ -180,3 +183,15 @@ def test_an_answer_of_another_release_gets_a_sentence(site: Site, serve: Serve) 
         pytest.raises(FormatMismatch, match="same release"),
     ):
         client.cluster()
+
+
+def test_a_forked_child_shares_no_connection_with_its_parent(site: Site, serve: Serve) -> None:
+    serve(script := Script("accept"))
+    with Client.for_site(site.folder) as client:
+        client.submit(SPEC)
+        child = multiprocessing.get_context("fork").Process(target=client.submit, args=[SPEC])
+        child.start()
+        child.join()
+        client.submit(SPEC)
+    first, of_child, last = script.ports
+    assert first == last != of_child

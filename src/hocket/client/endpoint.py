@@ -2,12 +2,12 @@
 
 import select
 import ssl
-from collections import deque
 from http.client import HTTPException, HTTPSConnection
 from urllib.parse import urlsplit
 
 import msgspec
 
+from hocket.client.idle import Idle
 from hocket.client.timeouts import CONNECT_WITHIN_S
 from hocket.model.api import Problem
 from hocket.model.routes import KEY_HEADER
@@ -19,7 +19,7 @@ class Endpoint:
     def __init__(self, url: str, tls: ssl.SSLContext) -> None:
         self.address = urlsplit(url).netloc
         self._tls = tls
-        self._idle: deque[HTTPSConnection] = deque()
+        self._idle = Idle[HTTPSConnection]()
 
     def ask(
         self, method: str, target: str, body: bytes | None, within_s: float, key: str = ""
@@ -44,17 +44,14 @@ class Endpoint:
             connection.close()
             return Problem("unknown", _describe(error))
         if not response.will_close:
-            self._idle.append(connection)
+            self._idle.put(connection)
         return content if response.status < 300 else _problem(response.status, content)
 
     def close(self) -> None:
-        while self._idle:
-            self._idle.pop().close()
+        self._idle.close()
 
     def _reuse(self) -> HTTPSConnection | None:
-        try:
-            connection = self._idle.pop()
-        except IndexError:
+        if (connection := self._idle.take()) is None:
             return None
         hung_up = select.poll()
         hung_up.register(connection.sock, select.POLLIN)

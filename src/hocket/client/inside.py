@@ -9,7 +9,6 @@ import signal
 import socket
 import ssl
 import threading
-from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial
@@ -19,6 +18,7 @@ from typing import Any, Literal, TypeVar, cast
 from msgspec import Raw, Struct, json
 
 from hocket.client.errors import OutcomeUnknown, Refused, StepLost, Unavailable
+from hocket.client.idle import Idle
 from hocket.client.step_news import OwnStep, Teller
 from hocket.client.steps import Step, merged
 from hocket.client.timeouts import STEP_FORWARD_S, STEP_RETRY_S
@@ -158,13 +158,13 @@ class _Shim:
     def __init__(self, host: str, port: int | None) -> None:
         """Without a port, it is reached at the job's Unix socket."""
         self._host, self._port = host, port
-        self._idle: deque[ssl.SSLSocket] = deque()
+        self._idle = Idle[ssl.SSLSocket]()
         self._has_answered = False
 
     def ask(self, route: Route[Takes, Gives], given: Takes, within_s: float, *, step: str) -> Gives:
         answer = self._send(_VERBS[route], step, given, route.gives, within_s)
         if route is routes.END_STEP:
-            self._close()
+            self._idle.close()
         return answer
 
     def tell(self, teller: str, news: steps.News) -> steps.Heard:
@@ -176,7 +176,7 @@ class _Shim:
         except Refused as refusal:
             if refusal.code != "not_found":  # as a shim from before an upgrade answers
                 raise
-        self._close()
+        self._idle.close()
         return heard
 
     def _send(
@@ -206,16 +206,12 @@ class _Shim:
                 raise OutcomeUnknown(f"{self._host} does not answer ({answer.message})")
             raise Refused(answer.code, answer.message)
         self._has_answered = True
-        self._idle.append(connection)
+        self._idle.put(connection)
         return answer
 
-    def _close(self) -> None:
-        while self._idle:
-            self._idle.pop().close()
-
     def _connect(self, within_s: float) -> ssl.SSLSocket:
-        with suppress(IndexError):
-            return self._idle.pop()
+        if connection := self._idle.take():
+            return connection
         host, tls = self._host, _tls(os.environ[steps.KEY_VARIABLE])
         name = _server_name(os.environ[steps.KEY_VARIABLE])
         try:
