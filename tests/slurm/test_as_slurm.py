@@ -244,3 +244,19 @@ def test_sbatch_does_not_call_an_unknown_submission_refused(
     with patch.object(Client, "submit", side_effect=OutcomeUnknown("no answer", "its-key")):
         assert main.run("sbatch", ["--wrap", "true"]) == 75
     assert "--key its-key" in capsys.readouterr().err
+
+
+def test_a_step_that_counts_gpus_has_the_job_s_nodes(client: Client) -> None:
+    cases = {
+        "-w$SLURM_JOB_NODELIST -n2 --gpus-per-task=1": "0 1",
+        "-w$SLURM_JOB_NODELIST --ntasks-per-node=1 --gpus=2": "0 1",
+        "-w$SLURM_JOB_NODELIST -n2 --ntasks-per-node=2": "0 1",
+        "--ntasks-per-node=1 --gpus=4": "0 1",
+        "-n2 --gpus-per-task=1": "0 1",
+        "-n2 --gpus=1": "0 0",
+        "-n2 --gpus=2 --gpus-per-node=2": "0 0",
+        "--ntasks-per-node=2 --gpus=2 --gpus-per-task=1": "0 0",
+    }
+    lines = (f"echo $(srun {options} printenv SLURM_NODEID | sort)" for options in cases)
+    job = submit("\n#SBATCH -N2 --ntasks-per-node=1 --gpus-per-node=4\n" + "\n".join(lines))
+    assert dict(zip(cases, output(client, job), strict=True)) == cases

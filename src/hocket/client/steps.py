@@ -49,6 +49,7 @@ class Step:
     ) -> None:
         self.name = name or secrets.token_hex(16)
         self.node_rank = node_rank
+        self.failed_s: dict[int, float] = {}  # by process, once its end has been read
         self._ask = ask
         self._where: dict[str, Any] = {"attempt": attempt, "node_rank": node_rank}
         self._patience_s = abandoned_after_s
@@ -78,6 +79,7 @@ class Step:
             request = steps.ReadStep(self._next_event, **self._where)
             if (page := self._call(routes.READ_STEP, request)) is None:
                 return
+            self.failed_s |= page.failed_s
             for event in page.events:
                 self._next_event += 1
                 yield event

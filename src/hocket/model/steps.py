@@ -104,6 +104,7 @@ class Ended(Struct, frozen=True, tag="ended"):
 class StepEvents(Struct, frozen=True):
     events: list[Output | Ended]  # numbered from the `first` that was asked for
     complete: bool = False  # no more will follow
+    failed_s: dict[int, float] = {}  # by the server's clock, of the processes that end here badly
 
 
 class Written(Struct, frozen=True):

@@ -10,7 +10,15 @@ from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.slurm.environment import given_by_hocket
 from hocket.slurm.options import Options, number
-from hocket.slurm.shape import GPU_OPTIONS, Shape, gpus_per_task, in_full, in_short, shape_of
+from hocket.slurm.shape import (
+    GPU_OPTIONS,
+    Shape,
+    gpus_per_task,
+    in_full,
+    in_short,
+    most_nodes,
+    shape_of,
+)
 from hocket.slurm.shares import Share, Shares, Taken
 
 
@@ -97,8 +105,10 @@ def _inherited(options: Options, nodes: int, job_nodes: int) -> Options:
             inherited = {"ntasks-per-node": on_each, "nodes": str(nodes)}
     if not options.keys() & GPU_OPTIONS:
         inherited["gpus-per-task"] = os.environ.get("SLURM_GPUS_PER_TASK")
-        if not options.keys() >= {"ntasks", "ntasks-per-node"}:
-            inherited["nodes"] = str(nodes)
+    if options.get("nodelist"):
+        inherited["nodes"] = str(nodes)
+    elif not options.keys() >= {"ntasks", "ntasks-per-node"}:
+        inherited.setdefault("nodes", str(min(nodes, most_nodes(options))))
     return {name: value for name, value in inherited.items() if value}
 
 

@@ -49,6 +49,13 @@ def gpus_per_task(options: Options) -> int:
     return _gpus(options, "gpus-per-task")[1]
 
 
+def most_nodes(options: Options) -> int:
+    """Over how many nodes the GPUs of --gpus can be spread."""
+    gres, gpus_per_node, gpus, per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)
+    on_each = gres or gpus_per_node or per_task * (number(options, "ntasks-per-node") or 1) or 1
+    return ceil(gpus / on_each) or MOST_NODES
+
+
 def gpu_type(options: Options) -> str:
     """The a100 of --gres=gpu:a100:4, or else the empty string."""
     return next(filter(None, (_gpus(options, name)[0] for name in GPU_OPTIONS)), "")

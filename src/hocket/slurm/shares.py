@@ -7,10 +7,11 @@ srun ends. A step takes all that it needs at once, so no two wait for each other
 
 import fcntl
 import itertools
-import sys
 import time
 from collections.abc import Sequence
 from typing import BinaryIO, NamedTuple
+
+from hocket.slurm.streams import say
 
 LOOK_AGAIN_S = 0.5
 MOST_OF_A_KIND = 1 << 12
@@ -50,7 +51,7 @@ class Shares:
         if (taken := self.take(candidates, needs)) is None:
             wanted = "GPUs" if needs[0].gpus else "CPUs" if needs[0].cpus else ""
             what = f"other steps' {wanted}; --overlap shares them"
-            print(f"srun: waiting for {what if wanted else 'other steps to end'}", file=sys.stderr)
+            say(f"srun: waiting for {what if wanted else 'other steps to end'}")
         while taken is None:
             time.sleep(LOOK_AGAIN_S)
             taken = self.take(candidates, needs)

@@ -1,9 +1,9 @@
 """`srun`, in a batch script or a shell: runs a command's tasks on the job's servers, as steps."""
 
 import itertools
+import math
 import os
 import shutil
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -21,7 +21,8 @@ from hocket.slurm.layout import Task, lay_out
 from hocket.slurm.options import Options, Syntax, number
 from hocket.slurm.shape import SHAPE
 from hocket.slurm.shares import LOOK_AGAIN_S
-from hocket.slurm.streams import Streams
+from hocket.slurm.streams import Streams, say
+from hocket.slurm.task_input import pass_input
 
 STARTS_AT_ONCE = 32
 WITHOUT_PEERS_S = 10.0  # for tasks to end by themselves, once another has failed to start
@@ -57,22 +58,24 @@ def srun(arguments: Sequence[str]) -> int:
         for rank, task in enumerate(tasks):
             streams.open(rank, task.pattern_values())
         try:
-            return _run(options, command, tasks, streams, has_input)
+            exit_code = _run(options, command, tasks, streams, has_input)
         finally:
             for task in tasks:
                 streams.finish(task.rank)
             streams.sync()
+    return exit_code or int(streams.has_lost_stdout)
 
 
 def _run(
     options: Options, command: list[str], tasks: list[Task], streams: Streams, has_input: bool
 ) -> int:
-    """Returns the exit code of the first task to fail."""
+    """Returns the exit code of the first task to fail, whose end need not be heard of first."""
     # A step gives its input to one process, and Slurm gives it to every task.
     by_step = itertools.groupby(tasks, lambda task: task.rank if has_input else task.node_rank)
     groups = [list(group) for _, group in by_step]
     kills = options.get("kill-on-bad-exit", os.environ.get("SLURM_KILL_BAD_EXIT", "0")) != "0"
-    wait_s, has_ended, exit_code = number(options, "wait", 0), False, 0
+    wait_s, has_ended = number(options, "wait", 0), False
+    first_failed_s, exit_code = math.inf, 0
     umask = umask_variable()
     tasks_of: dict[Step, list[Task]] = {}
     all_started = threading.Event()
@@ -97,12 +100,17 @@ def _run(
             streams.finish(task.rank)
             if wait_s and not has_ended:
                 _kill_after(wait_s, steps, all_started)
-            if event.code and not (kills and exit_code):
+            has_ended = True
+            if not event.code:
+                continue
+            failed_s = step.failed_s.get(event.process, time.time())  # an older shim does not say
+            if kills and not exit_code:
+                _kill_after(0, steps, all_started)
+            if failed_s < first_failed_s or not kills:
                 where = f"{task.host}: task {task.rank}"
-                print(f"srun: error: {where}: Exited with exit code {event.code}", file=sys.stderr)
-                if kills:
-                    _kill_after(0, steps, all_started)
-            has_ended, exit_code = True, exit_code or event.code
+                say(f"srun: error: {where}: Exited with exit code {event.code}")
+            if failed_s < first_failed_s:
+                first_failed_s, exit_code = failed_s, event.code
     return exit_code
 
 
@@ -142,7 +150,7 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
             if signals:
                 raise HocketError(f"{signals[0]} ended the wait for room on {task.host}") from None
             if next(tries) == 2:  # a step that has just ended keeps its room for a moment
-                print(f"srun: waiting for room on {task.host}: {refusal}", file=sys.stderr)
+                say(f"srun: waiting for room on {task.host}: {refusal}")
         time.sleep(LOOK_AGAIN_S)
 
 
@@ -170,12 +178,7 @@ def _step_spec(
 
 def _pass_input(steps: list[Step], all_started: threading.Event) -> None:
     all_started.wait()
-    with suppress(StepLost, OSError):
-        while True:
-            data = os.read(0, 1 << 16)
-            steps = [step for step in steps if step.write(data, close=not data)]
-            if not (data and steps):
-                return
+    pass_input(steps)
 
 
 def _kill_after(delay_s: float, steps: list[Step], all_started: threading.Event) -> None:

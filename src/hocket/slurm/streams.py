@@ -2,9 +2,10 @@
 
 import os
 import resource
+import select
 import stat
-import sys
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 from hocket.model import file_patterns
@@ -12,6 +13,23 @@ from hocket.model.errors import HocketError
 from hocket.slurm.options import Options
 
 LONGEST_LINE_BYTES = 1 << 20
+
+_STDOUT, _STDERR = 1, 2
+
+
+def say(line: str) -> None:
+    """A line that cannot be written must not end the step."""
+    with suppress(OSError):
+        _write_all(_STDERR, os.fsencode(line) + b"\n")
+
+
+def _write_all(descriptor: int, data: bytes) -> None:
+    while data:
+        try:
+            data = data[os.write(descriptor, data) :]
+        except BlockingIOError:  # another program, such as node, has made the pipe non-blocking
+            (room := select.poll()).register(descriptor, select.POLLOUT)
+            room.poll()
 
 
 class Streams:
@@ -23,10 +41,13 @@ class Streams:
     def __init__(self, options: Options) -> None:
         output, error = options.get("output"), options.get("error")
         self._patterns = {"stdout": output, "stderr": error or output}
-        self._appends = options.get("open-mode", os.environ.get("SLURM_OPEN_MODE", ""))[:1] == "a"
+        is_first = os.environ["HOCKET_ATTEMPT"] == "1"  # a later one keeps what that wrote
+        usual_mode = os.environ.get("SLURM_OPEN_MODE", "") if is_first else "append"
+        self._appends = options.get("open-mode", usual_mode)[:1] == "a"
         self._labels = "label" in options
         self._is_unbuffered = "unbuffered" in options
         self._has_complained = False
+        self.has_lost_stdout = False  # its own, which a script may take for a result
         self._by_path: dict[Path, int] = {}
         self._targets: dict[tuple[int, str], int] = {}
         self._unfinished: dict[tuple[int, str], bytearray] = {}
@@ -45,16 +66,15 @@ class Streams:
         if self._labels and data:
             lines = data.removesuffix(b"\n").split(b"\n")
             data = b"".join(b"%d: %s\n" % (task, line) for line in lines)
-        while data:
-            try:
-                data = data[os.write(self._targets[task, stream], data) :]
-            except BrokenPipeError:  # as in `srun ... | head`
-                raise
-            except OSError as error:  # a full disk costs output, and not the step
-                if not self._has_complained:
-                    print(f"srun: error: output is being lost: {error.strerror}", file=sys.stderr)
-                self._has_complained = True
-                return
+        try:
+            _write_all(self._targets[task, stream], data)
+        except BrokenPipeError:  # as in `srun ... | head`
+            raise
+        except OSError as error:  # a full disk costs output, and the tasks go on
+            if not self._has_complained:
+                say(f"srun: error: output is being lost: {error.strerror}")
+            self._has_complained = True
+            self.has_lost_stdout |= self._targets[task, stream] == _STDOUT
 
     def finish(self, task: int) -> None:
         for stream in self._patterns:
@@ -66,7 +86,7 @@ class Streams:
                 if stat.S_ISREG(os.fstat(file).st_mode):
                     os.fsync(file)
             except OSError as error:
-                print(f"srun: error: output may be lost: {error.strerror}", file=sys.stderr)
+                say(f"srun: error: output may be lost: {error.strerror}")
 
     def _goes_straight(self, task: int, stream: str) -> bool:
         """A lone task on a terminal may be showing a prompt."""

@@ -88,6 +88,7 @@ class Step:
             if process.pid == pid:
                 self._ended_in_shutdown = is_shutting_down()
                 process.code, process.reaped_s = code if code >= 0 else 128 - code, time.monotonic()
+                process.ended_s = time.time()
                 self._changed.notify_all()
 
     def read(self, first: int) -> Json:
@@ -107,7 +108,12 @@ class Step:
                 if (room_bytes := room_bytes - size_bytes) < 0:
                     break
                 page.append(event)
-            return {"events": page, "complete": self.is_complete and room_bytes >= 0}
+            failed = (self.processes[event["process"]] for event in page if event.get("code"))
+            return {
+                "events": page,
+                "complete": self.is_complete and room_bytes >= 0,
+                "failed_s": {str(process.number): process.ended_s for process in failed},
+            }
 
     def write(self, offset: int, data: bytes, close: bool) -> Json:
         """Gives the first process as much as it takes at once."""

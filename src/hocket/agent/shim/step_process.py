@@ -26,6 +26,7 @@ class StepProcess:
     pid: int
     code: int | None = None  # once it has been reaped, after which its id may be another's
     reaped_s: float = 0.0
+    ended_s: float = 0.0  # the same moment by the wall clock, to compare with other servers'
 
 
 def open_terminal(stack: ExitStack, window: Json) -> Opened:
