@@ -10,3 +10,5 @@ Now earlier exits are kept as what they would have meant for the stop, and any s
 before the limit is due still fails the job. `Job.early_outcome` is new, and `Reported.in_any_order` keeps older entries' effect.
 
 Test: `test_at_a_time_limit_with_requeueing` in `tests/scheduler/core/test_order_of_exits.py`, which tries every order of three exits.
+
+A review found it.

@@ -13,3 +13,5 @@ skip would count from 0 again.
 
 **The test.** `tests/gate/test_huggingface_draws.py::test_a_batch_that_comes_twice_in_an_epoch_is_augmented_anew`, and
 `test_processes_that_get_the_same_indices_augment_them_apart`.
+
+A review found it.

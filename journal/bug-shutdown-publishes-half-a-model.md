@@ -15,3 +15,5 @@ and nothing of ours on either server knows of a signal. That is just what a true
 Tests: `test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_word` and the expected failure
 `test_nor_does_a_shutdown_that_signals_the_trainers_itself` in `tests/end_to_end/test_interruptions.py`, and
 `test_a_shutdown_lets_the_trainers_save_with_no_agent_and_gets_the_blame` in `tests/end_to_end/test_peers.py`.
+
+A review found it.

@@ -11,3 +11,5 @@ One more look now follows, which may take half of the time that is left, and cou
 
 Tests: `test_a_slow_look_at_the_checkpoint_still_shows_that_what_is_left_is_no_trainer` in `tests/agent/shim/test_wrappers.py`,
 and the one after it.
+
+A review found it.

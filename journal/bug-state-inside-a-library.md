@@ -12,3 +12,5 @@ could take longer than the epoch. An attribute of the model keeps such state.
 
 **The test.** `tests/gate/test_state_outside_checkpoints.py::test_a_stop_keeps_what_is_inside_a_library_s_object`, which is
 expected to fail.
+
+It is what is left of a bug that an independent tester of the callbacks found.

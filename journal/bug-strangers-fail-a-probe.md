@@ -11,3 +11,5 @@ refused, since the answer costs no more. The cost is that strangers can now use 
 
 `tests/scheduler/api/test_floods.py`: `test_one_stranger_s_flood_does_not_fail_another_s_probe` and
 `test_probes_wait_only_for_each_other_and_are_then_answered`.
+
+A review found it.

@@ -20,3 +20,5 @@ To withhold it would show a checkpoint with no index as saved. Even a tracer see
 
 Tests, in `tests/agent/shim/test_wrappers.py`: `test_a_wrapper_does_not_go_on_at_its_trainers_word` is expected to fail. The
 other wrapper is in `test_a_wrapper_may_write_what_its_trainer_sends_it_to_save`.
+
+A review found it.

@@ -26,3 +26,5 @@ such a disk has lost a synced write, and the word for it was false. The returnin
 
 `tests/store/test_doubtful_disks.py`: `test_a_sector_of_zeros_in_the_last_acknowledged_write_loses_nothing` and the
 others there. `test_the_loss_of_the_last_pages_of_an_acknowledged_write_is_noticed` is expected to fail.
+
+A review found it.
