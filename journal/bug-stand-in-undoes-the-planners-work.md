@@ -14,3 +14,5 @@ run after any slow start, and what it starts stays.
 it avoids. The cost is that a fault in those two classes would now stop the stand-in as well.
 
 **The tests.** `tests/scheduler/queueing/test_stand_in.py`. The random streams now hold the stand-in to the maximum wait too.
+The one stream that caught the planted [deadlock between pools](bug-quota-deadlock-between-pools.md) did so only through the old stand-in's
+order. A stream with tight quotas now catches that bug in most seeds.

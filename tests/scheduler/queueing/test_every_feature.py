@@ -7,10 +7,12 @@ from random import Random
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.model.planning import Decision, Waiting
 from hocket.model.sharing import FairShareSettings
+from hocket.model.spec import JobSpec
 from hocket.planner.packing import selection
 from hocket.planner.packing.selection import Selector
 from hocket.planner.policies.baselines import InOrder, StandIn
@@ -64,9 +66,29 @@ class Everything(PoolsAdversary):
         super()._before_commit(decision)
 
 
+class TightQuotas(Everything):
+    """Each job takes its tenant's whole quota, so the pools must agree on whose turn it is."""
+
+    def __init__(self, seed: int) -> None:
+        super().__init__(seed)
+        self.site.do(commands.SetFairShare(FairShareSettings(True, DAY_S, 3 * DAY_S)))
+
+    def _spec(self) -> JobSpec:
+        spec = replace(super()._spec(), exclude=None, priority=0, time_limit_s=HOUR_S)
+        return replace(spec, accelerators=8 if spec.tenant == "vision" else 1)
+
+    def _set_quota(self) -> None:
+        self.site.do(commands.SetQuota("vision", 8), commands.SetQuota("default", 1))
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_jobs_that_fit_start_and_every_bound_on_waiting_is_kept(seed: int) -> None:
     Everything(seed).play()
+
+
+@pytest.mark.parametrize("seed", [3, 5])
+def test_pools_agree_on_whose_turn_it_is_for_a_quota(seed: int) -> None:
+    TightQuotas(seed).play()
 
 
 def merge_claims_differently_in_each_pool(patch: pytest.MonkeyPatch) -> None:
@@ -122,19 +144,22 @@ def give_the_head_no_reason(patch: pytest.MonkeyPatch) -> None:
 @pytest.mark.slow
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
-    ("plant", "likely_seed"),
+    ("plant", "stream", "likely_seed"),
     [
-        (merge_claims_differently_in_each_pool, 30),
-        (promise_to_a_job_that_excludes_most, 1),
-        (begin_the_maximum_wait_only_within_quota, 4),
-        (stand_in_with_plain_backfill, 22),
-        (give_the_head_no_reason, 1),
+        (merge_claims_differently_in_each_pool, TightQuotas, 3),
+        (promise_to_a_job_that_excludes_most, Everything, 1),
+        (begin_the_maximum_wait_only_within_quota, Everything, 4),
+        (stand_in_with_plain_backfill, Everything, 22),
+        (give_the_head_no_reason, Everything, 1),
     ],
 )
 def test_a_bug_that_is_put_back_is_caught(
-    plant: Callable[[pytest.MonkeyPatch], None], likely_seed: int, monkeypatch: pytest.MonkeyPatch
+    plant: Callable[[pytest.MonkeyPatch], None],
+    stream: type[Everything],
+    likely_seed: int,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     plant(monkeypatch)
     with pytest.raises(AssertionError, match=r"P14|queue"):
         for seed in range(likely_seed, likely_seed + 400):
-            Everything(seed).play()
+            stream(seed).play()
