@@ -260,3 +260,24 @@ def test_a_step_that_counts_gpus_has_the_job_s_nodes(client: Client) -> None:
     lines = (f"echo $(srun {options} printenv SLURM_NODEID | sort)" for options in cases)
     job = submit("\n#SBATCH -N2 --ntasks-per-node=1 --gpus-per-node=4\n" + "\n".join(lines))
     assert dict(zip(cases, output(client, job), strict=True)) == cases
+
+
+def test_the_commands_do_not_mind_a_script_s_own_python(client: Client) -> None:
+    Path("msgspec.py").write_text("raise SystemExit('this one is for the tasks')")
+    job = submit("""
+        #SBATCH -n1
+        export PYTHONPATH=$PWD
+        scontrol show hostnames one
+        export PYTHONHOME=/another
+        srun printenv PYTHONHOME PYTHONPATH
+        """)
+    assert output(client, job) == ["one", "/another", str(Path.cwd())]
+
+
+def test_a_script_s_limits_reach_its_tasks(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2
+        ulimit -Sn 777 -Ss 4096 -Sc 0
+        srun --export=NONE /bin/sh -c 'echo $(ulimit -n; ulimit -s; ulimit -c)'
+        """)
+    assert output(client, job) == ["777 4096 0"] * 2

@@ -1,5 +1,7 @@
 """`hocket submit job.sbatch`: the job that a Slurm script asks for, before options override it."""
 
+import re
+from itertools import dropwhile
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +12,24 @@ from hocket.slurm.batch import is_batch_script, job_fields, options_of, read_scr
 
 # The options that change how the script's lines are read.
 _SLURM_NAMES = {"pool": "partition", "array": "array", "image": "container-image"}
+_SHELL = re.compile(r"(ba|da|z|k|c|tc)?sh")
+_BEFORE_A_COMMAND = re.compile(r"(.*/)?(env|nohup|nice|time)|\w+=.*|-.*|[0-9]+", re.S)
+_SHELL_OPTION = re.compile(r"[-+].*")
+_TAKES_A_WORD = re.compile(r"[-+][a-zA-Z]*[oO]|--(rc|init-)file")
+
+
+def check_lines_are_not_ignored(fields: dict[str, Any]) -> None:
+    """Refuses a job that would run a batch script as a plain command, unless it says so."""
+    if "process_per" in fields:
+        return
+    words, runner = list(dropwhile(_BEFORE_A_COMMAND.fullmatch, fields["command"])), "this"
+    if words and _SHELL.fullmatch(Path(words[0]).name):
+        runner = words.pop(0)
+        while words and _SHELL_OPTION.fullmatch(words[0]):
+            del words[: 2 if _TAKES_A_WORD.fullmatch(words[0]) else 1]
+    if words and is_batch_script(Path(fields["workdir"], words[0])):
+        advice = f"use `hocket submit {words[0]}`, or give --process-per to run it as it stands"
+        raise HocketError(f"{runner} would ignore the #SBATCH lines; {advice}")
 
 
 def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
@@ -17,16 +37,10 @@ def script_fields(given: dict[str, Any], site: Path | None) -> dict[str, Any]:
 
     `given` has those that were given as options. With `process_per` a script is a plain command.
     """
-    if "process_per" in given:
+    command = given.get("command")
+    if "process_per" in given or not (command and is_batch_script(Path(command[0]))):
         return {}
-    match command := given.get("command"):
-        case ["bash" | "sh", name, *_] if is_batch_script(Path(name)):
-            advice = f"use `hocket submit {name}`, or give --process-per to run it as it stands"
-            raise HocketError(f"{command[0]} would ignore the #SBATCH lines; {advice}")
-        case [name, *_] if is_batch_script(Path(name)):
-            script = read_script(Path(name))
-        case _:
-            return {}
+    script = read_script(Path(command[0]))
     options = options_of(script, {})
     if "accelerators" in given:
         options = resized(options, given["accelerators"])

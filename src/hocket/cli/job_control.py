@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -15,6 +15,7 @@ from hocket.cli.jobs import JOBS_A_PAGE, exit_as, time_taken
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobIds, SiteFolder, duration_s
 from hocket.cli.output import AsJson, note, print_json, say
 from hocket.client import Client
+from hocket.client.several import for_each
 from hocket.model import routes
 from hocket.model.api import FINISHED, Done, Input, JobQuery, JobSummary, StateFilter
 from hocket.model.errors import HocketError
@@ -73,8 +74,8 @@ def cancel(
     """
     query = _filters(jobs, state, name, user, tenant)
     with Client.for_site(site) as client:
-        for job in _to_cancel(client, query) if query else jobs or []:
-            answer = client.cancel(job, state)
+        chosen = _to_cancel(client, query) if query else jobs or []
+        for answer in for_each(chosen, partial(client.cancel, state=state)):
             if as_json:
                 print_json(answer)
             else:
@@ -116,11 +117,10 @@ def requeue(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> N
 
 
 def _for_each(
-    jobs: Iterable[str], change: Callable[[Client, str], Done], site: Path | None, as_json: bool
+    jobs: Sequence[str], change: Callable[[Client, str], Done], site: Path | None, as_json: bool
 ) -> None:
     with Client.for_site(site) as client:
-        for job in jobs:
-            done = change(client, job)
+        for done in for_each(jobs, partial(change, client)):
             if as_json:
                 print_json(done)
             else:

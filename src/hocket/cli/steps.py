@@ -16,7 +16,7 @@ from hocket.cli.attach import attach, own_window
 from hocket.cli.options import JobId, SiteFolder
 from hocket.cli.output import note
 from hocket.client import Client, StillRunning
-from hocket.client.errors import submitted
+from hocket.client.errors import naming_the_key, submitted
 from hocket.client.steps import Step, StepSpec, Window
 from hocket.model import words
 from hocket.model.errors import HocketError
@@ -60,7 +60,8 @@ def shell(command: Command = None, terminal: Terminal = None, **options: Any) ->
     }
     spec = submit.make_spec(None, options)
     with Client.for_site(options["site"]) as client:
-        job = (answer := client.submit(spec)).job
+        with naming_the_key():
+            job = (answer := client.submit(spec)).job
         with submitted(job):
             if answer.spare_slots:
                 note(words.spare_slots(job, spec.accelerators, answer.spare_slots))

@@ -51,6 +51,16 @@ class StillRunning(HocketError):
 
 
 @contextmanager
+def naming_the_key() -> Iterator[None]:
+    """For a submission by a command that takes no key, and so cannot send it again."""
+    try:
+        yield
+    except OutcomeUnknown as error:
+        advice = f"if it makes a job, `hocket jobs --all --key {error.key}` shows that"
+        raise OutcomeUnknown(f"{error}; {advice}", error.key) from None
+
+
+@contextmanager
 def submitted(job: str) -> Iterator[None]:
     """Once a job is acknowledged, no failure may pass for a refusal, or it is submitted again."""
     try:

@@ -8,6 +8,15 @@ from pathlib import Path
 from hocket.model.errors import HocketError
 
 SLURM_COMMANDS = "sbatch", "srun", "sacct", "scancel", "scontrol"
+PYTHON_VARIABLE = "HOCKET_PYTHON"  # which the next program's first line names
+_IN_JOBS = Path(__file__).with_name("slurm-command")
+
+
+def links_for_jobs() -> dict[str, str]:
+    """As `command_links`, for a script that may set up another Python."""
+    if os.access(_IN_JOBS, os.X_OK):  # an install may have dropped its mode
+        return dict.fromkeys(SLURM_COMMANDS, str(_IN_JOBS))
+    return command_links()
 
 
 def command_links() -> dict[str, str]:

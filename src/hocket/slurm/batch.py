@@ -15,7 +15,7 @@ from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
-from hocket.slurm.environment import exported, job_named, umask_variable
+from hocket.slurm.environment import NOT_TEXT, exported, job_named, umask_variable
 from hocket.slurm.options import Options, Syntax, memory_gib, number, time_limit_s
 from hocket.slurm.shape import GPU_OPTIONS, SHAPE, Shape, gpu_type, in_short, shape_of
 
@@ -55,14 +55,18 @@ def is_batch_script(path: Path) -> bool:
     try:
         if not path.is_file():
             return False
-        with path.open(errors="replace") as file:
+        with path.open(encoding="utf-8-sig", errors="replace") as file:
             return path.suffix in SUFFIXES or bool(_directives(file.read(MOST_SCRIPT_LETTERS)))
     except OSError:
         return False
 
 
-def read_script(path: Path) -> str:
-    with path.open(errors="replace", newline="") as file:
+def read_script(source: Path | int) -> str:
+    """From a file or a descriptor. Bytes that are not UTF-8 are kept, to be refused later."""
+    is_own = isinstance(source, Path)
+    with open(
+        source, encoding="utf-8", errors="surrogateescape", newline="", closefd=is_own
+    ) as file:
         return file.read(MOST_SCRIPT_LETTERS + 1)
 
 
@@ -112,6 +116,11 @@ def job_fields(
         raise HocketError("the script is empty")
     if "\0" in script:
         raise HocketError("this is a program, and not a script")
+    if script.startswith("\ufeff"):
+        raise HocketError("the script begins with a byte-order mark; remove it with dos2unix")
+    if found := NOT_TEXT.search(script):
+        line_number = script.count("\n", 0, found.start()) + 1
+        raise HocketError(f"line {line_number} of the script is not UTF-8; convert it with iconv")
     if "\r\n" in script:
         raise HocketError("the script has DOS line breaks; convert it with dos2unix")
     if options.get("container-image"):

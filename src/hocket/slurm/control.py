@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hocket.client import Client
+from hocket.client.several import for_each
 from hocket.model import hostlist
 from hocket.model.batch import REQUEUE_VARIABLE
 from hocket.model.errors import HocketError
@@ -17,8 +18,7 @@ _SCANCEL = Syntax("Q,quiet")
 def scancel(arguments: Sequence[str]) -> int:
     words = _SCANCEL.parse(arguments, mixed=True)[1]
     with Client.for_site() as client:
-        for job in job_ids(words):
-            client.cancel(job)
+        list(for_each(job_ids(words), client.cancel))
     return 0
 
 
@@ -37,8 +37,7 @@ def scontrol(arguments: Sequence[str]) -> int:
                 file.write("!")
         case ["requeue" | "hold" | "release" as verb, *words]:
             with Client.for_site() as client:
-                for job in job_ids(words):
-                    getattr(client, verb)(job)
+                list(for_each(job_ids(words), getattr(client, verb)))
         case _:
             can = "show hostnames, requeue, hold and release"
             raise HocketError(f"Hocket cannot honour `{' '.join(arguments[:2])}`; it has {can}")

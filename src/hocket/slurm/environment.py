@@ -11,7 +11,7 @@ from hocket.model.errors import HocketError
 _ALWAYS = "HOCKET_SITE", "HOCKET_USER"
 # These describe the caller's own job or server.
 _NEVER = re.compile(r"(HOCKET|SLURM|SLURMD)_.*|CUDA_VISIBLE_DEVICES|HOSTNAME|_")
-_NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
+NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
 _ITEM = re.compile(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
 
 
@@ -25,7 +25,7 @@ def exported(export: str) -> dict[str, str]:
         for name, value in os.environ.items()
         if name in (*_ALWAYS, *items)
         or (everything and not _NEVER.fullmatch(name) and name not in given)
-        if not _NOT_TEXT.search(name + value)
+        if not NOT_TEXT.search(name + value)
     }
     return variables | dict(item.split("=", 1) for item in items if "=" in item)
 

@@ -5,8 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hocket.client import Client
-from hocket.client.errors import OutcomeUnknown, submitted
-from hocket.model.batch import MOST_SCRIPT_LETTERS
+from hocket.client.errors import naming_the_key, submitted
 from hocket.model.spec import to_spec
 from hocket.slurm.batch import SBATCH, job_fields, options_of, read_script
 
@@ -18,7 +17,7 @@ def sbatch(arguments: Sequence[str]) -> int:
     elif command:
         script = read_script(Path(command[0]))
     else:
-        script, command = sys.stdin.read(MOST_SCRIPT_LETTERS + 1), ["sbatch"]
+        script, command = read_script(0), ["sbatch"]
     options = options_of(script, given)
 
     def tell(text: str) -> None:
@@ -27,11 +26,8 @@ def sbatch(arguments: Sequence[str]) -> int:
 
     with Client.for_site() as client:
         spec = to_spec(job_fields(script, command, options, client.cluster().pools, tell))
-        try:
+        with naming_the_key():
             job = client.submit(spec).job
-        except OutcomeUnknown as error:
-            advice = f"if it makes a job, `hocket jobs --all --key {error.key}` shows that"
-            raise OutcomeUnknown(f"{error}; {advice}") from None
         with submitted(job):
             print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)
             if "wait" in options and (ended := client.wait(job)).state != "succeeded":

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, merged, start_step
 from hocket.client.steps import Output, Step, StepLost, StepSpec
@@ -53,12 +54,13 @@ def srun(arguments: Sequence[str]) -> int:
         if options.get(name, usual) != usual:
             raise HocketError(f"Hocket cannot honour --{name}={options[name]}")
     has_input = not os.path.samestat(os.fstat(0), Path(os.devnull).stat())
+    settings = umask_variable() | limit_variables()  # before it raises its own
     with Path(os.environ[STEPS_VARIABLE]).open("ab", buffering=0) as shared:
         tasks, streams = lay_out(options, shared, has_input), Streams(options)
         for rank, task in enumerate(tasks):
             streams.open(rank, task.pattern_values())
         try:
-            exit_code = _run(options, command, tasks, streams, has_input)
+            exit_code = _run(options, command, tasks, streams, has_input, settings)
         finally:
             for task in tasks:
                 streams.finish(task.rank)
@@ -67,7 +69,12 @@ def srun(arguments: Sequence[str]) -> int:
 
 
 def _run(
-    options: Options, command: list[str], tasks: list[Task], streams: Streams, has_input: bool
+    options: Options,
+    command: list[str],
+    tasks: list[Task],
+    streams: Streams,
+    has_input: bool,
+    settings: dict[str, str],
 ) -> int:
     """Returns the exit code of the first task to fail, whose end need not be heard of first."""
     # A step gives its input to one process, and Slurm gives it to every task.
@@ -76,14 +83,13 @@ def _run(
     kills = options.get("kill-on-bad-exit", os.environ.get("SLURM_KILL_BAD_EXIT", "0")) != "0"
     wait_s, has_ended = number(options, "wait", 0), False
     first_failed_s, exit_code = math.inf, 0
-    umask = umask_variable()
     tasks_of: dict[Step, list[Task]] = {}
     all_started = threading.Event()
     with forward_signals() as steps, ExitStack() as before_closing:
         before_closing.callback(all_started.wait)
 
         def start(group: list[Task]) -> Step:
-            spec = _step_spec(options, command, group, has_input, umask)
+            spec = _step_spec(options, command, group, has_input, settings)
             step = _start(group[0], spec, steps.received)
             tasks_of[step] = group
             steps.append(step)
@@ -155,11 +161,15 @@ def _start(task: Task, spec: StepSpec, signals: Sequence[str]) -> Step:
 
 
 def _step_spec(
-    options: Options, command: list[str], group: list[Task], has_input: bool, umask: dict[str, str]
+    options: Options,
+    command: list[str],
+    group: list[Task],
+    has_input: bool,
+    settings: dict[str, str],
 ) -> StepSpec:
     """A step's variables are laid over the job's, so any that the script unset are removed."""
     slurms = {name: value for name, value in os.environ.items() if name.startswith("SLURM_")}
-    variables = slurms | exported(options.get("export", "ALL")) | umask
+    variables = slurms | exported(options.get("export", "ALL")) | settings
     workdir = Path(options.get("chdir", "")).absolute()
     if "/" not in (name := command[0]) and not shutil.which(name, path=variables.get("PATH")):
         command = [f"./{name}" if shutil.which(workdir / name) else name, *command[1:]]

@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.agent.executor.disk import AgentDisk
 from hocket.agent.executor.launcher import find_launcher
@@ -134,3 +135,21 @@ def test_a_server_with_too_little_room_for_a_launch_is_unready(tmp_path: Path) -
             disk.try_writing()
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limit)
+
+
+def test_bash_functions_and_limits_act_only_after_the_launcher(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    sandbox = script_file(
+        tmp_path / "sandbox", 'ulimit -n; env | grep -c ^BASH_FUNC; ulimit -t 900; exec "$@"'
+    )
+    unstarted.start(scheduler, f"--launcher={sandbox}")
+    env = {"BASH_FUNC_module%%": '() { echo "it\'s" $1\n}', "SLURM_RLIMIT_NOFILE": "777"}
+    env |= {"SLURM_RLIMIT_STACK": str(4 << 20), "SLURM_RLIMIT_CPU": "-1"}
+    script = "module loaded; ulimit -n; ulimit -s; ulimit -t; env | grep -c HOCKET_ENV_"
+    job = launch("1", "", env=env)
+    scheduler.desire(replace(job, spec=replace(job.spec, command=("bash", "-c", script))))
+    scheduler.exit_of("1")
+    before, *rest = scheduler.log("1").splitlines()
+    assert before != "777"
+    assert rest == ["0", "it's loaded", "777", "4096", "900", "0"]

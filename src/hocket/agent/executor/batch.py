@@ -5,6 +5,7 @@ An interactive job gets the same variables and commands, as it would from `sallo
 
 import re
 import signal
+import sys
 from pathlib import Path
 
 from hocket.agent.executor.environment import NO_SECOND_LAUNCHER, default_variables
@@ -26,7 +27,7 @@ from hocket.model.batch import (
     through_env,
 )
 from hocket.model.messages import RELEASED_ATTEMPTS, Launch
-from hocket.site.slurm_commands import command_links
+from hocket.site.slurm_commands import PYTHON_VARIABLE, links_for_jobs
 
 USUAL_INTERPRETER = "/bin/bash"
 SHELL_BATCH = Batch(script="", requeue=False)  # stands in for a script, in an interactive job
@@ -49,7 +50,7 @@ def batch_orders(batch: Batch, folder: Path) -> BatchOrders:
     return BatchOrders(
         folder=str(folder),
         script=batch.script,
-        commands=command_links(),
+        commands=links_for_jobs(),
         notice=notice,
         may_requeue=batch.requeue,
     )
@@ -100,6 +101,7 @@ def batch_variables(
     restarts = launch.attempt - 1 if launch.attempt < RELEASED_ATTEMPTS else 1
     variables = {
         **{name: value for name, value in usual.items() if name.startswith("HOCKET_")},
+        PYTHON_VARIABLE: sys.executable,
         STEPS_VARIABLE: folder / STEPS_FILE,
         REQUEUE_VARIABLE: folder / REQUEUE_FILE if batch.requeue else None,
         EXPORTED_VARIABLE: ",".join(spec.env),

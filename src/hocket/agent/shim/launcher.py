@@ -14,6 +14,8 @@ import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from hocket.agent.shim.ulimits import ulimit_commands
+
 PREFIX = "HOCKET_ENV_"
 STEP_PREFIX = f"{PREFIX}1_"  # no name of the job's can begin with a digit
 UMASK_VARIABLE = "SLURM_UMASK"  # in which `sbatch` and `srun` pass on theirs
@@ -22,6 +24,15 @@ _UMASK = re.compile(r"0?[0-7]{1,3}")
 _SHELL_NAME = re.compile(r"[A-Za-z_][A-Za-z0-9_]*")
 _RESTORE = '[ "${{{held}+set}}" ] && command export "{name}=${held}"; unset {held}\n'
 _RUN = 'cd -- "$1" && shift && exec "$@"'
+
+# No shell can set the name of an exported bash function, but `env -S` can, from another variable.
+# `nice` keeps it from taking a program with = in its name for one more. An image may lack either.
+_FUNCTION = re.compile(r"BASH_FUNC_[A-Za-z0-9_:.+-]+(%%|\(\))")
+_WITH_FUNCTIONS = """\
+if /usr/bin/env -S '/usr/bin/nice -n 0 /bin/sh -c :' 2>/dev/null; then
+    cd -- "$1" && shift && exec /usr/bin/env -S '{unset} {set} /usr/bin/nice -n 0 --' "$@"; exit
+fi
+"""
 
 
 def through_launcher(
@@ -34,9 +45,17 @@ def through_launcher(
     """The command line, and what to add to the launcher's environment."""
     names = list(filter(_SHELL_NAME.fullmatch, variables))
     script = "".join(_RESTORE.format(name=name, held=prefix + name) for name in names)
-    script += umask_command(variables) + _RUN
+    script += umask_command(variables) + ulimit_commands(variables)
+    held = {prefix + name: variables[name] for name in names}
+    if functions := dict(enumerate(filter(_FUNCTION.fullmatch, variables))):
+        held |= {f"{prefix}0_{n}": variables[name] for n, name in functions.items()}
+        script += _WITH_FUNCTIONS.format(
+            unset=" ".join(f"-u {prefix}0_{n}" for n in functions),
+            set=" ".join(f"{name}=${{{prefix}0_{n}}}" for n, name in functions.items()),
+        )
+    script += _RUN
     line = [*launcher, "/bin/sh", "-c", script, "hocket", str(Path("/", workdir)), *command]
-    return line, {prefix + name: variables[name] for name in names}
+    return line, held
 
 
 def apply_umask(variables: Mapping[str, str]) -> None:

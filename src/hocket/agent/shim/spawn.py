@@ -16,6 +16,7 @@ from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launcher import STEP_PREFIX, apply_umask, through_launcher
 from hocket.agent.shim.orders import CHANNEL, Json, Orders, owner_of
 from hocket.agent.shim.output_files import copy_output_to
+from hocket.agent.shim.ulimits import apply_limits
 from hocket.agent.shim.workdir import enter_work_folder
 
 CANNOT_RUN = 127
@@ -67,7 +68,8 @@ def become_job(
                 file, orders["launcher"], orders["environment"] | variables, announce_tee
             )
         attempting = f"run {command[0]!r}"
-        os.execvpe(command[0], command, orders["environment"] | variables)
+        apply_limits(environment := orders["environment"] | variables)
+        os.execvpe(command[0], command, environment)
     except OSError as error:
         complaint = f"cannot {attempting}: {error.strerror}\n".encode()
         if complain is not None:

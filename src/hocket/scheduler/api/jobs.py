@@ -17,6 +17,7 @@ from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
 from hocket.scheduler.core import commands, elements, pools, resources
 from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.earlier_servers import servers_of
 from hocket.scheduler.core.recipes import recipe_of
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
@@ -183,12 +184,12 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     attempt = job.attempt if query.attempt is None else query.attempt
     pool = state.ledger.cluster.pool(job.spec.pool)
     node_rank, rank = _log_of(job, query, pool.servers_for(job.spec.accelerators))
-    if (placement := dict(job.placements).get(attempt)) is None:
+    if (servers := servers_of(job, attempt)) is None:
         if query.attempt:
             raise Refused("not_found", f"no log is known of attempt {attempt} of job {job.id}")
         return api.LogPage(attempt, b"", 0, 0, 0, complete=job.is_finished)
 
-    number = placement.servers[node_rank]
+    number = servers[node_rank]
     progress = _task_progress(state, job, attempt, number)
     read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes, rank, job.user, job.key)
     if progress in ("ran", "may have run"):

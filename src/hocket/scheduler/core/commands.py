@@ -117,6 +117,7 @@ class Decided(_Command, frozen=True):
     seen: int | None = None  # the position in the log up to which it had been told the facts
     knew_sizes: bool = False  # it keeps jobs off servers that are too small; earlier ones did not
     more_ports: bool = False  # see `gang_ports.take`; false only in older entries
+    keeps_servers: bool = False  # see `earlier_servers`; likewise
 
 
 class AbortGang(_Command, frozen=True):

@@ -121,6 +121,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     profile: Profile | None = None  # its loop and burst, declared or learned
 
     gang_port: int = 0  # of its latest attempt, if that has several servers; see `gang_ports`
+    earlier_servers: bytes = b""  # of the attempts before its `placements`; see `earlier_servers`
 
     @property
     def accelerators(self) -> int:

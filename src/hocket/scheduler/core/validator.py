@@ -22,6 +22,7 @@ from hocket.model.planning import (
 from hocket.scheduler.core import (
     backoff,
     checkpoints,
+    earlier_servers,
     gang_ports,
     pools,
     recipes,
@@ -34,7 +35,7 @@ from hocket.scheduler.core.plans import describe, put_plan
 from hocket.scheduler.core.records import Job, Task
 from hocket.scheduler.core.state import State
 
-PLACEMENTS_KEPT = 5  # the logs of earlier attempts can no longer be found
+PLACEMENTS_KEPT = 5  # of earlier attempts, only the servers are
 SERVERS_NAMED = 4
 CLOCK_SLACK_S = 10.0  # a planner dates a start from its decision, which is before the log's entry
 
@@ -56,7 +57,7 @@ def carry_out(state: State, command: Decided) -> None:
         return  # the facts that take this job back from the planner are on their way
     match command.decision, job:
         case Start() as start, Job(state="queued") as job:
-            _start(state, job, start, command.knew_sizes, command.more_ports)
+            _start(state, job, start, command)
         case Replan() as replan, Job(is_placed=True, partly_released=False) as job:
             _replan(state, job, replan)
         case Stop() as stop, Job(state="starting" | "running", partly_released=False) as job:
@@ -96,14 +97,14 @@ def _over_quota(state: State, job: Job) -> str | None:
     return f"the tenant {tenant} would be over its quota" if job.accelerators > room else None
 
 
-def _start(state: State, job: Job, start: Start, knew_sizes: bool, more_ports: bool) -> None:
+def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     ledger, placement = state.ledger, start.placement
     if start.standing not in (None, job.standing):
         job = state.put_job(replace(job, standing=start.standing))
     if reason := objection(state, job, placement) or _over_quota(state, job):
         _hand_back(state, job, reason)
         return
-    is_too_small = knew_sizes and resources.is_too_small(state, job, placement)
+    is_too_small = command.knew_sizes and resources.is_too_small(state, job, placement)
     if is_too_small or resources.count_again(state, job, placement):
         _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
         return
@@ -113,6 +114,8 @@ def _start(state: State, job: Job, start: Start, knew_sizes: bool, more_ports: b
     if not job.placements:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = checkpoints.resume(state, job)
+    if command.keeps_servers and len(job.placements) == PLACEMENTS_KEPT:
+        job = earlier_servers.with_oldest_noted(state, job)
     attempt = job.attempt + 1
     has_phases = len(placement.servers) > 1 and not state.changes.of_format_1
     peers = []
@@ -130,7 +133,7 @@ def _start(state: State, job: Job, start: Start, knew_sizes: bool, more_ports: b
         attempt=attempt,
         placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
         peers=tuple(peers),
-        gang_port=gang_ports.take(state, job.id, first, more_ports) if has_phases else 0,
+        gang_port=gang_ports.take(state, job.id, first, command.more_ports) if has_phases else 0,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
         late_launch_s=0.0,

@@ -229,7 +229,14 @@ class Planning:
             propose = self._proposals.propose
             results = [
                 propose(
-                    Decided(generation, _bounded(decision), seen, knew_sizes=True, more_ports=True),
+                    Decided(
+                        generation,
+                        _bounded(decision),
+                        seen,
+                        knew_sizes=True,
+                        more_ports=True,
+                        keeps_servers=True,
+                    ),
                     None,
                 )
                 for decision in decisions

@@ -129,6 +129,7 @@ async function logCard(job, nodeRank) {
 
 function logText({ data, offset }) {
   const text = new TextDecoder().decode(Uint8Array.from(atob(data), (byte) => byte.charCodeAt(0)));
-  const wholeLines = offset > 0 ? text.slice(text.indexOf("\n") + 1) : text;
+  // A long first line, as of a progress bar, is kept though its beginning is cut off.
+  const wholeLines = offset > 0 ? text.replace(/^[^\n]{0,1024}\n/, "") : text;
   return wholeLines.replace(/\x1b\[[0-9;]*[A-Za-z]/g, "");
 }

@@ -1,0 +1,106 @@
+"""Submissions of scripts, and changes to several jobs, whose answers once misled."""
+
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+
+from hocket.cli.main import run
+from hocket.client import Client, JobSpec, OutcomeUnknown, Unavailable
+from hocket.slurm import main
+from tests.slurm.test_scripts import output, printed, shell, submit
+from tests.waiting import DEADLINE_S
+
+pytestmark = pytest.mark.usefixtures("commands")
+
+
+@pytest.mark.parametrize(
+    ("script", "named"),
+    [
+        (b"\xef\xbb\xbf#!/bin/sh\n#SBATCH -N2\ntrue", "byte-order mark"),
+        (b"#!/bin/sh\n#SBATCH -N2\ntouch caf\xe9", "line 3 of the script is not UTF-8"),
+    ],
+)
+def test_a_script_that_would_be_misread_is_refused(script: bytes, named: str) -> None:
+    Path("job").write_bytes(script)
+    for line in "hocket submit ./job", "sbatch job", "sbatch <job":
+        done = shell(line)
+        assert (done.returncode, named in done.stderr) == (1, True), done.stderr
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "/bin/bash job.sh",
+        "-- bash -l -o pipefail job.sh",
+        "env A=1 zsh job.sh",
+        "--file job.toml",
+        "--file other.toml ./job.sh",
+        "--workdir inner bash own.sh",
+    ],
+)
+def test_no_way_to_submit_ignores_the_lines(line: str, capsys: pytest.CaptureFixture[str]) -> None:
+    Path("inner").mkdir()
+    for script in Path("job.sh"), Path("inner/own.sh"):
+        script.write_text("#!/bin/sh\n#SBATCH -N2\ntrue")
+        script.chmod(0o755)
+    Path("job.toml").write_text('command = ["./job.sh"]')
+    Path("other.toml").write_text('command = ["true"]')
+    assert run(["submit", "--hold", *line.split()]) == 1
+    assert "would ignore the #SBATCH lines" in capsys.readouterr().err
+    assert run(["submit", "--hold", "--process-per=server", *line.split()]) == 0
+
+
+def test_a_script_s_key_can_be_sent_again_from_another_login() -> None:
+    Path("job.sbatch").write_text("true")
+    line = "hocket submit --hold --key logins job.sbatch"
+    assert printed(f"SSH_TTY=/dev/pts/1 {line}") == printed(f"SSH_CONNECTION=2 {line}")
+    other = shell(f"RATE=0.1 {line}")
+    assert (other.returncode, "RATE" in other.stderr) == (1, True)
+    assert shell(f"SSH_CONNECTION=2 {line} argument").returncode == 1
+
+
+def test_a_requeued_script_can_send_its_keys_again(client: Client) -> None:
+    Path("inner.sbatch").write_text("true")
+    job = submit("""
+        #SBATCH -n1
+        hocket submit --hold --key driven inner.sbatch >>made || exit
+        [ $HOCKET_ATTEMPT = 2 ] || { scontrol requeue $SLURM_JOB_ID; sleep 600; }
+        """)
+    output(client, job)
+    first, again = Path("made").read_text().split()
+    assert first == again
+
+
+@pytest.mark.parametrize("command", ["scancel", "hocket cancel"])
+def test_a_job_that_is_gone_spares_no_other(client: Client, command: str) -> None:
+    first, last = (client.submit(JobSpec(("true",), hold=True)).job for _ in range(2))
+    done = shell(f"{command} {first} 999999 {last}")
+    assert [client.status(job).state for job in (first, last)] == ["cancelled"] * 2
+    assert (done.returncode, "999999" in done.stderr) == (75, True)
+    assert shell(f"{command} 999998 999999").returncode == 1
+
+
+def test_jobs_that_an_outage_left_alone_are_named(capsys: pytest.CaptureFixture[str]) -> None:
+    with patch.object(Client, "release", side_effect=[None, Unavailable("unavailable", "away")]):
+        assert main.run("scontrol", ["release", "11,12,13"]) == 75
+    assert "job 12: away; not tried: 13; done for 11" in capsys.readouterr().err
+
+
+def test_a_shell_whose_submission_is_unknown_gives_its_key(
+    capsys: pytest.CaptureFixture[str],
+) -> None:
+    with patch.object(Client, "submit", side_effect=OutcomeUnknown("no answer", "its-key")):
+        assert run(["shell", "--no-terminal", "true"]) == 75
+    assert "--key its-key" in capsys.readouterr().err
+
+
+def test_the_log_of_an_early_attempt_is_found(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1
+        echo part $HOCKET_ATTEMPT
+        [ $HOCKET_ATTEMPT = 7 ] || echo ! >$HOCKET_REQUEUE_FILE
+        """)
+    assert client.wait(job, DEADLINE_S).attempt == 7
+    for attempt in 1, 2, 3:
+        assert printed(f"hocket logs {job} --attempt {attempt}") == f"part {attempt}"
