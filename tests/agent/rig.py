@@ -72,6 +72,7 @@ class Scheduler:
         self.desired = Desired(epoch=1, position=1, server=server, incarnation="")
         self.status: Status | None = None
         self.machine = UNMEASURED  # as of the latest registration
+        self.finished: tuple[TaskStatus, ...] = ()  # likewise
         self.ping: Ping | None = None
         self.measurements: list[Measurement] = []
         self.flows: Flows | None = None
@@ -163,7 +164,7 @@ class Scheduler:
             case Status():
                 is_new = message.replaces == self.desired.incarnation != message.incarnation
                 if is_new and not message.incomplete:
-                    self.machine = message.machine
+                    self.machine, self.finished = message.machine, message.finished
                     listed = {task.job for task in message.tasks}
                     adopted = (each for each in self.desired.launches if each.job in listed)
                     self._commit(message.incarnation, tuple(adopted))

@@ -99,14 +99,15 @@ async def serve(settings: AgentSettings) -> None:
             steps=processes,
             machine=_machine(host),
         )
-        noting = group.create_task(_note_begun(host, agent))
+        noting = group.create_task(_recall_earlier_tasks(host, agent))
         await (host.disk_calls.answers(noting) if host.table.is_complete else noting)
         await agent.run()
 
 
-async def _note_begun(host: Host, agent: Agent) -> None:
+async def _recall_earlier_tasks(host: Host, agent: Agent) -> None:
     with suppress(OSError):
         agent.state.note_begun(await host.disk_calls.quick(host.disk.logged_tasks))
+        agent.state.note_finished(await host.disk_calls.quick(host.disk.successes))
 
 
 async def serve_until_signalled(settings: AgentSettings) -> None:

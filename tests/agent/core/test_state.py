@@ -218,6 +218,16 @@ def test_a_new_registration_tells_of_a_gang_s_task_that_ended_well(
     assert said.finished == (TaskStatus("1", 1, end),) * is_told
 
 
+def test_an_earlier_site_s_success_is_not_told_of_a_task_of_the_same_name(
+    state: AgentState,
+) -> None:
+    state.note_finished([TaskStatus("1", 1, DONE)])
+    feed(state, desired(1, GANG), TaskStarted(ONE), TaskGone(ONE, Exit("exited", 1)), desired(2))
+    [said] = feed(state, desired(3, to="void"))
+    assert isinstance(said, Status)
+    assert said.finished == ()
+
+
 def test_a_forgotten_gang_gives_up_on_the_tasks_that_it_lacks(state: AgentState) -> None:
     feed(
         state, desired(1, replace(GANG, awaits_peers=True)), TaskStarted(ONE), desired(2, to="void")

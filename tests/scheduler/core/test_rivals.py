@@ -5,7 +5,8 @@ import pytest
 from hocket.model.messages import Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
-from tests.scheduler.core.driver import Driver
+from hocket.scheduler.core.presence import desired
+from tests.scheduler.core.driver import START_S, Driver
 
 
 def boot(site: Driver, table: str, address: str, issued_ms: int, *tasks: TaskStatus) -> bool:
@@ -43,3 +44,29 @@ def test_a_reboot_needs_no_fence(site: Driver, job: str, issued_ms: int) -> None
 
 def test_an_agent_that_finds_its_tasks_may_change_its_address(site: Driver, job: str) -> None:
     assert boot(site, "other", "elsewhere", 2000, TaskStatus(job, 1))
+
+
+def test_a_restore_lets_in_no_copy_at_another_address(site: Driver, job: str) -> None:
+    site.do(commands.Restored(int(START_S) + 60))
+    assert not boot(site, "other", "elsewhere", 2000)
+    assert boot(site, "table", "host0", 2000, TaskStatus(job, 1))
+    assert site.state_of(job) == "running"
+
+
+def test_nor_while_a_forgotten_job_may_run(site: Driver) -> None:
+    assert boot(site, "table", "host0", 2000)
+    site.do(commands.Restored(int(START_S) + 60))
+    assert not boot(site, "other", "elsewhere", 2000)
+    assert boot(site, "table", "host0", 2000, TaskStatus("999", 1))
+    assert not boot(site, "other", "elsewhere", 2000)
+    assert desired(site.state, 0).spared == ("999",)
+    site.fence(0)
+    assert boot(site, "other", "elsewhere", 2000)
+
+
+def test_a_machine_that_was_replaced_since_the_backup_keeps_its_jobs(
+    site: Driver, job: str
+) -> None:
+    site.do(commands.Restored(int(START_S) + 60))
+    assert boot(site, "other", "elsewhere", 3000, TaskStatus("999", 1))
+    assert desired(site.state, 0).spared == ("999",)

@@ -136,6 +136,7 @@ class ForgetTask(Struct, frozen=True):
     """Deletes what is kept of a task, whose exit the scheduler has recorded."""
 
     task: TaskId
+    success: Exit | None = None  # of a gang's task, to be kept in case a restore forgets it
 
 
 class CheckHealth(Struct, frozen=True):

@@ -135,6 +135,15 @@ class AgentState:
         released = (name for name in names if name.attempt > RELEASED_ATTEMPTS)
         self._released += (TaskStatus(name.job, name.attempt) for name in released)
 
+    def note_finished(self, tasks: Iterable[TaskStatus]) -> None:
+        """Remembers tasks of gangs that ended well, since a backup may have them running."""
+        self._finished += tasks
+
+    def _forget_finished(self, name: TaskId) -> None:
+        """It was an earlier site's, whose job had the same number."""
+        for one in [one for one in self._finished if (one.job, one.attempt) == name]:
+            self._finished.remove(one)
+
     @property
     def incarnation(self) -> str:
         return f"{self._boot}.{self._registrations}"
@@ -246,10 +255,11 @@ class AgentState:
         for name, task in list(self._tasks.items()):
             if task.exit and name not in launches:
                 del self._tasks[name]
-                if task.meeting and task.exit.is_success and not task.stopping:
-                    self._finished.append(TaskStatus(name.job, name.attempt, task.exit))
+                has_finished = task.meeting and task.exit.is_success and not task.stopping
+                if has_finished:
+                    self.note_finished([TaskStatus(name.job, name.attempt, task.exit)])
                 self._ramp_up.forget(name, task.stopping or task.called_off)
-                yield ForgetTask(name)
+                yield ForgetTask(name, task.exit if has_finished else None)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:
@@ -275,6 +285,7 @@ class AgentState:
                     listed=False,
                 )
                 self.note_begun([name])
+                self._forget_finished(name)
                 yield StartTask(launch)
 
     def _steer(

@@ -2,7 +2,8 @@
 
 format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
-logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission
+logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
+                    and its exit, if it was a gang's and ended well
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
 containers/JOB.ATTEMPT/  all that the container runtime keeps for it, until it is forgotten
 audit.jsonl         every order that was accepted or rejected
@@ -28,13 +29,14 @@ from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.agent.timeouts import LOG_CLOCK_SLACK_S
 from hocket.model.formats import AGENT_DISK
-from hocket.model.messages import Exit
+from hocket.model.messages import MAX_FINISHED, Exit, TaskStatus
 
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
 AUDIT_BYTES = 64 << 20
 
 _MARK = "submission-"
+_SUCCESS = "success"
 LAUNCH_BYTES = 256 * 1024  # room for the folders and the record of a large launch
 
 
@@ -123,6 +125,22 @@ class AgentDisk:
     def logged_tasks(self) -> list[TaskId]:
         names = (path.name.rpartition(".") for path in (self.folder / "logs").glob("?*.*"))
         return [TaskId(job, int(attempt)) for job, _, attempt in names if attempt.isdecimal()]
+
+    def keep_success(self, task: TaskId, end: Exit) -> None:
+        with suppress(OSError):
+            record = msgspec.json.encode(TaskStatus(task.job, task.attempt, end))
+            (self.log_folder(task) / _SUCCESS).write_bytes(record)
+
+    def successes(self) -> list[TaskStatus]:
+        """The last few that were kept, the oldest first."""
+        files, found = [], []
+        for file in (self.folder / "logs").glob(f"*/{_SUCCESS}"):
+            with suppress(OSError):
+                files.append((file.stat().st_mtime, file))
+        for _, file in sorted(files)[-MAX_FINISHED:]:
+            with suppress(OSError, msgspec.DecodeError):  # cut short by a crash
+                found.append(msgspec.json.decode(file.read_bytes(), type=TaskStatus))
+        return found
 
     def forget(self, task: TaskId, tag: int) -> None:
         with suppress(OSError):

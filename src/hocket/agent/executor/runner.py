@@ -81,6 +81,7 @@ class _Task:
     kept: socket.socket | None = None  # for its shim, until it has one
     ended: bool = False
     success: Exit | None = None  # as a shim that died before this agent had recorded it
+    success_to_keep: Exit | None = None  # once it is forgotten
     forgotten: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -157,7 +158,8 @@ class ProcessRunner:
                 log.info("Stopping %s, because %s.", name, why)
                 order = HOLD if hold else SAVE if save else STOP
                 self._group.create_task(self._stop(self._tasks[name], order))
-            case ForgetTask(name) if name in self._tasks:
+            case ForgetTask(name, success) if name in self._tasks:
+                self._tasks[name].success_to_keep = success
                 self._host.table.forget(self._tasks[name].entry)
                 self._tasks.pop(name).forgotten.set()
                 self._call_offs.pop(name, None)
@@ -372,6 +374,8 @@ class ProcessRunner:
 
     async def _retire(self, task: _Task) -> None:
         await task.forgotten.wait()
+        if success := task.success_to_keep:
+            await in_own_thread(partial(self._host.disk.keep_success, task.name, success))
         if shim := task.shim:
             await in_own_thread(partial(self._host.disk.claim_log, task.name, shim.submission))
             shim.send(signal.SIGKILL)

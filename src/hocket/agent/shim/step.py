@@ -40,7 +40,8 @@ class Step:
         self.hung_up_s: float | None = None
         self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.processes: list[StepProcess] = []
-        self.holder, self.claims = "", frozenset[str]()  # its srun, and the GPUs that that locked
+        self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
+        self.strays: list[Process] = []  # its descendants at a hang-up, which may outlive it
         self._changed = threading.Condition(lock)
         self._events: deque[tuple[int, Json]] = deque()  # each with its size
         self._first = self._held_bytes = self._copying = 0
@@ -172,11 +173,28 @@ class Step:
         """Sends SIGHUP, and from now on drops its output."""
         with self._changed:
             self.hung_up_s, self.was_cut_short = time.monotonic(), bool(self.running)
-            self.signal(signal.SIGHUP)
-            self.signal(signal.SIGCONT)
+            if self.claims and self.running:
+                in_thread(self._note_strays_and_hang_up)
+            else:
+                self._send_hang_up()
             self._events.clear()
             self._held_bytes = 0
             self._changed.notify_all()
+
+    def kill_strays(self) -> None:
+        with self._changed:
+            strays, self.strays = self.strays, []
+        if strays:
+            in_thread(_kill_trees, strays)
+
+    def _note_strays_and_hang_up(self) -> None:
+        """A launcher that dies of the signal leaves workers that are no longer known as its."""
+        self.strays = [each for leader in self._leaders() for each in _below(leader, MOST_DEPTH)]
+        self._send_hang_up()
+
+    def _send_hang_up(self) -> None:
+        self.signal(signal.SIGHUP)
+        self.signal(signal.SIGCONT)
 
     def _leaders(self) -> list[Process]:
         """Each is looked at before it is checked to be unreaped, so none is a stranger."""
@@ -224,6 +242,18 @@ class Step:
         if self._input is not None:
             os.close(self._input)
         self._input = None
+
+
+def in_thread(work: Callable[..., None], *arguments: object) -> None:
+    """For work in /proc, whose readers a process can keep waiting. The kill must not wait."""
+    with suppress(RuntimeError):
+        threading.Thread(target=work, args=arguments, daemon=True).start()
+
+
+def _kill_trees(processes: list[Process]) -> None:
+    for process in filter(Process.now, processes):
+        for each in [process, *_below(process, MOST_DEPTH)]:
+            each.send(signal.SIGKILL)
 
 
 def _below(process: Process, depth: int) -> Iterator[Process]:

@@ -26,7 +26,7 @@ from hocket.agent.shim.outcome import SUCCESS, ExitRecord
 from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.signals import BEGIN, is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
-from hocket.agent.shim.step import Step
+from hocket.agent.shim.step import Step, in_thread
 from hocket.agent.shim.step_news import StepNews
 from hocket.agent.timeouts import (
     ABANDONED_AFTER_S,
@@ -181,13 +181,13 @@ class Steps:
         """Gives the job's warning where one to the steps' own process groups would not reach."""
         for step in self._steps.values():
             if step.has_terminal:
-                _in_thread(step.warn_terminal, number)
+                in_thread(step.warn_terminal, number)
 
     def signal_outsiders(self, number: int) -> None:
         """Signals all the processes of the steps that the job did not start itself."""
         for step in self._steps.values():
             if not step.is_own:
-                _in_thread(step.signal_tree, number)
+                in_thread(step.signal_tree, number)
 
     def flush(self, deadline_s: float) -> None:
         """Lets clients take their steps' last output and exit codes, for as long as they ask."""
@@ -225,16 +225,22 @@ class Steps:
 
     def _clear_the_way(self, spec: Json) -> None:
         """An srun has got the locks of these steps' GPUs, so their own srun is gone."""
-        holder, claims = _claims(spec)
-        with self.lock:
-            holders = (
-                step for step in self._steps.values() if step.running and step.claims & claims
-            )
-            earlier = [step for step in holders if step.holder != holder]
+        earlier = self._on_its_gpus(spec)
         for step in earlier:
             step.signal_tree(signal.SIGKILL)
+            step.kill_strays()
         if earlier:
-            raise Refusal("retry_later", "a step whose srun is gone still has its GPUs")
+            raise _gpus_are_taken()
+
+    def _on_its_gpus(self, spec: Json) -> list[Step]:
+        """Of earlier sruns. One that has been overtaken is gone itself, and its request is old."""
+        holder, claims = _claims(spec)
+        with self.lock:
+            alive = (step for step in self._steps.values() if step.running or step.strays)
+            others = [step for step in alive if step.claims & claims and step.holder != holder]
+        if any(step.holder > holder for step in others):
+            raise Refusal("conflict", "a later step has its GPUs")
+        return others
 
     def _refuse_if_over(self, name: str) -> None:
         if name in self._over:
@@ -251,6 +257,8 @@ class Steps:
         if spec.get("terminal") and len(processes) > 1:
             raise ValueError("a step with a terminal has one process")
         self._check_room(len(processes), is_own)
+        if self._on_its_gpus(spec):  # that has started while this request waited
+            raise _gpus_are_taken()
         step = Step(self.lock, is_own, patience_s)
         step.holder, step.claims = _claims(spec)
         why = ENDING
@@ -280,10 +288,11 @@ class Steps:
             if self._is_abandoned(name, step, now_s):
                 why = f"nothing was heard from its client for {step.abandoned_after_s:g} s"
                 self._end(name, why)
-        elif step.is_complete and name != SHELL:
+        elif step.is_complete and not step.strays and name != SHELL:
             del self._steps[name]
         elif now_s > step.hung_up_s + STEP_HANG_UP_S:
             step.signal(signal.SIGKILL)
+            step.kill_strays()
 
     def _is_abandoned(self, name: str, step: Step, now_s: float) -> bool:
         """A client outside the job needs a replica and the agent, and is not blamed for either."""
@@ -299,11 +308,16 @@ class Steps:
         wake_main_thread()
 
 
-def _claims(spec: Json) -> tuple[str, frozenset[str]]:
-    """One srun may start several steps on a server. They share its number."""
+def _claims(spec: Json) -> tuple[int, frozenset[str]]:
+    """One srun may start several steps on a server. They share its number, and those rise."""
     holder = str(spec.get("processes", [{}])[0].get("SLURM_STEP_ID", ""))[:MOST_NAME_LETTERS]
     claims = spec.get("claims", [])[:MOST_PROCESSES]
-    return holder, frozenset(str(each)[:MOST_NAME_LETTERS] for each in claims)
+    number = int(holder) if holder.isdecimal() else 0
+    return number, frozenset(str(each)[:MOST_NAME_LETTERS] for each in claims)
+
+
+def _gpus_are_taken() -> Refusal:
+    return Refusal("retry_later", "a step whose srun is gone still has its GPUs")
 
 
 def _too_late() -> Refusal:
@@ -327,9 +341,3 @@ def _pass_to(step: Step, verb: str, body: Json) -> Json:
         else:
             step.signal(signal.Signals[wanted], body.get("process"), key)
     return {}
-
-
-def _in_thread(work: Callable[[int], None], number: int) -> None:
-    """For work in /proc, whose readers a process can keep waiting. The kill must not wait."""
-    with suppress(RuntimeError):
-        threading.Thread(target=work, args=[number], daemon=True).start()
