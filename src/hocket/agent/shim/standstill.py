@@ -10,9 +10,10 @@ import time
 from collections.abc import Iterable, Mapping
 
 from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.outcome import ExitRecord
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
 from hocket.agent.shim.steps import Steps
-from hocket.agent.timeouts import PAUSING_S, PEERS_WAIT_S, WRAPPER_TURN_S
+from hocket.agent.timeouts import PAUSING_S, PEER_AGREES_S, PEERS_WAIT_S, WRAPPER_TURN_S
 
 MOST_PROCESSES = 10_000
 
@@ -52,6 +53,11 @@ def continue_all(paused: list[Process], last_signals: Mapping[Process, int]) -> 
 def patience_s(orders: Orders) -> float:
     """How long a trainer that has a wrapper waits for a silent server, before the grace begins."""
     return max(PEERS_WAIT_S, orders["grace_s"])
+
+
+def bare_patience_s(failure: ExitRecord | None) -> float:
+    """Likewise for one with no wrapper. At a time limit the other shims pause unasked."""
+    return PEER_AGREES_S if failure and failure["cause"] == "time_limit" else PEERS_WAIT_S
 
 
 def go_on_unagreed(steps: Steps, wrapped_trainers: Iterable[Process]) -> None:
