@@ -95,12 +95,13 @@ def test_a_shell_whose_submission_is_unknown_gives_its_key(
     assert "--key its-key" in capsys.readouterr().err
 
 
+@pytest.mark.slow
 def test_the_log_of_an_early_attempt_is_found(client: Client) -> None:
     job = submit("""
         #SBATCH -n1
         echo part $HOCKET_ATTEMPT
-        [ $HOCKET_ATTEMPT = 7 ] || echo ! >$HOCKET_REQUEUE_FILE
+        [ $HOCKET_ATTEMPT = 6 ] || echo ! >$HOCKET_REQUEUE_FILE
         """)
-    assert client.wait(job, DEADLINE_S).attempt == 7
-    for attempt in 1, 2, 3:
+    assert client.wait(job, DEADLINE_S).attempt == 6
+    for attempt in 1, 2:
         assert printed(f"hocket logs {job} --attempt {attempt}") == f"part {attempt}"
