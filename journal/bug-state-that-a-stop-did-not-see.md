@@ -9,8 +9,8 @@ Trainer it took any changed attribute, a frozen parameter, or a dataset's own ge
 saved no attributes.
 
 **The fix.** Both use one survey of the places that can hold state (`gate/holders.py`). It follows only the variables that the
-script's own code names, so a library's are left alone. A global flag is refused by name, since it may mean "this process has set
-that up". What was changed in its place is restored there. The Trainer skips batches without loading them, so its data's own
+script's own code names, so a library's are left alone. It first refused every global flag, and did
+[other harm](bug-a-stop-harmed-ordinary-scripts.md). What was changed in its place is restored there. The Trainer skips batches without loading them, so its data's own
 generators are seeded for each batch. What else such data keeps changing as it loads is refused by name.
 
 **What it cost.** Each of an epoch's three passes now looks into data, at a sample if it is large. A cache that a dataset fills in

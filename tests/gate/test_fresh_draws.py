@@ -39,7 +39,7 @@ def train_twice(folder: Path, stop_at: int = 0) -> list[float]:
     def new_trainer() -> Any:
         options = {"per_device_train_batch_size": 1, "use_cpu": True, "disable_tqdm": True}
         arguments = TrainingArguments(folder, max_steps=SAMPLES, **options)
-        return Trainer(Model(), arguments, None, Augmented(), callbacks=[SaveOnSignal()])
+        return Trainer(Model(), arguments, None, Augmented(), callbacks=[SaveOnSignal(["seen"])])
 
     trainer = new_trainer()
     trainer.train()

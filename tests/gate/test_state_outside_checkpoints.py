@@ -232,7 +232,9 @@ def test_a_stop_keeps_it_under_the_trainer(tmp_path: Path, habit: str) -> None:
     ("habit", "name"),
     [
         (
-            "def at_epoch_end(model):\n global is_warm; is_warm = True",
+            "def at_epoch_end(model):\n"
+            " global is_warm, log\n"
+            " if not is_warm: is_warm, log = True, open(folder / 'log', 'a')",
             "globals(<run_path>).is_warm",
         ),
         (

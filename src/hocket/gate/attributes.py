@@ -2,7 +2,11 @@
 
 What they were before the first epoch is not saved, since each attempt sets that up again. A later
 value is saved if it is one of `plain_values`. Any other is named as lost, and the next attempt
-refuses to go on. So is a global flag, which may as well say what this process has set up.
+refuses to go on.
+
+A handle that was opened once belongs to its process, and the next opens its own. A flag beside it,
+or beside new hooks, may say that this was done, and so is lost too. Data that opens a file as it
+loads sets such a flag again, so the next attempt waits for a batch before it refuses.
 
 An attempt that resumes within an epoch repeats that epoch's first hooks. So the changes are saved
 twice: as they were before those hooks, and as they are.
@@ -10,16 +14,19 @@ twice: as they were before those hooks, and as they are.
 
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
+from functools import partial
 from typing import Any
 
 import torch
 
-from hocket.gate.holders import Holder, is_of_torch
-from hocket.gate.plain_values import DEEPEST, Marker, NotPlain, pack, storage_of, unpack
+from hocket.gate.holders import Holder, count_hooks, is_handle, is_of_torch
+from hocket.gate.plain_values import DEEPEST, Changes, Marker, NotPlain, pack, storage_of, unpack
+from hocket.gate.settings import Mark, Settings, are_settings, merged
 
 Key = tuple[str, str]  # a holder's name, and its attribute
 
 _GONE = "gone", None
+_HELD_OUT = "eval_dataset", "validation"
 _NUMBERS_SEEN_IN_DATA = 1 << 24  # of each attribute; a larger one is sampled
 
 
@@ -30,13 +37,21 @@ class Attributes:
         """Make it before the first epoch's hooks. What is `trusted` is left alone."""
         self._model, self._find, self._trusted = model, find, trusted
         self._holders = find()
-        self._first_values = self._values()
-        self._first = self._marks(self._first_values)
+        self._first_handles: dict[Key, Any] = {}
+        self._first_values, self._first_hooks = self._values(), count_hooks(model)
+        self._first, marker = self._marks(self._first_values), Marker(self._weights())
+        self._settings = {
+            key: Settings(value, self._mark_for(key, marker))
+            for key, value in self._first_values.items()
+            if are_settings(value)
+        }
+        self._awaited: dict[Key, bool] = {}
         self._touched: set[Key] = set()  # and so saved even if they are back at their first values
         self._at_end: dict[Key, Any] = {}
         self._set_between_epochs: set[Key] = set()
         self._made_by_hooks: set[Key] = set()
         self._saved_before_hooks: dict[Key, Any] = {}
+        self._before: dict[Key, Any] = {}
 
     def before_hooks(self) -> None:
         self._values_before = self._values()
@@ -51,7 +66,16 @@ class Attributes:
         self._made_by_hooks = {key for key in changed if values.get(key) is not before.get(key)}
         self._touched |= changed
         self._set_between_epochs |= _differing(self._at_end or self._before, after)
-        self._values_before = self._before = {}
+        self._values_before = {}
+        self._before = {key: self._before.get(key) for key in self._saved_before_hooks}
+        marker = Marker(self._weights())
+        for key in changed & self._settings.keys():
+            self._settings[key].changes(values.get(key), self._mark_for(key, marker))
+
+    def after_load(self) -> None:
+        if awaited := self._awaited:
+            values, self._awaited = self._values(), {}
+            self.refuse(key for key, flag in awaited.items() if values.get(key) is not flag)
 
     def after_last_batch(self) -> None:
         self._at_end = self._marks(self._values())
@@ -61,12 +85,27 @@ class Attributes:
         before = self._marks(self._values())
         return action(), _differing(before, self._marks(self._values()))
 
+    def overwritten_by(self, action: Callable[[], Any]) -> tuple[Any, set[Key]]:
+        """As `changed_by`, but without caches, which only fill their empty places."""
+        before = {key: _entries(it) for key, it in self._values().items() if self._may_be_data(key)}
+        marks = self._marks(before)
+        result, changed = self.changed_by(action)
+        values = self._values()
+        after = {key: _entries(values.get(key), before[key]) for key in changed if before.get(key)}
+        return result, changed - {key for key, it in self._marks(after).items() if it == marks[key]}
+
     def state(self, is_epoch_over: bool = False) -> dict[str, Any]:
         """Once an epoch is over its hooks are not repeated, so the next must make what is `due`."""
         values = self._values()
-        saved, lost = self._changes(values, self._marks(values))
+        saved, lost = self._changes(values, marks := self._marks(values))
+        earlier = {  # what has not changed since is written once
+            key: saved.get(key, packed) if marks.get(key) == self._before.get(key) else packed
+            for key, packed in self._saved_before_hooks.items()
+        }
+        flags = [key for key in lost if type(values[key]) is bool and self._is_loaded(key)]
         return {
-            "attributes_before_hooks": {} if is_epoch_over else self._saved_before_hooks,
+            "attributes_before_hooks": {} if is_epoch_over else earlier,
+            "awaited": self._awaited | {key: values[key] for key in flags},
             "due": [key for key in lost if key in self._made_by_hooks],
             "attributes": saved,
             "lost": [_name_of(key) for key in lost if not self._is_made_again(key)],
@@ -86,6 +125,7 @@ class Attributes:
         self._restore(
             {key: it for key, it in state.get("attributes", {}).items() if key not in kept}
         )
+        self._awaited = state.get("awaited", {})
         for name, each in self._model.named_parameters():
             each.requires_grad_(state.get("is_trained", {}).get(name, each.requires_grad))
 
@@ -101,6 +141,10 @@ class Attributes:
                 holder.remove(attribute)
                 continue
             value, old = unpack(packed, device), holder.attributes().get(attribute)
+            if key in self._settings:
+                self._settings[key].note(value)
+            if type(value) is Changes and (value := merged(old, value)) is old:
+                continue
             if (is_same or type(old).__name__ == "AttributeDict") and _has_refilled(old, value):
                 continue
             if is_buffer:
@@ -111,27 +155,32 @@ class Attributes:
                 holder.set(attribute, value)
 
     def _values(self) -> dict[Key, Any]:
-        return {
+        values = {
             (name, attribute): value
             for name, holder in self._lasting_holders().items()
             for attribute, value in holder.attributes().items()
             if not _is_among(_name_of((name, attribute)), self._trusted)
         }
+        handles = {key: value for key, value in values.items() if is_handle(value)}
+        self._first_handles = handles | self._first_handles
+        return values
 
     def _marks(self, values: dict[Key, Any]) -> dict[Key, Any]:
         """For each attribute, something that is equal for as long as it has not changed."""
         marker = Marker(self._weights())
-        return {
-            key: marker.mark(value, _NUMBERS_SEEN_IN_DATA if self._may_be_data(key) else 1 << 200)
-            for key, value in values.items()
-        }
+        return {key: self._mark_for(key, marker)(value) for key, value in values.items()}
+
+    def _mark_for(self, key: Key, marker: Marker) -> Mark:
+        return partial(
+            marker.mark, most=_NUMBERS_SEEN_IN_DATA if self._may_be_data(key) else 1 << 200
+        )
 
     def _changes(
         self, values: dict[Key, Any], marks: dict[Key, Any]
     ) -> tuple[dict[Key, Any], list[Key]]:
         """Those that can be saved, and those that cannot."""
         holders, weights, saved, lost = self._lasting_holders(), self._weights(), {}, []
-        changed = _differing(self._first, marks)
+        changed, marker = _differing(self._first, marks), Marker(weights)
         for key in sorted(changed | self._touched):
             holder, value = holders.get(key[0]), values.get(key)
             if holder is None or _follows_parameters(holder.thing, value):
@@ -139,19 +188,37 @@ class Attributes:
             is_same = value is self._first_values.get(key)
             if is_same and not holder.is_saved and _is_own_parameter(value, weights):
                 value = value.data  # type: ignore[union-attr]
+            if key in self._settings:
+                value = self._settings[key].changes(value, self._mark_for(key, marker))
             try:
-                if holder.is_variable and type(value) is bool:
-                    raise NotPlain
                 packed = pack(value, DEEPEST, weights) if key in values else _GONE
                 saved[key] = packed, key[1] in _buffers_of(holder.thing), is_same
             except NotPlain:
                 lost += [key] * (key in changed)
-        return saved, lost
+        for key in self._flags_of_set_up(values, changed, lost):
+            if saved.pop(key, None):
+                lost.append(key)
+        return saved, [key for key in lost if not self._is_own_handle(key, values[key])]
+
+    def _flags_of_set_up(
+        self, values: dict[Key, Any], changed: set[Key], lost: list[Key]
+    ) -> list[Key]:
+        set_up = {key[0] for key in lost if is_handle(values[key]) or self._is_loaded(key)}
+        has_new_hooks = count_hooks(self._model) > self._first_hooks
+        flags = [key for key in changed if type(values.get(key)) is bool and key[1] != "training"]
+        return [key for key in flags if has_new_hooks or key[0] in set_up]
+
+    def _is_own_handle(self, key: Key, value: Any) -> bool:
+        """Not if it has taken another's place, or was given to the data that is trained on."""
+        is_trained_on = self._holders[key[0]].is_data and not key[0].startswith(_HELD_OUT)
+        return value is self._first_handles.get(key) and not is_trained_on
 
     def _is_made_again(self, key: Key) -> bool:
         """By the hooks that are repeated, or by a dataset as it loads, such as an open file."""
-        by_loading = self._holders[key[0]].is_data and key not in self._set_between_epochs
-        return by_loading or key in self._made_by_hooks
+        return self._is_loaded(key) or key in self._made_by_hooks
+
+    def _is_loaded(self, key: Key) -> bool:
+        return self._holders[key[0]].is_data and key not in self._set_between_epochs
 
     def _may_be_data(self, key: Key) -> bool:
         holder = self._holders[key[0]]
@@ -192,6 +259,17 @@ def _is_among(name: str, trusted: Collection[str]) -> bool:
 
 def _differing(before: dict[Key, Any], after: dict[Key, Any]) -> set[Key]:
     return {key for key in before.keys() | after.keys() if before.get(key) != after.get(key)}
+
+
+def _entries(value: Any, among: Any = None) -> Any:
+    """The length of a list or None, and the places that are filled, perhaps only `among` others."""
+    if not isinstance(value, (dict, list)):
+        return None
+    length, pairs = (
+        (None, value.items()) if isinstance(value, dict) else (len(value), enumerate(value))
+    )
+    filled = {at: it for at, it in pairs if it is not None and (among is None or at in among[1])}
+    return length, filled
 
 
 def _has_refilled(old: Any, value: Any) -> bool:

@@ -73,13 +73,16 @@ class SeededBatches(_StandIn):
     """Stands in for a loader's dataset, and draws anew for each batch that it loads and collates.
 
     What it draws depends on its key and the batch's place and indices, and not on other batches.
-    That goes for the dataset's and the collator's own generators too.
+    That goes for the dataset's and the collator's own generators too, with their first states.
     """
 
+    _firsts: dict[str, float]
     _own: Any  # the generators, by name, once a batch has been loaded
 
     def __init__(self, dataset: Any, collate: Any) -> None:
         vars(self).update(_real=dataset, _collate=collate, _key=None, _own=None)
+        found = self._find_generators().items()
+        vars(self).update(_firsts={name: own_generators.peek(each) for name, each in found})
 
     def set_key(self, key: object) -> None:
         vars(self).update(_key=key, _own=None)
@@ -115,7 +118,7 @@ class SeededBatches(_StandIn):
         key = self._key, getattr(indices, "place", None), list(indices)
         _seed(*_seeds_of(key))
         for name, each in own.items():
-            own_generators.seed(each, _seeds_of((key, name))[2])
+            own_generators.seed(each, _seeds_of((key, name, self._firsts.get(name)))[2])
         try:
             if fetch := getattr(self._real, "__getitems__", None):
                 return _Collated(self._collate(fetch(getattr(indices, "given", indices))))

@@ -50,6 +50,14 @@ def seed(generator: Any, number: int) -> None:
         generator.seed(number)
 
 
+def peek(generator: Any) -> float:
+    """The number that it would give next."""
+    copy = make(kind_of(generator), state_of(generator))
+    if type(copy) is torch.Generator:
+        return float(torch.rand((), generator=copy, dtype=torch.float64, device=copy.device))
+    return float(copy.random())
+
+
 def kind_of(generator: Any) -> tuple[str, str]:
     """From which `make` makes another."""
     if type(generator) is torch.Generator:

@@ -19,6 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from pathlib import Path
+from threading import Thread
 from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, Generic
 
@@ -29,7 +30,8 @@ from torch.utils.data import DataLoader, Dataset, Sampler
 from hocket.gate import generators
 
 _LIBRARIES = "lightning", "pytorch_lightning", "lightning_fabric", "transformers", "hocket"
-_OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {"training"}
+_HOOKS_INSTALLED = "_output_capturing_hooks_installed"  # by transformers, in each process
+_OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {"training"} | {_HOOKS_INSTALLED}
 _OF_LIGHTNING = {"_trainer", "trainer", "_current_fx_name", "_metric_attributes", "log", "log_dict"}
 _MOST_FOUND, _MOST_ITEMS_FOLLOWED, _DEEPEST_ITEM = 20_000, 256, 2
 
@@ -59,7 +61,8 @@ class Holder:
         return {
             name: value
             for name, value in found.items()
-            if (self.only is None or name in self.only) and not name.startswith("__")
+            if type(name) is str and not name.startswith("__")
+            if self.only is None or name in self.only
             if self.is_variable or not (name in _OF_LIGHTNING or _is_method(thing, name, value))
         }
 
@@ -173,7 +176,7 @@ class Survey:
 
     def _read_function(self, function: FunctionType) -> None:
         self._meet("", vars(function).get("__wrapped__"), False)
-        if _is_installed(function.__globals__.get("__name__", "")):
+        if _is_installed(function.__globals__.get("__name__") or ""):
             return
         for name, cell in zip(
             function.__code__.co_freevars, function.__closure__ or (), strict=True
@@ -197,19 +200,35 @@ class Survey:
 
 
 def is_of_library(defined: object) -> bool:
-    return (defined.__module__ or "").partition(".")[0] in _LIBRARIES
+    return _module_of(defined).partition(".")[0] in _LIBRARIES
 
 
 def is_own(kind: type, is_wholly: bool = True) -> bool:
     """Whether the script's code defines it, and with `is_wholly` all that it inherits."""
     kinds = [each for each in kind.__mro__ if each not in (object, ABC, Generic)]
     return bool(kinds) and not any(
-        _is_installed(k.__module__) for k in kinds[: None if is_wholly else 1]
+        _is_installed(_module_of(k)) for k in kinds[: None if is_wholly else 1]
     )
 
 
+def is_handle(value: Any) -> bool:
+    """What a process has open: a file, a logger's writer, a progress bar, a lock or a thread."""
+    kind = type(value)
+    return issubclass(kind, Thread) or (
+        hasattr(kind, "__exit__") and _is_installed(_module_of(kind))
+    )
+
+
+def count_hooks(model: Any) -> int:
+    kinds = "_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks"
+    hooks = [
+        it for part in model.modules() for kind in kinds for it in vars(part).get(kind, {}).values()
+    ]
+    return sum(not (type(each) is FunctionType and is_of_library(each)) for each in hooks)
+
+
 def is_of_torch(thing: Any) -> bool:
-    return type(thing).__module__.startswith("torch.")
+    return _module_of(type(thing)).startswith("torch.")
 
 
 def _is_object(value: Any) -> bool:
@@ -232,6 +251,12 @@ def _is_holder(kind: type, is_data: bool) -> bool:
 def _is_data(kind: type) -> bool:
     is_iterable = hasattr(kind, "__getitem__") or hasattr(kind, "__iter__")
     return is_iterable and not issubclass(kind, torch.nn.Module)
+
+
+def _module_of(defined: object) -> str:
+    """The class of Cython's functions has a descriptor there."""
+    module = getattr(defined, "__module__", None)
+    return module if type(module) is str else "builtins"
 
 
 @cache

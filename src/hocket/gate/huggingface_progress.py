@@ -55,10 +55,15 @@ class Progress:
         return result
 
     def load(self, usual: Callable[[], Any]) -> Any:
+        batches = self._load(usual)
+        self._attributes.after_load()
+        return batches
+
+    def _load(self, usual: Callable[[], Any]) -> Any:
         """Workers and streams begin with the epoch's first attributes, as they did before.
 
         Other data is not loaded again up to its place. What that changes as it loads was saved a
-        batch too late, since the loader reads ahead, and so is refused.
+        batch too late, since the loader reads ahead, and so is refused unless it is a cache.
         """
         saved, self._saved = self._saved, {}
         if not saved:
@@ -69,14 +74,14 @@ class Progress:
             self._attributes.restore(saved, kept=changed)
             return batches
         self._attributes.restore(saved)
-        batches, changed = self._attributes.changed_by(usual)
+        batches, changed = self._attributes.overwritten_by(usual)
         kinds = {key: packed[0] for key, (packed, *_) in saved["attributes"].items()}
         self._attributes.refuse(key for key in changed & kinds.keys() if kinds[key] != "generator")
         return batches
 
     def end_epoch(self) -> None:
         if self._saved:  # since it had no batch left
-            self.load(lambda: None)
+            self._load(lambda: None)
         self._attributes.after_last_batch()
 
     def restore_ended(self) -> None:

@@ -91,6 +91,9 @@ class Progress:
             fetcher._stop_profiler = lambda: (swap(), stop())
         if saved:
             self._restore(saved)
+            loaded: Any = fetcher._stop_profiler
+            after_load: Any = self._attributes.after_load
+            fetcher._stop_profiler = lambda: (loaded(), after_load())
 
     def can_be_saved(self) -> bool:
         """Before an epoch's first batch, a loader's state may still be that of the last epoch."""

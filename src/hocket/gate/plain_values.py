@@ -7,7 +7,9 @@ import operator
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Set
+from datetime import datetime, timedelta
 from importlib import import_module
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -17,7 +19,13 @@ from hocket.gate import generators
 _SCALARS = type(None), bool, int, float, complex, str, bytes
 _SEQUENCES = {each.__name__: each for each in (list, tuple, set, frozenset, torch.Size)}
 _FACTORIES = {each.__name__: each for each in (list, set, dict, int, float)}
+_AS_TEXT: dict[type, Any] = {
+    datetime: datetime.fromisoformat,
+    type(Path()): Path,
+    torch.device: torch.device,
+}
 DEEPEST = 16
+_MOST_BYTES_AS_TEXT = 1024
 _NUMBERS_AN_ITEM, _FEWEST_ITEMS = 4096, 8
 
 
@@ -65,7 +73,11 @@ class Marker:
         data = value.data if kind is torch.nn.Parameter else value
         if _is_plain_tensor(data, self._weights):  # whose version misses a change by way of `data`
             if (count := data.numel()) > most:
-                data = data.take(torch.arange(0, count, count // most + 1, device=data.device))
+                longest = data.shape.index(max(data.shape))
+                rows = data.view(-1) if data.is_contiguous() else data.movedim(longest, 0)
+                data = rows[:: count // most + 1]
+            if data.element_size() == 1:  # of which some kinds cannot be converted
+                data = data.view(torch.uint8)
             total = (data if data.is_complex() else data.float()).sum().item()
             return _Same(value), value.is_inference() or value._version, repr(total)
         return _Same(value)
@@ -98,13 +110,17 @@ def _is_plain_tensor(value: Any, weights: Set[int]) -> bool:
 def _is_plain_array(value: Any) -> bool:
     numpy = sys.modules.get("numpy")
     is_numpy = numpy is not None and (
-        type(value) is numpy.ndarray or isinstance(value, numpy.generic)
+        type(value) is numpy.ndarray or issubclass(type(value), numpy.generic)
     )
     return is_numpy and value.dtype.kind in "biufc"
 
 
 class NotPlain(Exception):
     pass
+
+
+class Changes(dict[Any, Any]):
+    """Some of a dictionary's entries."""
 
 
 def pack(value: Any, depth: int, weights: Set[int]) -> tuple[str, Any]:
@@ -114,11 +130,19 @@ def pack(value: Any, depth: int, weights: Set[int]) -> tuple[str, Any]:
         return "bytes", value.decode("latin-1")
     if kind in _SCALARS:
         return "scalar", value
+    if kind in _AS_TEXT:
+        return "text", (kind.__name__, str(value))
+    if kind is timedelta:
+        return "timedelta", (value.days, value.seconds, value.microseconds)
     if _is_plain_tensor(value, weights) and not (value.is_leaf and value.requires_grad):
         return "tensor", (value.detach().to("cpu", copy=True), value.is_cpu)
     if _is_plain_array(value):
         shape = value.shape if kind.__name__ == "ndarray" else None
-        return "array", (value.dtype.str, shape, value.tobytes().decode("latin-1"))
+        data = value.tobytes()
+        if len(data) > _MOST_BYTES_AS_TEXT:
+            numbers = torch.frombuffer(bytearray(data), dtype=torch.uint8)
+            return "array", (value.dtype.str, shape, numbers)
+        return "array", (value.dtype.str, shape, data.decode("latin-1"))
     if generators.is_generator(value):
         return "generator", (
             generators.kind_of(value),
@@ -128,7 +152,7 @@ def pack(value: Any, depth: int, weights: Set[int]) -> tuple[str, Any]:
         items = [pack(each, depth - 1, weights) for each in value]
         return kind.__name__, (items, getattr(value, "maxlen", None))
     factory = getattr(value, "default_factory", None) if kind is defaultdict else None
-    is_dict = kind in (dict, OrderedDict, Counter) or factory in _FACTORIES.values()
+    is_dict = kind in (dict, OrderedDict, Counter, Changes) or factory in _FACTORIES.values()
     if depth and (is_dict or (depth == DEEPEST and kind.__name__ == "AttributeDict")):
         pairs = [pack(pair, depth - 1, weights) for pair in value.items()]
         return kind.__name__, (pairs, factory and factory.__name__)
@@ -141,13 +165,18 @@ def unpack(packed: tuple[str, Any], device: Any) -> Any:
         return content
     if kind == "bytes":
         return content.encode("latin-1")
+    if kind == "text":
+        return {each.__name__: read for each, read in _AS_TEXT.items()}[content[0]](content[1])
+    if kind == "timedelta":
+        return timedelta(*content)
     if kind == "tensor":
         return content[0].to("cpu" if content[1] else device, copy=True)
     if kind == "generator":
         return generators.make(content[0], unpack(content[1], device))
     if kind == "array":
         dtype, shape, data = content
-        flat = import_module("numpy").frombuffer(data.encode("latin-1"), dtype).copy()
+        data = data.encode("latin-1") if type(data) is str else data.cpu().numpy()
+        flat = import_module("numpy").frombuffer(data, dtype).copy()
         return flat[0] if shape is None else flat.reshape(shape)
     items, detail = [unpack(each, device) for each in content[0]], content[1]
     if kind in _SEQUENCES:
@@ -158,4 +187,4 @@ def unpack(packed: tuple[str, Any], device: Any) -> Any:
         return defaultdict(_FACTORIES[detail], items)
     if kind == "Counter":
         return Counter(dict(items))
-    return OrderedDict(items) if kind == "OrderedDict" else dict(items)
+    return {"OrderedDict": OrderedDict, "Changes": Changes}.get(kind, dict)(items)
