@@ -3,6 +3,7 @@
 import shutil
 import socket
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -20,7 +21,7 @@ from hocket.model import routes
 from hocket.model.api import JobDetail, Reason
 from hocket.slurm.batch import batch_job
 from tests.end_to_end import counting_trainer
-from tests.end_to_end.test_interruptions import end_jobs_for_a_shutdown, processes_of_jobs
+from tests.end_to_end.test_interruptions import LATE_S, end_jobs_for_a_shutdown, processes_of_jobs
 from tests.waiting import eventually
 
 TRAIN = f"{sys.executable} train.py"
@@ -232,6 +233,52 @@ def test_a_server_whose_part_has_ended_is_not_waited_for(
     assert (tmp_path / "warned").exists()
 
 
+def test_nor_is_it_with_no_agent_to_say_so(lab: Lab, client: Client, tmp_path: Path) -> None:
+    handles = "import signal as s, time; s.signal(15, lambda *_: exit(open('warned', 'w') and 0))"
+    trains = f'{sys.executable} -uc "{handles}; print(); time.sleep(600)" >handles'
+    ends = "until [ -e {} ]; do sleep 0.1; done".format
+    first = f"{{ {trains}; :; }} & {ends('fail')}; exit 7"
+    script = f'if [ "$NODE_RANK" = 0 ]; then {first}; else {ends("finish")}; fi'
+    job = Pair(lab, client, tmp_path, script)
+    eventually(lambda: (tmp_path / "handles").exists() and (tmp_path / "handles").stat().st_size)
+    eventually(lambda: processes_of_jobs(job.agents[1]))
+    with paused(job.agents[0]):
+        (tmp_path / "finish").touch()
+        eventually(lambda: not job.agents[1].children())
+        (tmp_path / "fail").touch()
+        eventually((tmp_path / "warned").exists)
+    assert job.end().exit_code == 7
+
+
+def await_no_trainer_on_the_second(job: Pair) -> None:
+    """And then for whatever the first server's script does if its own trainer has left too."""
+    job.await_no_processes(1)
+    eventually(lambda: job.has_published or not job.saves)
+
+
+def test_a_killed_shim_is_not_taken_for_the_end_of_its_task(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=2.0)).await_training()
+    with paused(job.agents[0]):
+        job.shim(0).kill()
+        client.cancel(job.id)
+        await_no_trainer_on_the_second(job)
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a shim what a silent server runs")
+def test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    script = f'if [ "$NODE_RANK" = 0 ]; then {WRAPPED}; else exec {TRAIN}; fi'
+    (job := Pair(lab, client, tmp_path, script, grace_s=4.0)).await_training()
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        await_no_trainer_on_the_second(job)
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+
+
 def test_a_task_that_is_continued_while_it_waits_is_paused_again(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
@@ -324,6 +371,24 @@ def test_shims_that_cannot_reach_each_other_take_the_schedulers_word(
     with lab_that_enters_through(blocks, tmp_path / "site", True) as lab, lab.client() as client:
         (job := Pair(lab, client, tmp_path, WRAPPED, stoppable=stoppable)).await_training()
         client.cancel(job.id)
+        assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
+@pytest.mark.usefixtures("namespaces")
+def test_a_port_that_a_firewall_rejects_is_not_taken_for_the_end_of_its_task(
+    tmp_path: Path,
+) -> None:
+    """Their messengers are put in an empty network, where every connection is refused."""
+    empty = 'unshare --net sh -c "ip link set lo up; exec \\"\\$@\\"" -'
+    rejects = f"""sh -c 'case "$5" in *has_agreed*) exec {empty} "$@";; esac; exec "$@"' -"""
+    with lab_that_enters_through(rejects, tmp_path / "site", True) as lab, lab.client() as client:
+        (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+        (shell,) = job.shim(1).children()
+        with paused(job.agents[0]):
+            client.cancel(job.id)
+            eventually(lambda: job.saves or shell.status() == psutil.STATUS_STOPPED)
+            time.sleep(2 * LATE_S)
+            assert not job.saves
         assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
 
 

@@ -142,7 +142,7 @@ class Children:
 
     def _collected(self, pid: int, code: int) -> None:
         self.tees.collected(pid, code)
-        self._steps.peers.collected(pid, code)
+        self._steps.peers.collected(pid)
         if pid == self.runtime:
             self.runtime, why = 0, f"its container failed ({self._container.last_words()})"
             self.failure = self.failure or ExitRecord(

@@ -1,9 +1,9 @@
 """A program that gives a shim's word to the shims on its job's other servers. See `peers`.
 
-It reads what to say, and to whom, from its input. It exits with 0 once each of them has agreed or
-is known to be gone, and until then it tries again. It prints a byte once the first server has. It
-is a process of its own, since the network that jobs use may not be the shim's. It imports nothing
-of ours, since it may outlive an upgrade.
+It reads what to say, and to whom, from its input. It prints a line for each one that has agreed,
+or whose port another job has by now, and tries the rest again. It is a process of its own, since
+the network that jobs use may not be the shim's. It imports nothing of ours, since it may outlive an
+upgrade.
 """
 
 import json
@@ -31,10 +31,18 @@ def has_agreed(errand: dict[str, Any], tls: ssl.SSLContext, peer: list[Any], wai
         ):
             connection.sendall(json.dumps(errand["request"]).encode() + b"\n")
             reply = json.loads(lines.readline(MOST_REPLY_BYTES))
+    except ConnectionRefusedError:
+        return bool(errand["may_be_closed"])
     except (OSError, ValueError) as error:
-        is_gone = isinstance(error, ConnectionRefusedError | ssl.SSLCertVerificationError)
+        is_gone = isinstance(error, ssl.SSLCertVerificationError)
         return (is_gone or "UNRECOGNIZED_NAME" in str(error)) and errand["may_be_gone"]
     return "problem" in reply or reply["answer"]["agreed"]
+
+
+def ask(errand: dict[str, Any], tls: ssl.SSLContext, peer: list[Any], wait_s: float) -> bool:
+    if agrees := has_agreed(errand, tls, peer, wait_s):
+        os.write(1, b"agreed %d\n" % peer[2])
+    return agrees
 
 
 def leave_with_the_shim() -> None:
@@ -55,13 +63,8 @@ def main() -> None:
     left, wait_s = errand["peers"], errand["wait_s"]
     with ThreadPoolExecutor(AT_ONCE) as threads:
         while left:
-            tries = [threads.submit(has_agreed, errand, tls, peer, wait_s) for peer in left]
-            asked, left = (
-                left,
-                [peer for peer, it in zip(left, tries, strict=True) if not it.result()],
-            )
-            if errand["first"] in asked and errand["first"] not in left:
-                os.write(1, b"!")
+            tries = [threads.submit(ask, errand, tls, peer, wait_s) for peer in left]
+            left = [peer for peer, it in zip(left, tries, strict=True) if not it.result()]
             if left:
                 time.sleep(errand["again_s"])
                 wait_s = min(wait_s + 1, errand["most_wait_s"])

@@ -7,16 +7,20 @@ So a shim asks all the others before it does what a trainer on another server wo
     begin   start its processes           it is there                     starts its own in turn
     hold    signal its trainers to save   its wrappers are held           is in a `stop`
     end     give the job its warning      its processes are all paused    ends its task likewise
+    gone    record its task's end         it has heard                    waits for it no more
 
 A shim that is in a stop already only agrees. The scheduler's orders to begin and to save show that
-all have agreed, and make the asking needless. A shim is gone, with its task, if its port is closed
-or the scheduler says that its server is lost. Shims that cannot reach each other say through their
-agents that they are held, and the scheduler tells them once all are, or are gone.
+all have agreed, and make the asking needless. A task is gone only if its shim or the scheduler
+says so. A closed port proves nothing, since a task may outlive its shim, and a firewall may answer
+for it. Shims that cannot reach each other say through their agents that they are held, and the
+scheduler tells them once all are, or are gone.
 Standard library only, for the shim.
 """
 
 import json
 import os
+import re
+import select
 import signal
 import sys
 import threading
@@ -28,11 +32,18 @@ from typing import Literal
 
 from hocket.agent.shim.orders import LISTENER, Json, Orders
 from hocket.agent.shim.signals import BEGIN, HOLD, wake_main_thread
-from hocket.agent.timeouts import PEER_AGREES_S, PUT_OFF_S, SHIM_POLL_S, STEP_CONNECTION_S
+from hocket.agent.timeouts import (
+    FAREWELL_S,
+    PEER_AGREES_S,
+    PUT_OFF_S,
+    SHIM_POLL_S,
+    STEP_CONNECTION_S,
+)
 
-Word = Literal["begin", "hold", "end"]
+Word = Literal["begin", "hold", "end", "gone"]
 
 _MESSENGER = Path(__file__).with_name("messenger.py").read_text()
+_PIPE_BYTES = 1 << 20
 
 
 class Peers:
@@ -42,7 +53,8 @@ class Peers:
         self.messenger = 0  # its process id
         self._orders = orders
         self._word: Word | None = None
-        self._have_agreed = False
+        self._agreed: set[int] = set()  # node ranks, as are those below
+        self._gone: set[int] = set()  # by their own word
         self._again_s = 0.0
         self._output: int | None = None  # the messenger's, which leaves once this is closed
         self._lost = self._passed_over = frozenset[int]()  # the second, by the present messenger
@@ -55,7 +67,9 @@ class Peers:
         word, node_rank = body["word"], int(body["node_rank"])
         if not 0 <= node_rank < len(self._orders["peers"]):
             raise ValueError("the node rank is out of bounds")
-        if word == "begin":
+        if word == "gone":
+            self._gone.add(node_rank)
+        if word in ("begin", "gone"):
             return {"agreed": True}
         os.kill(os.getpid(), BEGIN)  # since that shim has
         if word == "hold" and self._orders["save_limit_s"] is not None:
@@ -73,7 +87,7 @@ class Peers:
     @contextmanager
     def asking(self, word: Word) -> Iterator[None]:
         """This and all that follows is for the main thread, which must go on reaping meanwhile."""
-        self._word, self._have_agreed, self._again_s = word, False, 0.0
+        self._word, self._agreed, self._again_s = word, set(), 0.0
         try:
             yield
         finally:
@@ -84,27 +98,47 @@ class Peers:
         if self._word != "begin" and (lost := self._lost) != self._passed_over:
             self._recall_messenger()
             self._passed_over, self._again_s = lost, 0.0
-        if self._passed_over >= set(range(len(self._orders["peers"]))):
+        if not (awaited := self._awaited()):
             return True
-        if not (self._have_agreed or self.messenger) and time.monotonic() >= self._again_s:
+        if not self.messenger and time.monotonic() >= self._again_s:
             self._again_s = time.monotonic() + PUT_OFF_S
             with suppress(OSError):
-                self.messenger = self._send_messenger()
-        return self._have_agreed
+                self.messenger = self._send_messenger(awaited)
+        return False
 
-    def collected(self, pid: int, code: int) -> None:
+    def take_leave(self) -> None:
+        """Once the task is gone. A shim that does not hear this needs the scheduler's word."""
+        until_s = time.monotonic() + FAREWELL_S
+        with self.asking("gone"):
+            while not self.have_agreed() and self._output is not None:
+                (poll := select.poll()).register(self._output, 0)
+                if poll.poll(1000 * SHIM_POLL_S) or time.monotonic() > until_s:
+                    return
+
+    def collected(self, pid: int) -> None:
         if pid == self.messenger:
-            self.messenger, self._have_agreed = 0, code == 0
+            self.messenger = 0
 
     def has_first_agreed(self) -> bool:
         """The first server has the script, if the job's command runs once."""
-        if not self._orders["node_rank"] or 0 in self._passed_over:
-            return True
+        return 0 not in self._awaited()
+
+    def _awaited(self) -> list[int]:
+        """Each begins with the server after its own, so that they do not all call one at once."""
+        self._read_answers()
+        own, settled = self._orders["node_rank"], set(self._agreed)
+        if self._word != "begin":
+            settled |= self._passed_over | self._gone.copy()
+        others = *range(own + 1, len(self._orders["peers"])), *range(own)
+        return [rank for rank in others if rank not in settled] if self else []
+
+    def _read_answers(self) -> None:
         with suppress(BlockingIOError):
-            return self._output is not None and bool(os.read(self._output, 1))
-        return False
+            while self._output is not None and (lines := os.read(self._output, _PIPE_BYTES)):
+                self._agreed.update(map(int, re.findall(rb"agreed (\d+)\n", lines)))
 
     def _recall_messenger(self) -> None:
+        self._read_answers()
         if self._output is not None:
             os.close(self._output)
         if self.messenger:
@@ -112,14 +146,11 @@ class Peers:
             os.waitpid(self.messenger, 0)
         self.messenger, self._output = 0, None
 
-    def _send_messenger(self) -> int:
-        """Each begins with the server after its own, so that they do not all call one at once."""
+    def _send_messenger(self, node_ranks: list[int]) -> int:
         orders, own = self._orders, self._orders["node_rank"]
         request = {"verb": "peer", "step": "peer", "job": orders["job"], "key": orders["key"]}
-        others = [*range(own + 1, len(orders["peers"])), *range(own)]
         errand = {
-            "peers": [orders["peers"][rank] for rank in others if rank not in self._passed_over],
-            "first": orders["peers"][0],
+            "peers": [(*orders["peers"][rank], rank) for rank in node_ranks],
             "key": orders["step_key"],
             "name": orders["step_name"],
             "request": request | {"body": {"word": self._word, "node_rank": own}},
@@ -127,6 +158,7 @@ class Peers:
             "most_wait_s": STEP_CONNECTION_S,
             "again_s": SHIM_POLL_S,
             "may_be_gone": self._word != "begin",
+            "may_be_closed": self._word == "gone",
         }
         command = [*orders["enter_network"], sys.executable, "-I", "-S", "-c", _MESSENGER]
         self._recall_messenger()
