@@ -17,8 +17,7 @@ said of a job that is not stoppable.
 **One case stays open.** While a server is silent to both the shims and the scheduler, a wrapped trainer elsewhere is killed unwarned. Nothing tells
 a server that is off from one whose trainer still runs. To warn it could publish half a model there, and to wait for a fence would keep all the job's other
 servers for as long as that takes. A server could instead hold its own scripts whenever it loses touch with a peer, but that needs heartbeats between all
-shims, and was not tried. The opposite risk is left where a shim wrongly seems gone, because it was killed or a firewall refuses its port, or where only the
-silent server has a wrapper. Each of those also needs a late agent.
+shims, and was not tried. For the opposite risk, see `bug-closed-port-publishes-half-a-model.md`.
 
 Tests: `tests/agent/shim/test_standstill.py`, and in `tests/end_to_end/test_peers.py`: `test_shims_that_cannot_reach_each_other_take_the_schedulers_word`,
 `test_a_server_whose_part_has_ended_is_not_waited_for`, `test_shims_reach_each_other_in_a_network_that_is_not_their_own`,

@@ -1,5 +1,6 @@
 """Jobs with an image, under a real Podman."""
 
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.batch import Batch
-from hocket.model.messages import Launch
+from hocket.model.messages import Exit, Launch
 from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec, Window
 from hocket.site.config import Site
@@ -34,6 +35,7 @@ class Server:
     def __init__(self, agent: AgentProcess) -> None:
         self.agent = agent
         self.home = agent.data.with_name("home")
+        self.containers = agent.data.with_name("data-containers")
         self.image = build_image(agent.data.parent)
 
     def job(self, number: str, script: str, **changes: Any) -> Launch:
@@ -118,7 +120,7 @@ def test_nothing_of_a_container_outlives_its_job(
     kept = server.agent.data.with_name("kept")
     kept.mkdir()
     (kept / "file").touch()
-    script = f"""ln -s {kept} {server.agent.data}/containers/1.1/shared/link; trap '' TERM
+    script = f"""ln -s {kept} {server.containers}/1.1/shared/link; trap '' TERM
         setsid sleep 600 & echo $PPID; sleep 600"""
     scheduler.desire(running := server.job("1", script, grace_s=0))
     shim = psutil.Process(int(eventually(lambda: scheduler.log("1"))))
@@ -130,8 +132,48 @@ def test_nothing_of_a_container_outlives_its_job(
     scheduler.exit_of("1")
     assert not (cgroup.folder.exists() or server.processes())
     scheduler.desire()
-    eventually(lambda: not any((server.agent.data / "containers").iterdir()))
+    eventually(lambda: not any(server.containers.iterdir()))
     assert (kept / "file").exists() and not any(server.home.iterdir())
+
+
+def end_after_losing(folder: Path, server: Server, scheduler: Scheduler) -> Exit:
+    script = "touch began; until [ -e go ]; do sleep 0.1; done; ls /in-the-image"
+    scheduler.desire(server.job("1", script))
+    eventually((server.home / "began").exists)
+    subprocess.run(["rm", "-rf", folder], check=False)
+    (server.home / "go").touch()
+    return scheduler.exit_of("1")
+
+
+def test_a_container_outlives_the_data_folder(server: Server, scheduler: Scheduler) -> None:
+    assert end_after_losing(server.agent.data, server, scheduler).is_success
+
+
+@pytest.mark.xfail(strict=True, reason="its files then have no place but the data folder")
+def test_even_if_nothing_can_be_kept_beside_that(server: Server, scheduler: Scheduler) -> None:
+    """As when the folder is a disk of its own."""
+    server.agent.data.parent.chmod(0o1777)
+    assert end_after_losing(server.agent.data, server, scheduler).is_success
+
+
+def test_a_job_whose_container_loses_its_files_is_lost(
+    server: Server, scheduler: Scheduler
+) -> None:
+    server.agent.data.parent.chmod(0o1777)
+    end = end_after_losing(server.agent.data, server, scheduler)
+    assert end.cause == "lost" and "files were removed" in end.detail
+
+
+def test_a_container_whose_record_is_lost_is_removed(server: Server, scheduler: Scheduler) -> None:
+    scheduler.desire(running := server.job("1", "echo began; sleep 600", grace_s=0))
+    eventually(lambda: scheduler.log("1"))
+    (left := server.containers / "2.1").mkdir()
+    server.agent.kill()
+    server.agent.start(scheduler, devices_option(server.agent), single_user=False)
+    eventually(lambda: not left.exists())
+    assert (server.containers / "1.1").exists()
+    scheduler.desire(replace(running, stop=True))
+    scheduler.exit_of("1")
 
 
 def test_an_image_of_the_users_own_is_found_and_a_missing_one_is_explained(

@@ -5,8 +5,11 @@ held/TAG            a task's record, from before it starts until it is forgotten
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
                     and its exit, if it was a gang's and ended well
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
-containers/JOB.ATTEMPT/  all that the container runtime keeps for it, until it is forgotten
 audit.jsonl         every order that was accepted or rejected
+
+A job cannot outlive its container's files. So all that the runtime keeps for a task, until that is
+forgotten, is beside the data folder, in NAME-containers/JOB.ATTEMPT/. If that would be on another
+disk, or where others may write, it is inside, in containers/JOB.ATTEMPT/.
 """
 
 import hashlib
@@ -54,7 +57,12 @@ class AgentDisk:
         return self.folder / "work" / _name(task)
 
     def container_folder(self, task: TaskId) -> Path:
-        return self.folder / "containers" / _name(task)
+        """Where a task that starts now is to have it."""
+        beside, inside = self._homes_of_containers()
+        return (beside if _may_use_beside(self.folder) else inside) / _name(task)
+
+    def _homes_of_containers(self) -> tuple[Path, Path]:
+        return Path(f"{self.folder}-containers"), self.folder / "containers"
 
     def open(self) -> None:
         """Refuses a folder of another format, but not one that cannot be written just now."""
@@ -77,9 +85,9 @@ class AgentDisk:
         if orders["makes_workdir"]:
             _set_aside(Path(orders["workdir"]))
             make_work_folder(Path(orders["workdir"]), owner_of(orders))
-        if orders["container"]:
-            _remove_as_root(self.container_folder(task))
-            make_work_folder(self.container_folder(task), owner_of(orders))
+        if folder := orders["container_folder"]:
+            _remove_as_root(Path(folder))
+            make_work_folder(Path(folder), owner_of(orders))
         record_file = Path(orders["record_file"])
         record_file.write_bytes(format_record(orders))
         _sync(record_file)
@@ -123,8 +131,20 @@ class AgentDisk:
         return None
 
     def logged_tasks(self) -> list[TaskId]:
-        names = (path.name.rpartition(".") for path in (self.folder / "logs").glob("?*.*"))
-        return [TaskId(job, int(attempt)) for job, _, attempt in names if attempt.isdecimal()]
+        return _tasks_in(self.folder / "logs")
+
+    def tasks_with_containers(self) -> list[TaskId]:
+        """Those beside the folder, whose records may have been lost."""
+        with suppress(OSError):
+            if _may_use_beside(self.folder):
+                return _tasks_in(self._homes_of_containers()[0])
+        return []
+
+    def remove_container(self, task: TaskId) -> None:
+        beside, inside = self._homes_of_containers()
+        for home in (beside, inside) if _may_use_beside(self.folder) else (inside,):
+            with suppress(OSError):
+                _remove_as_root(home / _name(task))
 
     def keep_success(self, task: TaskId, end: Exit) -> None:
         with suppress(OSError):
@@ -143,8 +163,7 @@ class AgentDisk:
         return found
 
     def forget(self, task: TaskId, tag: int) -> None:
-        with suppress(OSError):
-            _remove_as_root(self.container_folder(task))
+        self.remove_container(task)
         with suppress(OSError):
             self.record_file(tag).unlink()
         with suppress(OSError):
@@ -198,6 +217,21 @@ def check_format(folder: Path) -> None:
 
 def _name(task: TaskId) -> str:
     return f"{task.job.replace('/', '_')}.{task.attempt}"
+
+
+def _tasks_in(folder: Path) -> list[TaskId]:
+    names = (path.name.rpartition(".") for path in folder.glob("?*.*"))
+    return [TaskId(job, int(attempt)) for job, _, attempt in names if attempt.isdecimal()]
+
+
+def _may_use_beside(folder: Path) -> bool:
+    """The folder above must be on its disk, and let all pass, but only the agent write."""
+    with suppress(OSError):
+        above = folder.parent.stat()
+        is_own = above.st_uid == os.geteuid() and above.st_mode & 0o033 == 0o011
+        is_same_disk = not folder.exists() or folder.stat().st_dev == above.st_dev
+        return is_own and is_same_disk and os.access(folder.parent, os.W_OK)
+    return False
 
 
 def _mark_of(submission: Submission) -> str:

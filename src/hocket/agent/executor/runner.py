@@ -389,6 +389,9 @@ class ProcessRunner:
         while True:
             in_use = {self._host.disk.log_folder(name) for name in self._tasks}
             await in_own_thread(partial(self._host.disk.prune_logs, in_use))
+            for name in await in_own_thread(self._host.disk.tasks_with_containers):
+                if name not in self._tasks and not self._unaccounted:
+                    await in_own_thread(partial(self._host.disk.remove_container, name))
             await asyncio.sleep(PRUNE_LOGS_EVERY_S)
 
 

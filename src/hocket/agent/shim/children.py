@@ -45,7 +45,10 @@ class Children:
         """Starts the container and the processes. Returns the pipes of their output, by rank."""
         if command := self._orders["container"]:
             orders: Orders = {**self._orders, "command": command}
-            self._container = Container(lambda out: become_job(orders, {}, (None, out, out), None))
+            self._container = Container(
+                orders["container_folder"],
+                lambda out: become_job(orders, {}, (None, out, out), None),
+            )
             self.runtime = self._container.pid
         pipes = {}
         for variables in self._orders["processes"] if self._orders["interactive"] is None else ():
@@ -58,6 +61,9 @@ class Children:
             os.close(output)
             self.running[pid] = variables["RANK"]
         return pipes
+
+    def has_lost_its_files(self) -> bool:
+        return bool(self._orders["container"]) and self._container.has_lost_its_files()
 
     def workers(self) -> set[int]:
         """The running processes that do the job's work: its own, and those of its own steps."""

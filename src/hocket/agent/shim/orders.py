@@ -41,6 +41,7 @@ class Orders(TypedDict):
     makes_workdir: bool  # the job named none, so it gets one on the agent's disk
     launcher: list[str]  # if any, the command starts in `/`, and enters the working folder later
     container: list[str] | None  # the runtime's command, which runs for as long as the job
+    container_folder: str  # where it keeps the container's files
     cgroup: str | None
     limits: TaskLimits
     private_shm: bool
