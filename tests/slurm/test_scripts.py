@@ -7,6 +7,7 @@ from textwrap import dedent
 import pytest
 
 from hocket.client import Client
+from hocket.lab.lab import Lab
 from tests.installed import needs
 from tests.waiting import DEADLINE_S, eventually
 
@@ -297,3 +298,21 @@ def test_srun_torchrun_over_two_servers(client: Client, monkeypatch: pytest.Monk
     lines = output(client, job)
     assert sum(line.startswith("step 30 loss") for line in lines) == 1
     assert not any("without taking turns" in line for line in lines)
+
+
+@pytest.mark.slow
+def test_an_attempt_that_was_withdrawn_is_no_restart(lab: Lab, client: Client) -> None:
+    """A file where its log belongs keeps one server from starting the first attempt."""
+    job = submit(
+        """
+        #SBATCH -N2 --hold
+        echo restarts ${SLURM_RESTART_COUNT-none}
+        srun -N1 -n1 --output=step echo new
+        """
+    )
+    for file in f"slurm-{job}.out", "step":
+        Path(file).write_text("stale\n")
+    (lab.agents[0].data / f"logs/{job}.1").touch()
+    printed(f"hocket release {job}")
+    assert output(client, job) == ["restarts none"]
+    assert (client.status(job).attempt, Path("step").read_text()) == (2, "new\n")

@@ -114,6 +114,12 @@ class Launch(Struct, frozen=True, gc=False):
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
     all_held: bool = False  # it is ending with no save, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
+    withdrawn: int = 0  # earlier attempts that never ran
+
+    @property
+    def earlier_runs(self) -> int:
+        """After a restore nobody knows how many."""
+        return self.attempt - 1 - self.withdrawn if self.attempt < RELEASED_ATTEMPTS else 1
 
     @property
     def settled_peers(self) -> tuple[int, ...]:

@@ -41,7 +41,8 @@ class Streams:
     def __init__(self, options: Options) -> None:
         output, error = options.get("output"), options.get("error")
         self._patterns = {"stdout": output, "stderr": error or output}
-        is_first = os.environ["HOCKET_ATTEMPT"] == "1"  # a later one keeps what that wrote
+        runs = os.environ.get("HOCKET_EARLIER_RUNS") or int(os.environ["HOCKET_ATTEMPT"]) - 1
+        is_first = not int(runs)  # a later one keeps what that wrote
         usual_mode = os.environ.get("SLURM_OPEN_MODE", "") if is_first else "append"
         self._appends = options.get("open-mode", usual_mode)[:1] == "a"
         self._labels = "label" in options

@@ -75,7 +75,11 @@ class Driver:
     def decide(self, decision: Decision) -> None:
         self.do(
             commands.Decided(
-                self.state.ledger.generation, decision, knew_sizes=True, more_ports=True
+                self.state.ledger.generation,
+                decision,
+                knew_sizes=True,
+                more_ports=True,
+                counts_withdrawals=True,
             )
         )
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from hocket.model.messages import NOT_CHECKED_YET, Exit, Status
+from hocket.model.planning import Standing
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
@@ -160,3 +161,25 @@ def test_a_gang_that_one_server_cannot_start_fails_only_if_a_process_began(
     site.report(0, job, Exit("unstarted"))
     site.report(1, job, end)
     assert site.state_of(job) == state
+
+
+def withdraw_once_a_shim_waits(site: Driver, job: str) -> None:
+    site.place(job, 0, 1)
+    site.ready(job, 0, 1)
+    site.report(1, job)
+    site.report(0, problem="its disk is full")
+    site.do(commands.AbortGang(job, 1, awaits_exits=True))
+    site.report(0, job, Exit("unstarted"))
+    site.report(1, job, Exit("unstarted"))
+
+
+def test_a_gang_that_is_withdrawn_while_a_shim_waits_keeps_its_latest_start(site: Driver) -> None:
+    site.decide(standing := Standing(job := site.submit(PAIR), first_s=1.0, latest_start_s=100.0))
+    withdraw_once_a_shim_waits(site, job)
+    assert (site.state_of(job), site.state.jobs[job].standing) == ("queued", standing)
+
+
+def test_a_launch_says_how_many_attempts_never_ran(site: Driver) -> None:
+    withdraw_once_a_shim_waits(site, job := site.submit(PAIR))
+    site.place(job, 2, 3)
+    assert [(it.attempt, it.withdrawn) for it in desired(site.state, 2).launches] == [(2, 1)]

@@ -26,7 +26,7 @@ from hocket.model.batch import (
     Batch,
     through_env,
 )
-from hocket.model.messages import RELEASED_ATTEMPTS, Launch
+from hocket.model.messages import Launch
 from hocket.site.slurm_commands import PYTHON_VARIABLE, links_for_jobs
 
 USUAL_INTERPRETER = "/bin/bash"
@@ -98,10 +98,10 @@ def batch_variables(
     number = launch.job
     if index is not None:
         number = str(_FIRST_ELEMENT_NUMBER + int(array) % _MOST_ARRAYS * _ARRAY_STRIDE + index)
-    restarts = launch.attempt - 1 if launch.attempt < RELEASED_ATTEMPTS else 1
     variables = {
         **{name: value for name, value in usual.items() if name.startswith("HOCKET_")},
         PYTHON_VARIABLE: sys.executable,
+        "HOCKET_EARLIER_RUNS": launch.earlier_runs,  # for srun, since scripts unset Slurm's
         STEPS_VARIABLE: folder / STEPS_FILE,
         REQUEUE_VARIABLE: folder / REQUEUE_FILE if batch.requeue else None,
         EXPORTED_VARIABLE: ",".join(spec.env),
@@ -118,7 +118,7 @@ def batch_variables(
         "SLURM_JOB_GPUS": ",".join(devices),
         "SLURM_GPUS_ON_NODE": len(devices),
         "SLURM_MEM_PER_NODE": spec.memory_gib and round(spec.memory_gib * 1024),
-        "SLURM_RESTART_COUNT": restarts or None,
+        "SLURM_RESTART_COUNT": launch.earlier_runs or None,
     }
     if index is not None and spec.array:
         indices = parse_array(spec.array).indices

@@ -118,6 +118,7 @@ class Decided(_Command, frozen=True):
     knew_sizes: bool = False  # it keeps jobs off servers that are too small; earlier ones did not
     more_ports: bool = False  # see `gang_ports.take`; false only in older entries
     keeps_servers: bool = False  # see `earlier_servers`; likewise
+    counts_withdrawals: bool = False  # likewise false only there
 
 
 class AbortGang(_Command, frozen=True):

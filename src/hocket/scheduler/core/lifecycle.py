@@ -67,7 +67,9 @@ def task_started(state: State, number: int, task: Task) -> None:
         standby.end(state, state.jobs[task.job])
     put_task(state, number, task, replace(task, started=True, standby=""))
     job = state.jobs[task.job]
-    job = replace(job, started_tasks=job.started_tasks + 1, standing=None)
+    job = replace(job, started_tasks=job.started_tasks + 1)
+    if job.started_tasks == len(job.peers) or not state.changes.in_any_order:
+        job = replace(job, standing=None)  # until then it may be withdrawn
     if job.spec.runs_once:  # see `standby.awaits_its_peers`
         state.changes.servers.add(job.placement.servers[0])
     if job.started_tasks == len(job.peers):  # see `standby.processes_must_wait`

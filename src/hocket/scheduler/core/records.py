@@ -72,6 +72,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     revised: int = 0  # a position in the log; a planner that had not seen it may not start the job
 
     attempt: int = 0  # rises with every placement
+    withdrawn: int = 0  # of those before the latest, which never ran
     restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
     placements: tuple[tuple[int, Placement], ...] = ()  # of the last few attempts, numbered
     peers: tuple[Peer, ...] = ()  # where its tasks listen, by node rank
@@ -108,7 +109,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
-    # Its place in the queue and promised start, until a task of it has run.
+    # Its place in the queue and promised start, until all its tasks have started.
     standing: Standing | None = None
 
     backoff_s: float = 0.0  # the wait before its latest restart

@@ -131,6 +131,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         job,
         reason="",
         attempt=attempt,
+        withdrawn=job.withdrawn + (job.stop_cause == "withdrawal" and command.counts_withdrawals),
         placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
         peers=tuple(peers),
         gang_port=gang_ports.take(state, job.id, first, command.more_ports) if has_phases else 0,

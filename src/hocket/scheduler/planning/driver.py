@@ -236,6 +236,7 @@ class Planning:
                         knew_sizes=True,
                         more_ports=True,
                         keeps_servers=True,
+                        counts_withdrawals=True,
                     ),
                     None,
                 )
