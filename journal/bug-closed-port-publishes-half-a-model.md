@@ -9,7 +9,7 @@ the other server warned its trainer at once. Both trainers saved and left, and t
 not waited for even with no scheduler. Any that miss this take the scheduler's word. Believing only a peer that had once answered was
 considered, but mends neither a killed shim nor a rule that comes later.
 
-**The cost.** Each task of a job of several servers calls the others at its end. That delays its exit by about 0.1 s, or by 3 s if one of
+**The cost.** Each task of a job of several servers calls the others at its end. That delays its exit by about 0.4 s on a loaded machine, or by 3 s if one of
 them cannot be reached. After a shim is killed, the other servers' warning comes a second later. If an agent is late as well, wrapped trainers get none.
 The word `gone` is new.
 
