@@ -36,10 +36,22 @@ def test_a_copy_at_another_address_waits_for_a_fence(site: Driver, job: str) -> 
     assert boot(site, "other", "elsewhere", 2000)
 
 
-@pytest.mark.parametrize("issued_ms", [2000, 3000])
-def test_a_reboot_needs_no_fence(site: Driver, job: str, issued_ms: int) -> None:
-    assert boot(site, "other", "host0", issued_ms)
+def test_a_reboot_needs_no_fence(site: Driver, job: str) -> None:
+    assert boot(site, "other", "host0", 2000)
     assert site.state_of(job) == "failed"
+
+
+def test_a_successor_of_the_same_name_waits_if_the_old_machine_came_first(
+    site: Driver, job: str
+) -> None:
+    assert not boot(site, "other", "host0", 3000)
+    assert site.state_of(job) == "running"
+    site.fence(0)
+    assert boot(site, "other", "host0", 3000)
+
+
+def test_credentials_can_be_renewed_under_a_job(site: Driver, job: str) -> None:
+    assert boot(site, "table", "host0", 3000, TaskStatus(job, 1))
 
 
 def test_an_agent_that_finds_its_tasks_may_change_its_address(site: Driver, job: str) -> None:
