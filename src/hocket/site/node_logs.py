@@ -30,8 +30,16 @@ class _Sentences(logging.Formatter):
         return printable(super().formatMessage(record))
 
 
+def _is_news(record: logging.LogRecord) -> bool:
+    """uvloop closes a call that is given up just as it connects, but may finish its handshake."""
+    error = record.exc_info and record.exc_info[1]
+    was_closed = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return not (was_closed and record.getMessage().startswith("Fatal error on SSL protocol"))
+
+
 def start_logging(node: object) -> None:
     handler = logging.StreamHandler()
     plain = _Sentences("%(asctime)s %(levelname)s %(message)s")
     handler.setFormatter(plain if sys.stderr.isatty() else _JsonLines(str(node)))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.getLogger("asyncio").addFilter(_is_news)
