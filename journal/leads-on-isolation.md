@@ -15,6 +15,7 @@ Reviews left these suspicions without a reproduction. Each was tried, or traced 
 | One placement can take 3.5 s | slow, but no bug: that is [one job of 4,093 servers](reviews.md), in the planner's own process, which has 20 s. We did not time it again | a round's starts are bounded, in `tests/planner/test_effort.py` |
 | `ca.pem` can sign for any web site | mended | [its page](bug-site-authority-signs-for-any-web-site.md); `test_a_browser_takes_the_site_s_word_for_its_replicas_alone` |
 | A shim's work is outside its job's limits | mended for time; its memory is bounded, and stays outside | [its page](bug-shim-works-outside-limits.md); `test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores` |
+| Not so where jobs may have a real-time priority, or run as root | true, and open: on the job's cores such a job could starve its shim, and so put off its time limit | `test_a_real_time_job_cannot_keep_its_shim_busy_on_its_neighbours_cores` is expected to fail |
 | Agents with other `--runtime` folders miss each other's jobs | mended, while the job's shim lives | [its page](bug-other-runtime-folder-hides-jobs.md); `test_an_agent_with_another_data_folder_waits_for_the_jobs_of_the_last` |
 | A dead replica keeps a server `unready` | mended, on an operator's word | [its page](bug-dead-replica-keeps-server-unready.md); `test_a_repaired_server_takes_jobs_though_the_replica_that_switched_it_off_is_dead` |
 

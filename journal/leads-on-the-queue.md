@@ -10,6 +10,15 @@ Reviews left these suspicions, with no reproduction.
 | The documented `sacct` command lacks `--duplicates`. | Mended, by reading alone: no Slurm was at hand. | [Its page](bug-sacct-drops-requeued-runs.md); `test_the_sacct_command_asks_for_every_run_of_a_requeued_job` in `tests/sim/test_import.py` |
 | One job took 198 s to start in the scale benchmark. | No bug, as far as can be told: jobs that are larger than a rack wait for a better place, for a bounded time. That very job was not seen again. | [Its page](a-long-wait-at-scale.md); `test_a_job_waits_for_a_better_hole_and_says_so_but_not_for_ever` in `tests/planner/test_queueing.py` |
 
+An independent tester left these.
+
+| lead | verdict | evidence |
+| --- | --- | --- |
+| Nothing is placed while the planner's process is still importing. | True, and open. The stand-in runs in that process and needs NumPy and Numba too, which a replica does not load. That is about a second as a rule, and a process that hangs there is replaced after 180 s. | `test_a_job_is_placed_even_while_the_planner_s_process_is_importing` in `tests/scheduler/planning/test_loading.py` is expected to fail. |
+| Jobs that the stand-in started get no turns if the leader changes. | A bug, mended. | [Its page](bug-no-turns-after-a-change-of-leader.md) |
+| A job's spare slots never go down after a repair. | A bug, mended. | [Its page](bug-spare-slots-outlast-the-repair.md) |
+| uvloop logs a traceback for a closed connection. | True, and harmless. It is no longer logged. | [Its page](bug-traceback-for-a-call-given-up.md) |
+
 ## Do the random streams find the queue's bugs?
 
 Each bug is put back by a patch, in the slow tests named `test_a_bug_that_is_put_back_is_caught`. Those of

@@ -44,3 +44,16 @@ def test_a_limit_that_allows_real_time_counts_too(monkeypatch: pytest.MonkeyPatc
     for most in 0, 1, resource.RLIM_INFINITY:
         monkeypatch.setattr(resource, "getrlimit", lambda _, most=most: (0, most))
         assert inherits_real_time() == bool(most)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="there it could be starved")
+def test_a_real_time_job_cannot_keep_its_shim_busy_on_its_neighbours_cores(
+    server: AgentProcess, scheduler: Scheduler
+) -> None:
+    server.prefix = [*REAL_TIME, *server.prefix]
+    server.start(scheduler, "--limits", single_user=False)
+    scheduler.desire(launch("1", "echo $PPID $$; exec sleep 600"))
+    shim, job = map(int, eventually(lambda: scheduler.log("1")).split())
+    if (cores := os.sched_getaffinity(job)) == os.sched_getaffinity(0):
+        pytest.skip("the job is not kept to some of the cores")
+    assert os.sched_getaffinity(shim) == cores

@@ -12,15 +12,18 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.job import Profile
 from hocket.model.plan import Plan, Turns
-from hocket.model.planning import Replan, Standing
+from hocket.model.planning import Replan, Standing, TimingSwitched
 from hocket.model.spec import JobSpec
 from hocket.planner.warm import warm_up_the_stand_in
 from hocket.scheduler import timeouts
+from hocket.scheduler.core import snapshot
+from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.commands import Command
 from hocket.scheduler.planning import driver, planner_process
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerProcess, PlannerReply, Round
 from tests.scheduler.core.driver import START_S, Driver
+from tests.scheduler.invariants import loaded
 
 PATIENCE_S = 200.0
 
@@ -215,3 +218,42 @@ def test_jobs_that_it_started_take_turns_once_the_planner_has_loaded() -> None:
             await until(lambda: all(site.state.jobs[job].plan.turns for job in jobs))
 
     asyncio.run(lead())
+
+
+@pytest.mark.usefixtures("impatient")
+def test_so_do_they_under_the_next_leader() -> None:
+    site, planner = Driver(Cluster.regular(2, 2, spines=1, oversubscription=2)), SlowPlanner()
+    spec = JobSpec(("train",), 16, declared=Profile(500.0, 0.45, 400.0))
+    jobs = [
+        site.submit(replace(spec, exclude=exclude))
+        for exclude in ("server0,server2", "server1,server3")
+    ]
+
+    async def lead() -> None:
+        async with leading(site, planner.play):
+            await until(lambda: all(site.state_of(job) == "starting" for job in jobs))
+        site.state, site.epoch = loaded(snapshot.encode(site.state)), site.epoch + 1
+        site.do()
+        planner.is_loading, planner.rounds = False, []
+        async with leading(site, planner.play):
+            await until(lambda: sum(each.decide_at_s is not None for each in planner.rounds) > 2)
+
+    asyncio.run(lead())
+    assert all(site.state.jobs[job].plan.turns for job in jobs)
+    assert not any(isinstance(fact, TimingSwitched) for fact in briefing(site.state))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stand-in is in that process")
+def test_a_job_is_placed_even_while_the_planner_s_process_is_importing() -> None:
+    site = Driver()
+    job = site.submit(JobSpec(("train",)))
+
+    async def never_answer(_: Round) -> PlannerReply:
+        return await asyncio.Future[PlannerReply]()
+
+    async def is_placed() -> bool:
+        async with leading(site, never_answer):
+            return await timeouts.until(lambda: site.state_of(job) == "starting", 15.0)
+
+    assert asyncio.run(is_placed())

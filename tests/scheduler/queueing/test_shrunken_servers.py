@@ -131,3 +131,48 @@ def test_it_waits_too_if_less_is_declared_for_its_pool() -> None:
     site.do(commands.SetPool("default", PoolSettings(memory_gib=800)))
     site.run(1)
     assert job in site.started_s
+
+
+@pytest.mark.parametrize("is_first_to_shrink", [False, True])
+@pytest.mark.parametrize("by_settings", [False, True])
+def test_a_job_gives_back_the_slots_that_it_needed_only_before_the_repair(
+    is_first_to_shrink: bool, by_settings: bool
+) -> None:
+    def give(machine: Machine) -> None:
+        if by_settings:
+            site.do(commands.SetPool("default", PoolSettings(memory_gib=machine.memory_gib)))
+        else:
+            site.resize(machine, 0)
+
+    site = Shrinking(Cluster.regular(1, 1))
+    site.do(commands.SetQuota("default", 2))
+    give(SHRUNK if is_first_to_shrink else WHOLE)
+    job = submit(site, "alice", 1, 60, memory_gib=200)
+    give(SHRUNK)
+    site.run(HOUR_S)
+    assert site.state.jobs[job].accelerators == 4 and not site.started_s
+    give(WHOLE)
+    site.run(1)
+    assert job in site.started_s and len(site.state.jobs[job].placement.slots) == 2
+
+
+@pytest.mark.parametrize("fields", [{"hold": True}, {"hold": True, "array": "0-1"}])
+def test_so_does_one_that_was_not_queued_then(fields: dict[str, Any]) -> None:
+    site = Shrinking(Cluster.regular(1, 1))
+    site.resize(SHRUNK, 0)
+    job = submit(site, "alice", 1, 60, memory_gib=200, **fields)
+    site.resize(WHOLE, 0)
+    site.do(commands.Release(job, "alice"))
+    assert {each.accelerators for each in site.state.by_state["queued"].values()} == {2}
+
+
+def test_it_keeps_them_for_a_small_server_that_may_come_back() -> None:
+    """Or it would lose its latest start when it had to ask for them again."""
+    site = Shrinking(Cluster.regular(1, 2))
+    site.resize(SHRUNK, 0)
+    job = submit(site, "alice", 1, 60, memory_gib=200)
+    site.do(commands.Drain(0, "fan"))
+    site.resize(Machine(64, 900), 1)
+    assert site.state.jobs[job].accelerators == 4
+    site.do(commands.RemoveServer(0))
+    assert site.state.jobs[job].accelerators == 2

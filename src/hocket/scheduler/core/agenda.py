@@ -5,7 +5,7 @@ the jobs and arrays that need a follow-up are listed in the ledger, and each ent
 for a while. Users take turns. Usually the entry that made the work also finishes it.
 """
 
-from hocket.scheduler.core import arrays, dependencies
+from hocket.scheduler.core import arrays, dependencies, resources
 from hocket.scheduler.core.state import State
 
 STEPS_AN_ENTRY = 400  # each changes about one job
@@ -22,7 +22,9 @@ def work(state: State) -> None:
         if own:
             ledger.agenda[user] = own
         before = state.changes.side_effects
-        if job and (dependencies if job.is_finished else arrays).advance(state, job):
+        if job and not (job.is_finished or job.array):
+            resources.give_back_slots(state, job)
+        elif job and (dependencies if job.is_finished else arrays).advance(state, job):
             state.follow_up(job)
         state.changes.side_effects += 1
         steps += state.changes.side_effects - before

@@ -47,9 +47,9 @@ def _facts(
     for job in placed:
         yield from introduce(job, ledger)
     # The last leader may have died between a switch and the plans that it calls for.
-    yield from (
-        planning.TimingSwitched(j.id, False) for j in placed if j.plan.turns and not j.timing
-    )
+    # And a planner adopts jobs as they are, so it must be told to time those of its stand-in.
+    stale = (job for job in placed if job.untimed or (job.plan.turns and not job.timing))
+    yield from (planning.TimingSwitched(job.id, job.timing) for job in stale)
     if not ledger.timing:
         yield planning.TimingSwitched(None, on=False)
     for job in sorted(queued, key=lambda job: id_order(job.id)):

@@ -119,6 +119,7 @@ class Decided(_Command, frozen=True):
     more_ports: bool = False  # see `gang_ports.take`; false only in older entries
     keeps_servers: bool = False  # see `earlier_servers`; likewise
     counts_withdrawals: bool = False  # likewise false only there
+    while_loading: bool = False  # so best-fit stood in, which gives no turns
 
 
 class AbortGang(_Command, frozen=True):
@@ -331,7 +332,11 @@ class Entry(Struct, frozen=True, array_like=True):
         return self.at_s if self.counted_s is None else self.counted_s
 
 
-class EntryOfFormat1(Entry, frozen=True):
+class EarlierEntry(Entry, frozen=True):
+    """Of a format before 3."""
+
+
+class EntryOfFormat1(EarlierEntry, frozen=True):
     """It is applied by the rules of its time: see `format_1`."""
 
 

@@ -15,6 +15,7 @@ class PoolCounters:
     free_slots: int = 0  # on usable servers
     # Servers by the cores and memory that their agents found, but for those drained or fenced.
     by_size: Counter[tuple[int, float]] = field(default_factory=Counter)
+    by_found_size: Counter[tuple[int, float]] = field(default_factory=Counter)  # with those
     with_runtime: int = 0  # servers that can run containers
 
 
@@ -49,7 +50,8 @@ class ServerCounters:
         own.busy_slots += sign * busy_slots
         own.free_slots += sign * server.usable * (width - busy_slots)
         own.with_runtime += sign * bool(server.machine.container_runtime)
-        if size := server.size:
-            own.by_size[size] += sign
-            if not own.by_size[size]:
-                del own.by_size[size]
+        for size, counts in (server.size, own.by_size), (server.found_size, own.by_found_size):
+            if size:
+                counts[size] += sign
+                if not counts[size]:
+                    del counts[size]

@@ -20,7 +20,7 @@ from hocket.model import words
 from hocket.model.api import Hold
 from hocket.model.messages import TaskStatus
 from hocket.model.planning import JobGone
-from hocket.scheduler.core import elements
+from hocket.scheduler.core import elements, resources
 from hocket.scheduler.core.job_facts import introduce
 from hocket.scheduler.core.plans import without_plan
 from hocket.scheduler.core.records import Job
@@ -57,6 +57,7 @@ def reconsider(state: State, job: Job, event: str | None = None) -> None:
 
 
 def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
+    job = resources.with_fewest_slots(state, job)
     job = replace(without_plan(job), reason="", revised=state.ledger.position)
     state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
 

@@ -102,6 +102,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
 def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes(of_format_1=isinstance(entry, EntryOfFormat1))
+    changes.before_format_3 = isinstance(entry, commands.EarlierEntry)
     if entry.epoch != ledger.epoch:
         format_1.take_over(state)
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
@@ -123,6 +124,8 @@ def apply(state: State, entry: Entry) -> Changes:
         changes.results[proposal.ticket] = result
         if ledger.agenda:
             agenda.work(state)
+    if resources.note_growth(state):
+        agenda.work(state)
     checkpoints.tell_planner(state)
     resources.judge_sizes(state)
     admission.forget_old_jobs(state)

@@ -73,5 +73,6 @@ def set_pool(state: State, command: SetPool) -> Done:
     pool = pools[name] = replace(pools[name], **to_builtins(command.settings))
     state.ledger.cluster = cluster.with_pools(list(pools.values()), cluster.pool_numbers)
     state.changes.resized.add(name)
+    state.changes.has_grown = True
     state.ledger.generation += state.ledger.cluster != cluster
     return Done(f"Each server of the pool {name} has {pool.description}.")

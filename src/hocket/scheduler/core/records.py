@@ -123,6 +123,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     gang_port: int = 0  # of its latest attempt, if that has several servers; see `gang_ports`
     earlier_servers: bytes = b""  # of the attempts before its `placements`; see `earlier_servers`
+    untimed: bool = False  # it was placed while the planner loaded, which has not planned it since
 
     @property
     def accelerators(self) -> int:
@@ -374,6 +375,12 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
             if is_out or not self.machine.cores
             else (self.machine.cores, self.machine.memory_gib)
         )
+
+    @property
+    def found_size(self) -> tuple[int, float] | None:
+        """The same, even while it is drained or fenced."""
+        machine = self.machine
+        return None if self.removed or not machine.cores else (machine.cores, machine.memory_gib)
 
     @property
     def planned_size(self) -> tuple[int, float]:

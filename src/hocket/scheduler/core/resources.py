@@ -85,6 +85,35 @@ def count_again(state: State, job: Job, placement: Placement) -> bool:
     return True
 
 
+def with_fewest_slots(state: State, job: Job) -> Job:
+    """A waiting job, without the spare slots that no server of its pool needs any longer.
+
+    A drained or fenced one counts, since a job that has to ask again loses its latest start.
+    """
+    if not job.spare_slots or state.changes.before_format_3:
+        return job
+    spec = job.spec
+    size = ServerSize.of(pool := state.ledger.cluster.pool(spec.pool))
+    for found in state.counters.of_pool[pool.name].by_found_size.keys() - _undersized(state, pool):
+        size = size.capped(*found)
+    return replace(job, spare_slots=min(job.spare_slots, size.slots_for(spec) - spec.accelerators))
+
+
+def note_growth(state: State) -> bool:
+    """After a repair, has the `agenda` count queued jobs' slots again, from the front."""
+    if not state.changes.has_grown or state.changes.before_format_3:
+        return False
+    for job in reversed(state.by_state["queued"].values()):
+        if job.spare_slots:
+            state.follow_up(job)
+    return True
+
+
+def give_back_slots(state: State, job: Job) -> None:
+    if job.state == "queued" and (fewest := with_fewest_slots(state, job)) != job:
+        state.changes.new_requests.append(state.put_job(fewest).id)
+
+
 def check_image(state: State, spec: JobSpec) -> None:
     if not spec.image:
         return

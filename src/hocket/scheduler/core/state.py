@@ -38,6 +38,8 @@ class Changes:
     # By user and recipe, whose failed save came or went: the job that knows, if there is just one.
     saves: dict[tuple[str, str], str] = field(default_factory=dict)
     resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
+    has_grown: bool = False  # the smallest server of some pool may have
+    before_format_3: bool = False
     of_format_1: bool = False  # then the rules of that time apply: see `format_1`
     in_any_order: bool = False  # as the entry's `Reported` says
     side_effects: int = 0  # about how many jobs it changed that no command named
@@ -175,7 +177,7 @@ class State:
         self._count_finished(job, -1)
 
     def follow_up(self, job: Job) -> None:
-        """Puts an array, or a job that others wait for, on the `agenda`."""
+        """Puts on the `agenda` an array, a job that others await, or one with spare slots."""
         self.ledger.agenda.setdefault(job.user, {})[job.id] = None
 
     def put_server(self, number: int, server: Server) -> None:
@@ -208,6 +210,8 @@ class State:
         self.counters.count(server, rack, pool, +1)
         if server.size != old.size:
             self.changes.resized.add(pool.name)
+        if old.found_size and old.found_size not in self.counters.of_pool[pool.name].by_found_size:
+            self.changes.has_grown = True
         self.changes.servers.add(number)
         if server.planned_size != old.planned_size:
             self.changes.facts.append(ServersSized((number,), *server.planned_size))

@@ -152,6 +152,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         version=max(job.version + 1, ledger.first_version),
         plan=start.plan,
         profile=start.profile,
+        untimed=command.while_loading,
     )
     sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
     transitions.move(state, placed, "place", sentence)
@@ -202,7 +203,7 @@ def _hand_back(state: State, job: Job, reason: str) -> None:
 
 
 def _replan(state: State, job: Job, replan: Replan) -> None:
-    job = replace(job, profile=replan.profile)
+    job = replace(job, profile=replan.profile, untimed=False)
     if replan.plan == job.plan:
         state.put_job(job)
     else:

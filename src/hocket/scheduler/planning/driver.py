@@ -32,7 +32,6 @@ from hocket.model.planning import (
     PlannerAnswer,
     Replan,
     Start,
-    TimingSwitched,
     Waiting,
 )
 from hocket.scheduler import timeouts
@@ -77,7 +76,6 @@ class Planning:
         self.plainly = False
         self._is_loading = True
         self._awaited_s = math.inf  # since when a job may have waited only for that
-        self._untimed: list[str] = []  # jobs that were started meanwhile
         self._facts: list[Fact] = []
         self._new_requests: list[str] = []
         self._measured: dict[str, Measurement] = {}
@@ -159,11 +157,9 @@ class Planning:
         self._generation = state.ledger.generation
         facts = chain(briefing(state), self._flows.take_all())
         self.plainly = plainly
-        if not plainly:
-            facts = chain(facts, self._take_untimed())
-        elif self._keeps_failing():
+        if plainly and self._keeps_failing():
             logger.error("Placing jobs by best-fit for a while, because the planner keeps failing.")
-        else:
+        elif plainly:
             logger.warning("Placing jobs by best-fit until the planner has loaded or compiled.")
         await self._play(Round(cluster=state.ledger.cluster, plainly=self.plainly))
         while self._is_current() and (some := await _next_round_of(facts)):
@@ -176,9 +172,7 @@ class Planning:
         facts, self._facts = facts + self._take_measurements(), []
         was_loading = self._is_loading
         outcome = await self._play(Round(None, facts, self._leadership.uptime_s))
-        if was_loading:
-            self._untimed += (each.job for each in outcome.decisions if isinstance(each, Start))
-        await self._commit(generation, seen, outcome.decisions)
+        await self._commit(generation, seen, outcome.decisions, was_loading)
         await self._explain_until(timeouts.now_s() + (0.0 if outcome.busy else PLANNER_TICK_S))
 
     async def _explain_until(self, tick_s: float) -> None:
@@ -201,12 +195,6 @@ class Planning:
         explanation = (await self._play(Round(explain=job, backlogs=backlogs))).explanation
         return _with_dates(explanation, self._log_follower.state.ledger)
 
-    def _take_untimed(self) -> list[Fact]:
-        """Facts that have these jobs given turns. A planner would adopt them as they are."""
-        names, self._untimed = self._untimed, []
-        jobs = filter(None, map(self._log_follower.state.jobs.get, names))
-        return [TimingSwitched(job.id, job.timing) for job in jobs if job.is_placed]
-
     def _take_new_requests(self) -> list[Fact]:
         names, self._new_requests = self._new_requests, []
         return with_new_requests(self._log_follower.state, names)
@@ -224,7 +212,9 @@ class Planning:
             if name in jobs and jobs[name].version == measurement.version
         ]
 
-    async def _commit(self, generation: int, seen: int, decisions: list[Decision]) -> None:
+    async def _commit(
+        self, generation: int, seen: int, decisions: list[Decision], was_loading: bool
+    ) -> None:
         if decisions and self._is_current():
             propose = self._proposals.propose
             results = [
@@ -237,6 +227,7 @@ class Planning:
                         more_ports=True,
                         keeps_servers=True,
                         counts_withdrawals=True,
+                        while_loading=was_loading,
                     ),
                     None,
                 )
