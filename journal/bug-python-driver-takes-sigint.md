@@ -7,7 +7,7 @@ Every Python program has a handler for SIGINT, and /proc shows it like any other
 The shim now reads the interpreter's table of handlers from the process's memory (`agent/shim/python_handler.py`). That gave the
 right answer for CPython 3.9, 3.11, 3.13 and 3.14, in 15 to 70 ms. A program that has only the interpreter's handler is a wrapper if a
 Python program below it has set its own. So that a trainer which saves on `KeyboardInterrupt` is not taken for the driver of a helper,
-it must also have used no more processor time than that program, give or take a second. Where memory cannot be read, or the driver has
+it must also have used no more processor time than that program, give or take a second. Nor may it [name `KeyboardInterrupt`](bug-trainer-taken-for-a-driver.md). Where memory cannot be read, or the driver has
 done more work than its trainer so far, the driver gets the signal as before.
 
 To start jobs with SIGINT ignored would remove the handler, but a trainer that saves on `KeyboardInterrupt` would never be told, and no

@@ -19,7 +19,8 @@ Every trap that has an `exit` anywhere is run so. One that has none is still not
 | bash 5.1, with `return` in the trap's own text | It went on, since `running_trap` stays set. So no such trap is watched. |
 | the tracer is killed | The kernel kills the shell. |
 
-The cost: if the trap returns, bash is killed without its `EXIT` trap. A shell that is not watched runs no trap while its trainer is
+The cost: a trap that waits for a bystander now holds the stop until its limit, as one that ends with `; exit` always did. The first
+version had [worse costs](bug-watched-shell-ended-wrongly.md). A shell that is not watched runs no trap while its trainer is
 inside `$(...)`, even for a plain assignment. A builtin whose own words hold the trainer, as in `echo $(train) >file`, is the present command, and may finish.
 
 Still open: a shell that is not watched loses a trap that may not exit, and says so in its log. Dash keeps no symbols, and a failed

@@ -56,6 +56,62 @@ def test_a_trap_runs_though_it_may_not_exit_and_its_script_does_not_go_on(
     assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept/weights").exists()
 
 
+@traces
+@pytest.mark.parametrize(
+    "script",
+    [
+        "trap 'rm -f scratch || exit' TERM; TRAIN; : >published",
+        "trap 'rm -f scratch || exit' TERM; TRAIN; touch published",
+        "trap 'true || exit' TERM; TRAIN & wait; exec touch published",
+        "trap 'true || exit' TERM; TRAIN | cat; while :; do echo >published; done",
+        "trap 'true || exit' TERM; touch published $(LOG=2 TRAIN)",
+        "trap 'trap - TERM; kill $$' TERM; TRAIN; : >published",
+        "trap 'true || exit' TERM; TRAIN && done=1",
+        "trap 'true || exit' TERM; TRAIN",
+        "trap 'true || exit' TERM; mkfifo idle; TRAIN & read <>idle; done=1",
+        "trap 'true || exit' TERM; time { LOG=2 TRAIN; } >log; done=1",
+        "set -m; exec > >(cat); trap 'true || exit' TERM; TRAIN; done=1; : >published",
+    ],
+)
+def test_the_trap_on_exit_runs_after_a_trap_that_has_returned(
+    scheduler: Scheduler, tmp_path: Path, script: str
+) -> None:
+    last = f"""trap '[ "$done" ] && touch published; {COPY}' EXIT"""
+    script = f"{last}; {script.replace('TRAIN', TRAIN)}"
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept/weights").exists()
+
+
+def test_a_trap_that_only_speaks_of_an_exit_is_not_waited_for(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    traps = f"""trap '{COPY}' EXIT; trap 'echo "until all exit"; wait' TERM"""
+    end = stop(scheduler, tmp_path, f"{traps}; sleep 600 & {TRAIN}; : >published", save_limit_s=30)
+    assert has_saved(end) and (tmp_path / "kept").exists()
+
+
+def test_a_trap_on_a_childs_end_does_not_cut_another_short(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = f"trap : CHLD; trap 'sleep 0.1; {COPY}; exit' TERM; {TRAIN}; : >published"
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept").exists()
+
+
+@pytest.mark.parametrize(
+    "trap",
+    [
+        '[ -n "$$" ] && touch told || exit 1',
+        "[ -e told ] && exit 1 || touch told",
+        'touch told; test -n "$HURRY" && exit 1',
+        'touch told && echo "it will save and exit"',
+    ],
+)
+def test_a_script_may_save_after_a_trap_that_is_meant_to_return(
+    scheduler: Scheduler, tmp_path: Path, trap: str
+) -> None:
+    loop = "echo ready; until [ -e told ]; do sleep 0.01; done; touch saves"
+    assert has_saved(stop(scheduler, tmp_path, f"trap '{trap}' TERM; {loop}", save_limit_s=20))
+
+
 def test_no_trap_is_run_that_may_return_from_the_function_that_it_interrupts(
     scheduler: Scheduler, tmp_path: Path
 ) -> None:

@@ -61,6 +61,8 @@ def test_a_trap_is_said_to_leave_only_if_it_must(script: str, trap: str) -> None
         ("trap 'cp a b; trap - TERM; kill -- -$$' TERM", True),
         ("f() { f; }; g() { exit; }; trap f TERM; trap g INT; exit", False),
         ("trap 'kill $pid; exec 2>&-; wait' TERM", False),
+        ("trap 'case $a in b) exit;; esac' TERM", True),
+        ("trap 'echo \"all will exit\"; touch exit.flag; wait' TERM", False),
     ],
 )
 def test_an_exit_is_found_anywhere_in_a_trap(script: str, has: bool) -> None:

@@ -271,7 +271,30 @@ def test_a_trainer_may_save_on_a_keyboard_interrupt(
     assert has_saved(stop(scheduler, tmp_path, script, warning_signal="SIGINT"))
 
 
-@pytest.mark.xfail(strict=True, reason="the two look like the last test's trainer and helper")
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize("words", ["main.py", "-u lib/main.py", "-m lib.main", "outer.py"])
+@pytest.mark.parametrize("save", [True, False], ids=["stop", "warning"])
+def test_such_a_trainer_is_told_though_its_busier_worker_has_a_handler(
+    scheduler: Scheduler, tmp_path: Path, words: str, save: bool
+) -> None:
+    worker = python(
+        WORKS + STAYS.replace("SIGTERM", "SIGINT").replace('open("up", "w")', "print()")
+    )
+    program = beside(worker.replace(" -c ", " -uc ")) + INTERRUPTED + "; helper.kill()"
+    (tmp_path / "lib").mkdir()
+    for name in "main.py", "lib/main.py":
+        (tmp_path / name).write_text(program)
+    (tmp_path / "outer.py").write_text("import os, main")
+    script = f"exec {sys.executable} {words}"
+    job = job_in(tmp_path, script, warning_signal="SIGINT", save_limit_s=30, grace_s=30)
+    scheduler.desire(job)
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True, save=save))
+    scheduler.exit_of("1")
+    assert (tmp_path / "saves").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the two look like a trainer and its helper")
 @pytest.mark.usefixtures("agent")
 def test_a_trainer_under_a_python_wrapper_may_save_on_a_keyboard_interrupt(
     scheduler: Scheduler, tmp_path: Path
@@ -385,6 +408,18 @@ def test_a_wrapper_that_has_done_more_than_its_trainer_only_delays_the_save(
 ) -> None:
     script = python(f"{WORKS}import os; os.system({TRAIN!r}); open('published', 'w')")
     assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=40))
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_cancellation_ends_that_delay(scheduler: Scheduler, tmp_path: Path) -> None:
+    script = python(f"""{WORKS}import os, signal
+signal.signal(signal.SIGCONT, lambda *_: open("held", "w"))
+os.waitpid(os.spawnlp(os.P_NOWAIT, *{[sys.executable, *shlex.split(TRAIN)]}), 0)""")
+    tell_to_save(scheduler, job := job_in(tmp_path, script, grace_s=30))
+    eventually((tmp_path / "held").exists)
+    scheduler.desire(replace(job, stop=True))
+    scheduler.exit_of("1")
+    assert (tmp_path / "saves").exists()
 
 
 @pytest.mark.xfail(strict=True, reason="it looks like a wrapper whose trainer saved nothing")

@@ -33,7 +33,14 @@ from typing import Literal
 
 from hocket.agent.shim.logs import Log
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
-from hocket.agent.shim.traps import Trap, sourced_by, trap_on
+from hocket.agent.shim.python_source import source_of
+from hocket.agent.shim.traps import (
+    Trap,
+    may_be_watched,
+    returns_only_on_failure,
+    sourced_by,
+    trap_on,
+)
 from hocket.agent.shim.wrappers import Wrappers
 
 OUTPUT_LINES = 5
@@ -75,6 +82,7 @@ class Save:
         self._good_exits = exits_on_signal if has_checkpoint_path else {0}
         self._read_files = read_files
         self._texts: dict[tuple[int, int], str] = {}
+        self._sources: dict[tuple[int, int], str] = {}
         self.wrappers = Wrappers(number, self._script_of)
         self._due: dict[int, Branch] = {}  # to be chosen once their wrappers have paused
         self._chosen: dict[int, _Chosen] = {}
@@ -178,7 +186,10 @@ class Save:
     def survivors(self, children: Iterable[int]) -> dict[Process, int]:
         """In place of all the rest, for a job that has no time to save."""
         roots = filter(None, map(read_process, children))
-        found = (find_handlers((root,), self._number, lambda _: False, False) for root in roots)
+        found = (
+            find_handlers((root,), self._number, lambda _: False, False, expects=self._expects)
+            for root in roots
+        )
         return dict(self.wrappers.survivors(branch for each in found for branch in each))
 
     def fault(self) -> str:
@@ -212,7 +223,7 @@ class Save:
         """
         is_first = all(it[0].pid != start[0].pid for it in self._branches())
         is_chosen, is_held = (lambda it: it.pid in self._chosen), (lambda it: it in self.wrappers)
-        found = find_handlers(start, self._number, is_chosen, is_first, is_held)
+        found = find_handlers(start, self._number, is_chosen, is_first, is_held, self._expects)
         if any(self._may_have_inherited(branch[-1]) for branch in found):
             return []
         return [branch for branch in found if scripts == "any" or not self._only_cleans_up(branch)]
@@ -227,7 +238,14 @@ class Save:
         if branch[-1].role != "shell":
             return False
         trap = self._trap_of(branch)
-        return trap == "returns" or (trap == "may leave" and branch[-1].program != "bash")
+        return trap == "returns" or (trap == "may leave" and not self._is_to_be_watched(branch))
+
+    def _is_to_be_watched(self, branch: Branch) -> bool:
+        """Of a script whose trap is the save: whether it is to be ended if that returns."""
+        if branch[-1].program != "bash" or self._trap_of(branch) != "may leave":
+            return False
+        number, script = self._number, self._script_of(branch)
+        return may_be_watched(number, script) and returns_only_on_failure(number, script)
 
     def _trap_of(self, branch: Branch) -> Trap:
         return trap_on(self._number, self._script_of(branch))
@@ -240,6 +258,12 @@ class Save:
             sourced = [path for name in sourced_by(text) for path in shell.places_of(name)]
             self._texts[key] = "\n".join([text, self._read_files(sourced)])
         return self._texts[key]
+
+    def _expects(self, program: Process) -> bool:
+        """Whether a Python program names `KeyboardInterrupt`, or a module beside it does."""
+        if (key := (program.pid, program.started)) not in self._sources:
+            self._sources[key] = source_of(program.pid, program.arguments(), self._read_files)
+        return "KeyboardInterrupt" in self._sources[key]
 
     def _forget_below(self, process: Process) -> None:
         """It was no wrapper, but a trainer whose children had their handlers a little sooner."""
@@ -290,7 +314,7 @@ class Save:
         now = chosen.branch[-1].now()
         if now and now.handles(self._number) and not (chosen.is_signalled or chosen.is_client):
             chosen.is_signalled = True
-            if now.role == "shell" and self._trap_of(chosen.branch) == "may leave":
+            if self._is_to_be_watched(chosen.branch):
                 self.wrappers.watch(now, self._number)
             chosen.branch[-1].send(self._number)
             if chosen.branch[-1] not in self.wrappers:

@@ -165,9 +165,8 @@ class Stop:
         self._children.reap()
         if self._waiting.left_s() <= 0 or self._has_ended_first():
             return False
-        scripts: Scripts = (
-            "any" if time.monotonic() > self._began_s + self._limit_s / 10 else "likely"
-        )
+        has_waited = time.monotonic() > self._began_s + self._limit_s / 10
+        scripts: Scripts = "any" if has_waited or _has_only_its_grace() else "likely"
         self._save.advance(self._children.of_the_job(), may_signal, scripts)
         if self._save.is_found:
             self._steps.peers.is_held.set()

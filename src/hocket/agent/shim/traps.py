@@ -36,7 +36,12 @@ _LEAVES = re.compile(
 )
 _RETURNS = re.compile(r"(^|[\n;&|{)]|then|else|do) ?return\b")
 _ASSIGNS = re.compile(r"(^|[\n;&{] ?)(export )?\w+=")
-_ENDS = re.compile(r"""\bexit\b|\bexec[ \t]++[a-z/.$"]|\bkill[^\n;&|]{0,256}\$(\$|BASHPID)""")
+_ENDS = re.compile(
+    r"(^|[\n;&|{()]|\b(then|else|do|builtin|command|eval))[ \t]*+exit(?![\w.-])"
+    r"""|\bexec[ \t]++[a-z/.$"]|\bkill[^\n;&|]{0,256}\$(\$|BASHPID)"""
+)
+_TEST = re.compile(r"\s*(! )?(\[|test\b|\(\()|.*(\]\]|\)\))\s*$")
+_TRAPS_CHILDREN = re.compile(r"\btrap\b[^\n]{0,256}CHLD\b")
 _DEFINES = re.compile(r"\bfunction[ \t]++([\w:.-]++)|(?<![\w:.-])([\w:.-]++)[ \t]*+\([ \t]*+\)")
 
 
@@ -66,8 +71,24 @@ def has_exit(number: int, script: str) -> bool:
 
 
 def may_be_watched(number: int, script: str) -> bool:
-    """Before 5.2, bash says for ever that a trap is running once that has left by `return`."""
-    return not any(re.search(r"\breturn\b", each) for each in _actions(number, _plain(script)))
+    """Before 5.2, bash says for ever that a trap is running once that has left by `return`.
+
+    And after a trap on SIGCHLD it says that none is, even in the middle of another.
+    """
+    actions = _actions(number, script := _plain(script))
+    returns = any(re.search(r"\breturn\b", each) for each in actions)
+    return not (returns or _TRAPS_CHILDREN.search(script))
+
+
+def returns_only_on_failure(number: int, script: str) -> bool:
+    """Of a trap that `may leave`. After `[ -e told ] && exit || touch told` the save is to come."""
+    script = _plain(script)
+    for commands in (_commands(each, script, MOST_CALLS) for each in _actions(number, script)):
+        if not _leaves(commands):
+            *before, last = commands[-1].partition("||")[0].split("&&")
+            if not (before and _ENDS.search(last)) or _TEST.match(before[-1]):
+                return False
+    return True
 
 
 def sourced_by(script: str) -> list[str]:

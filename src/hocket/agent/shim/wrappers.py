@@ -37,11 +37,10 @@ from itertools import pairwise
 
 from hocket.agent.shim.process_tree import Branch, Process
 from hocket.agent.shim.readers import Readers
-from hocket.agent.shim.trap_watch import watch_trap
+from hocket.agent.shim.trap_watch import UNTRAPPED, watch_trap
 from hocket.agent.shim.traps import has_exit, may_be_watched, trap_on
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, STARTING_TURN_S, WRAPPER_TURN_S
 
-_UNTRAPPED = signal.SIGVTALRM
 _PIPE_BYTES = 1 << 20
 _PSEUDO_TERMINALS = range(136, 144)  # their major numbers
 _TRAP_NOT_RUN = (
@@ -178,8 +177,8 @@ class Wrappers:
             if (may_be_watched(number, script) and self.watch(shell, number)) or leaves:
                 return number
             _tell(shell, _TRAP_NOT_RUN)
-        has_exit_trap = shell.program == "bash" and shell.catches(_UNTRAPPED)
-        return _UNTRAPPED if has_exit_trap else signal.SIGKILL
+        has_exit_trap = shell.program == "bash" and shell.catches(UNTRAPPED)
+        return UNTRAPPED if has_exit_trap else signal.SIGKILL
 
     def _give_turn(self, awaited: dict[Process, list[Process]], turn_s: float) -> None:
         paused = [child for children in awaited.values() for child in children if child not in self]

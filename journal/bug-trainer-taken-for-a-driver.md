@@ -1,0 +1,14 @@
+# Under `--signal INT`, a trainer was taken for the driver of its workers
+
+An independent tester of [that fix](bug-python-driver-takes-sigint.md) stopped a trainer that saves on `KeyboardInterrupt`, and whose
+pool of workers had handlers that do nothing. The workers got the signal, and the trainer was killed at its limit. A cancellation killed it
+at once. A helper that calls `asyncio.run`, which sets a handler unasked, did the same to a young trainer.
+
+Only processor time told such a trainer from a driver, and workers often use more than their trainer.
+
+A program that names `KeyboardInterrupt` is now taken to handle it (`agent/shim/python_source.py`). The shim reads its script, and the modules
+which that imports from its own folder. The cost: a driver that names it gets the signal, as any with a handler does, and must pass it on.
+
+Still open: such a trainer whose `except` lies deeper, as in a library, if a busier child of it has a handler of its own.
+
+Test: `test_such_a_trainer_is_told_though_its_busier_worker_has_a_handler` in `tests/agent/shim/test_wrappers.py`.
