@@ -13,6 +13,7 @@ from hocket.scheduler.planning.planner_process import HOST
 from hocket.scheduler.replication.claim import Claim, ReplicaMoved
 from hocket.scheduler.service import ReplicaSettings, serve
 from hocket.scheduler.timeouts import until
+from hocket.scheduler.transport.proxy_pool import ProxyPool
 from hocket.site.authority import issue
 from hocket.site.config import load_site
 from hocket.site.create import create_site, export_site, local_replicas
@@ -69,6 +70,25 @@ def test_the_planner_loads_while_the_claim_still_waits_for_the_store(
         await serving
 
     uvloop.run(story())
+
+
+def test_a_replica_that_stops_keeps_its_ports_while_a_proxy_may_still_start(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    site = create_site(tmp_path / "site", CLUSTER, local_replicas(1))
+    settings = ReplicaSettings(site, 0, Path(), "best-fit", False, lambda _: None)
+    stop, descriptors = asyncio.Event(), list[int]()
+
+    async def spawn(pool: ProxyPool, _: object) -> None:
+        stop.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            descriptors.extend(each.listener.fileno() for each in pool._entrances.values())
+
+    monkeypatch.setattr(ProxyPool, "_spawn", spawn)
+    uvloop.run(serve(settings, CLUSTER, MemoryStore(), stop))
+    assert min(descriptors) >= 0
 
 
 async def is_granted(store: MemoryStore, host: str, issued_ms: int) -> bool:
