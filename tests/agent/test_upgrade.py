@@ -1,11 +1,13 @@
 """What an agent finds after an upgrade: the shims, logs and folders of the release before."""
 
+import shutil
 import time
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+import hocket
 from hocket.client import inside
 from hocket.client.errors import Refused
 from hocket.model import steps
@@ -45,6 +47,37 @@ def test_an_earlier_release_s_shim_is_not_told_to_hold(
     eventually(lambda: (task := scheduler.task("1")) and (task.held or task.exit))
     scheduler.desire(replace(job, stop=True))
     assert scheduler.exit_of("1").code == 7
+
+
+def test_a_release_that_is_installed_under_a_running_agent_fails_no_job(
+    unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
+) -> None:
+    installed = shutil.copytree(Path(hocket.__file__).parent, tmp_path / "installed/hocket")
+    unstarted.program = f"import sys; sys.path.insert(0, '{installed.parent}'); {unstarted.program}"
+    unstarted.start(scheduler)
+    shutil.rmtree(installed)
+    scheduler.desire(launch("1", "true"))
+    assert scheduler.exit_of("1").is_success
+
+
+OF_FORMAT_2 = """
+from hocket.agent.executor.orders import Host
+orders_for = Host.orders_for
+newer = "starts_steps holding meeting peers node_rank awaits_peers enter_network".split()
+Host.orders_for = lambda *given: {
+    name: value for name, value in orders_for(*given).items() if name not in newer
+}
+"""
+
+
+def test_a_shim_runs_the_orders_of_an_agent_of_format_2(
+    unstarted: AgentProcess, scheduler: Scheduler
+) -> None:
+    """That agent starts whichever shim is installed."""
+    unstarted.program = OF_FORMAT_2 + unstarted.program
+    unstarted.start(scheduler)
+    scheduler.desire(launch("1", "true"))
+    assert scheduler.exit_of("1").is_success
 
 
 def test_steps_start_under_a_shim_that_takes_no_news(monkeypatch: pytest.MonkeyPatch) -> None:

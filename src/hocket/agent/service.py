@@ -27,6 +27,7 @@ from hocket.agent.executor.limits import Limits, can_guard_ports, find_limits, v
 from hocket.agent.executor.orders import Host, agent_tags
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
+from hocket.agent.executor.shim_code import shim_code
 from hocket.agent.network.namespace import Namespace
 from hocket.agent.network.runner import NetworkRunner
 from hocket.agent.shim.cgroups import Cgroup, folder_of, own_cgroup
@@ -69,6 +70,7 @@ class AgentSettings:
 
 async def serve(settings: AgentSettings) -> None:
     site, identity = settings.site, Identity.server(settings.server)
+    shim_code()
     tls = client_context(site, identity)
     check_format(settings.runtime_folder)
     disk_calls = DiskCalls()

@@ -15,14 +15,15 @@ from typing import NamedTuple
 
 import msgspec
 
-import hocket
 from hocket.agent.executor.limits import enforce
+from hocket.agent.executor.shim_code import shim_code
 from hocket.agent.shim import shim
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry
 from hocket.agent.shim.orders import (
     BELL,
     CHANNEL,
+    CODE,
     ERRORS,
     KEPT,
     LISTENER,
@@ -187,7 +188,7 @@ def spawn_shim(
             if listener.family == socket.AF_UNIX:
                 _bind_in_shm(listener, tag, orders, tmpfs)
             files[LISTENER] = listener.fileno()
-        pid, process = _spawn(tag, files)
+        pid, process = _spawn(tag, files | {CODE: shim_code()})
         on_failure.pop_all()
         return ShimHandle(tag, pid, process, record, bell, channel, plans, Submission.of(orders))
 
@@ -216,7 +217,7 @@ def _spawn(tag: int, files: dict[int, int]) -> tuple[int, int]:
     pid = os.posix_spawn(
         sys.executable,
         [sys.executable, *_ARGUMENTS, str(tag)],
-        {**os.environ, "PYTHONPATH": str(Path(hocket.__file__).parents[1])},
+        {**os.environ, "PYTHONPATH": f"/proc/self/fd/{CODE}"},
         file_actions=[(os.POSIX_SPAWN_DUP2, ours, its) for its, ours in files.items()],
         setsid=True,
         setsigmask=(*SIGNALS, BEGIN, GIVE_UP),

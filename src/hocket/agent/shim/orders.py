@@ -1,12 +1,12 @@
 """What an agent gives a shim: its orders, and the open files that `shim` describes."""
 
-from typing import Any, TypedDict
+from typing import Any, TypedDict, cast
 
 from hocket.agent.shim.batch_folder import BatchOrders
 from hocket.agent.shim.launch_table import LaunchEntry
 from hocket.agent.shim.output_files import OutputFile
 
-RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, KEPT, LISTENER = range(9)
+RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, KEPT, LISTENER, CODE = range(10)
 STEPS = TMPFS  # whose place it takes
 HELD = b"h"  # what BELL gets while the wrappers are held
 
@@ -74,6 +74,12 @@ class Orders(TypedDict):
     awaits_peers: bool  # its processes start only once all those are there
     enter_network: list[str]  # a command that enters the network in which they are
     checkpoint: str | None  # an absolute path that a save must change
+
+
+def completed(orders: Json) -> Orders:
+    """An agent of format 2 starts whichever shim is installed, and its orders lack these."""
+    lacking: Json = {"peers": [], "node_rank": 0, "awaits_peers": False, "enter_network": []}
+    return cast(Orders, lacking | {"starts_steps": bool(orders["step_key"])} | orders)
 
 
 def entry_of(orders: Orders, tag: int) -> LaunchEntry:

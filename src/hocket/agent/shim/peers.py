@@ -19,6 +19,7 @@ Standard library only, for the shim.
 
 import json
 import os
+import pkgutil
 import re
 import select
 import signal
@@ -27,7 +28,6 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from pathlib import Path
 from typing import Literal
 
 from hocket.agent.shim.orders import LISTENER, Json, Orders
@@ -42,7 +42,7 @@ from hocket.agent.timeouts import (
 
 Word = Literal["begin", "hold", "end", "gone"]
 
-_MESSENGER = Path(__file__).with_name("messenger.py").read_text()
+_MESSENGER = (pkgutil.get_data(__name__, "messenger.py") or b"").decode()
 _PIPE_BYTES = 1 << 20
 
 
