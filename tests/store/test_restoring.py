@@ -163,3 +163,28 @@ def test_a_store_that_needs_a_second_for_each_answer_is_joined_saved_and_restore
                 await operator.restore(tmp_path / "backup", frozenset())
 
     asyncio.run(story())
+
+
+def test_of_two_restores_at_once_the_one_that_is_passed_over_says_so(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with (
+            running_members(tmp_path) as members,
+            operate(members.site, A) as one,
+            operate(members.site, B) as other,
+        ):
+
+            async def lose_to_the_other(*_: Any) -> None:
+                await other.restore(tmp_path / "2", frozenset())
+
+            for number in 1, 2:
+                await members.write(number)
+                await one.back_up(tmp_path / str(number))
+            with (
+                patch.object(one._peers, "give_backup", lose_to_the_other),
+                pytest.raises(HocketError, match="another restore"),
+            ):
+                await one.restore(tmp_path / "1", frozenset())
+            members.store = members.new_client()
+            assert await members.written() == [1, 2]
+
+    asyncio.run(story())

@@ -3,29 +3,35 @@
 import asyncio
 import random
 import resource
+import ssl
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import closing
+from http import HTTPStatus
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import Literal
 
 import typer
-from msgspec import Struct
+from msgspec import Struct, json
 
 from hocket.cli.options import SiteFolder
 from hocket.cli.output import AsJson, note, print_json, print_table
 from hocket.model import words
-from hocket.model.api import ClusterView, ServerState, ServerView
+from hocket.model.api import ClusterView, Problem, ServerState, ServerView
 from hocket.model.errors import HocketError
 from hocket.model.pool import PoolView
 from hocket.model.resources import UNMEASURED
 from hocket.site.cluster_file import load_cluster
 from hocket.site.config import Site, find_site
+from hocket.site.identity import Identity
 
 RENEW_WITHIN_DAYS = 30
 MOST_CLOCK_ERROR_MS = 5.0
 SPARE_FILES = 1024
 POWER_SAMPLES = 8
+PROBE_S = 5.0
 INCOMPLETE = 3  # the exit code that monitoring plugins use for "unknown"
 
 
@@ -50,6 +56,7 @@ def doctor(site: SiteFolder = None, as_json: AsJson = False) -> None:
         findings += _run("limits", lambda: _limits(found))
         findings += _run("fencing", lambda: _fencing(found))
         findings += _run("store", lambda: _store(found))
+        findings += _run("replica", lambda: _replicas(found))
         findings += _run("cluster", lambda: _cluster(found))
     if as_json:
         print_json(findings)
@@ -166,6 +173,35 @@ def _store(site: Site) -> Iterator[Finding]:
     for member in members:
         if abs(member.clock_error_ms) > MOST_CLOCK_ERROR_MS:
             yield _bad_clock(f"replica {member.replica}", member.clock_error_ms)
+
+
+def _replicas(site: Site) -> Iterator[Finding]:
+    """Those whose credentials are here. A member votes even while its replica serves nothing."""
+    for number, address in enumerate(site.replicas):
+        if not site.credentials_file(identity := Identity.replica(number)).exists():
+            continue
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(site.ca_file)
+        context.check_hostname = False
+        probe = HTTPSConnection(address.host, address.api_port, timeout=PROBE_S, context=context)
+        try:
+            with closing(probe):
+                probe.request("GET", "/readyz")
+                answer = probe.getresponse()
+                why = "" if answer.status == HTTPStatus.OK else _reason(answer.read())
+        except (OSError, HTTPException) as error:
+            why = f"{address.api_url} does not answer ({error})"
+        if why:
+            yield Finding("problem", f"{identity} does not serve: {why}; see its log")
+        else:
+            yield Finding("ok", f"{identity} serves")
+
+
+def _reason(body: bytes) -> str:
+    try:
+        return json.decode(body, type=Problem).message
+    except ValueError:
+        return "it is not ready"
 
 
 def _cluster(site: Site) -> Iterator[Finding]:

@@ -14,6 +14,7 @@ from hocket.model.errors import HocketError
 from hocket.model.formats import STATE
 
 RESTORED_KEY = b"hocket-restored"
+SOURCE_KEY = b"hocket-restored-from"  # the backup's digest, or "none" after a recovery
 MARK_KEY = b"hocket-generation"  # of the seed that this store began with
 HEAD_KEY = b"hocket/head"
 MANIFEST_KEY = b"hocket/snapshot"

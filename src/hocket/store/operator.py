@@ -5,7 +5,7 @@ import contextlib
 import logging
 import tempfile
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -15,8 +15,9 @@ from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
 from hocket.site.config import Site
 from hocket.site.tls import store_context
-from hocket.store.client import Store, StoreReplaced
+from hocket.store.client import Equals, Store, StoreReplaced
 from hocket.store.gateway import Gateway, OutcomeUnknown
+from hocket.store.layout import SOURCE_KEY
 from hocket.store.managed import maintenance
 from hocket.store.managed.disk import sync
 from hocket.store.managed.peers import Supervisors
@@ -33,7 +34,7 @@ from hocket.store.managed.rules import (
     majority,
     most_have_data,
 )
-from hocket.store.managed.seed import check_backup
+from hocket.store.managed.seed import check_backup, digest_of
 from hocket.store.programs import find_programs
 from hocket.store.timeouts import BOOTSTRAPPING_S, HUNG_S, MOST_CLOCK_ERROR_S, ONE_OFF_DEADLINE_S
 
@@ -141,10 +142,15 @@ class Operator:
         backup = await asyncio.to_thread(backup.resolve, strict=True)
         with backup.open("rb") as file:
             await _check_backup(backup, f"nothing was done, because {backup}")
+            is_from_it = Equals(SOURCE_KEY, await asyncio.to_thread(digest_of, file))
             await self._check_clocks()
             order = Order("restore", without, at_ms=_now_ms())
             await self._peers.give_backup(self._me, order, file)
-        await self._await_store(order.at_ms // 1000)
+        if not await self._await_store(order.at_ms // 1000, [is_from_it]):
+            raise HocketError(
+                f"the store came back from other data than {backup}, because another restore or "
+                "a recovery was ordered at the same time; agree on one, and run that again"
+            )
 
     async def back_up(self, target: Path) -> None:
         """Writes a backup, which holds all that was acknowledged before this call."""
@@ -279,15 +285,16 @@ class Operator:
         await self._peers.give(self._me, order)
         await self._await_store()
 
-    async def _await_store(self, restored_since_s: int = 0) -> None:
+    async def _await_store(self, restored_since_s: int = 0, guards: Sequence[Equals] = ()) -> bool:
+        """Returns whether the guards hold in it."""
         deadline_s, note = time.monotonic() + BOOTSTRAPPING_S, ""
         while time.monotonic() < deadline_s:
             for endpoint in self._site.store_urls:
                 with contextlib.suppress(OutcomeUnknown, StoreReplaced):
                     store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S)
-                    await store.transact([], [])
+                    result = await store.transact(guards, [])
                     if (store.restored_s or 0) >= restored_since_s:
-                        return
+                        return result.succeeded
             if report := await self._peers.report(self._me):
                 note = report.fault or report.note or note
             await asyncio.sleep(0.1)

@@ -7,16 +7,17 @@ disk, it is then read back by another, as a member would read it, and all of it 
 
 import asyncio
 import contextlib
+import hashlib
 import shutil
 import time
 from collections.abc import Callable, Coroutine, Iterator, Mapping
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
-from hocket.store.layout import HEAD_KEY, MARK_KEY, RESTORED_KEY, Damaged
+from hocket.store.layout import HEAD_KEY, MARK_KEY, RESTORED_KEY, SOURCE_KEY, Damaged
 from hocket.store.managed import contents, protobuf, wal
 from hocket.store.managed.disk import DATA, DATABASE, SEED, Life, last_words
 from hocket.store.managed.disk_watch import LEAST_ROOM_BYTES, lacks_room
@@ -50,8 +51,19 @@ async def seed_from_nothing(scratch: Path, generation: int) -> None:
 
 
 async def seed_from_backup(scratch: Path, backup: Path, generation: int) -> None:
-    await _with_lone_etcd(scratch, backup, partial(_save, generation, None, True))
+    with backup.open("rb") as file:
+        source = await asyncio.to_thread(digest_of, file)
+    await _with_lone_etcd(scratch, backup, partial(_save, generation, None, True, source=source))
     await _check_seed(scratch, generation)
+
+
+def digest_of(backup: BinaryIO) -> bytes:
+    """Leaves the file at its beginning."""
+    digest = hashlib.sha256()
+    while chunk := backup.read(2**20):
+        digest.update(chunk)
+    backup.seek(0)
+    return digest.hexdigest().encode()
 
 
 async def seed_from_member(
@@ -175,7 +187,11 @@ def _copy_member(member: Path, target: Path) -> list[wal.Guards]:
 
 
 async def _save(
-    generation: int, former_generation: int | None, is_restore: bool, folder: Path
+    generation: int,
+    former_generation: int | None,
+    is_restore: bool,
+    folder: Path,
+    source: bytes = b"none",
 ) -> tuple[Values, bool]:
     """Returns the mark and the restore's time as they were, and whether the store was full."""
     before = dict(await _read(folder, contents.PREFIX + b"-", "--prefix"))
@@ -184,6 +200,7 @@ async def _save(
     await _etcdctl(folder, "defrag")  # which builds the database's tree anew, from its keys alone
     restored = b"%d" % time.time() if is_restore else before.get(RESTORED_KEY)
     if restored and is_restore:
+        await _etcdctl(folder, "put", SOURCE_KEY, source)
         await _etcdctl(folder, "put", RESTORED_KEY, restored)
         await asyncio.sleep(1)  # so that the stamp is earlier than all that follows
     await _etcdctl(folder, "put", MARK_KEY, contents.mark(generation, restored))

@@ -1,0 +1,33 @@
+"""What `hocket doctor` finds on a replica's machine."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from hocket.cli import doctor
+from hocket.cli.main import run
+from hocket.scheduler.replica import Replica
+from tests.scheduler.served import Served
+from tests.waiting import eventually
+
+
+def test_it_finds_a_replica_that_does_not_serve(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    for check in "_store", "_cluster":
+        monkeypatch.setattr(doctor, check, lambda _: iter(()))
+    served = Served(tmp_path / "site", replicas=1)
+
+    def levels() -> list[str]:
+        capsys.readouterr()
+        run(["doctor", f"--site={served.site.folder}", "--json"])
+        findings = json.loads(capsys.readouterr().out)
+        return [each["level"] for each in findings if each["check"] == "replica"]
+
+    assert levels() == ["problem"]
+    with served:
+        eventually(lambda: levels() == ["ok"])
+        with monkeypatch.context() as patch:
+            patch.setattr(Replica, "ready", False)
+            assert levels() == ["problem"]
