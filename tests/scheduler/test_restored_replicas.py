@@ -87,6 +87,17 @@ def test_a_release_waits_until_every_agent_has_had_time_to_call(
     eventually(is_put_off)
 
 
+def test_so_does_a_cancellation_of_a_job_that_may_have_run(
+    restored: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(jobs, "RECONNECTING_S", 1e6)
+    admin = restored.client()
+    job = admin.submit(JOB, "chosen").job
+    assert admin.cancel(admin.submit(JOB).job).state == "cancelled"
+    connection = restored.http(Identity("operator", "admin"))
+    assert b"time to call" in request(connection, "POST", f"/v1/jobs/{job}/cancel", b"{}")[1]
+
+
 def test_no_job_is_placed_until_a_forgotten_power_command_has_had_its_time(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

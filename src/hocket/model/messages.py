@@ -276,6 +276,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     incomplete: bool = False  # tasks may be missing, so this status must not be registered
     # Until it is registered: the released jobs that it has begun, which a backup may not know of.
     released: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_RELEASED)] = ()
+    untold_attempt: Natural = 0  # the highest of those for which that has no room
     machine: Machine = UNMEASURED  # likewise only until then
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
     meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it

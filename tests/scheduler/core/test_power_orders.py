@@ -115,3 +115,12 @@ def test_a_mended_server_takes_no_job_while_any_order_is_open(
         assert (site.state.servers[0].state, site.state.servers[0].usable) == ("unready", False)
         site.do(commands.ClosePowerOrder(0, closed))
     assert site.state.servers[0].usable
+
+
+def test_a_server_cannot_escape_an_order_by_being_removed_and_added_again(site: Driver) -> None:
+    site.do(commands.Detached(0, (0,)))
+    assert not order(site, 0)
+    removal = commands.RemoveServer(0, minds_power_orders=True)
+    assert site.refusal(removal) == "conflict"
+    site.do(commands.ClosePowerOrder(0, site.state.servers[0].power_orders[0]))
+    assert site.refusal(removal) is None

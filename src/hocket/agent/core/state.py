@@ -14,9 +14,11 @@ believes.
 anything older is behind or deposed, so the agent moves to another.
 """
 
+from bisect import insort
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from operator import attrgetter
 
 from hocket.agent.core.events import (
     ApplyPlan,
@@ -114,7 +116,8 @@ class AgentState:
         self._replaces: str | None = None  # none until this connection has brought a `Desired`
         self._sent: Status | None = None  # on this connection
         self._tasks: dict[TaskId, _Task] = {}
-        self._released: deque[TaskStatus] = deque(maxlen=MAX_RELEASED)
+        self._released: list[TaskStatus] = []  # by attempt
+        self._untold_attempt = 0
         self._finished: deque[TaskStatus] = deque(maxlen=MAX_FINISHED)
 
     def adopt(self, survivors: Iterable[Survivor]) -> None:
@@ -132,8 +135,11 @@ class AgentState:
 
     def note_begun(self, names: Iterable[TaskId]) -> None:
         """Remembers the begun tasks of released jobs, in case their backup is restored again."""
-        released = (name for name in names if name.attempt > RELEASED_ATTEMPTS)
-        self._released += (TaskStatus(name.job, name.attempt) for name in released)
+        for name in names:
+            if name.attempt > RELEASED_ATTEMPTS:
+                insort(self._released, TaskStatus(*name), key=attrgetter("attempt"))
+            if len(self._released) > MAX_RELEASED:
+                self._untold_attempt = max(self._untold_attempt, self._released.pop(0).attempt)
 
     def note_finished(self, tasks: Iterable[TaskStatus]) -> None:
         """Remembers tasks of gangs that ended well, since a backup may have them running."""
@@ -345,6 +351,7 @@ class AgentState:
             problem=as_line(self._unaccounted or self._unready or self._health.problem),
             incomplete=bool(self._unaccounted),
             released=() if self.registered else tuple(self._released),
+            untold_attempt=0 if self.registered else self._untold_attempt,
             meeting=None if self.registered else next(meetings, None),
             holdings=() if self.registered else tuple(holdings),
             finished=() if self.registered else tuple(self._finished),

@@ -4,6 +4,7 @@ format-N            an empty file, whose name has the version of all this
 held/TAG            a task's record, from before it starts until it is forgotten
 logs/JOB.ATTEMPT/   its output, kept until newer logs push it out, and a mark of its submission;
                     and its exit, if it was a gang's and ended well
+released/JOB.ATTEMPT  an empty file in place of that, if the job was released after a restore
 work/JOB.ATTEMPT/   its working folder if it named none; removed only if it is left empty
 audit.jsonl         every order that was accepted or rejected
 
@@ -32,7 +33,7 @@ from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.agent.timeouts import LOG_CLOCK_SLACK_S
 from hocket.model.formats import AGENT_DISK
-from hocket.model.messages import MAX_FINISHED, Exit, TaskStatus
+from hocket.model.messages import MAX_FINISHED, MAX_RELEASED, RELEASED_ATTEMPTS, Exit, TaskStatus
 
 KEPT_LOGS = 2000
 KEPT_LOG_BYTES = 4 << 30
@@ -131,7 +132,7 @@ class AgentDisk:
         return None
 
     def logged_tasks(self) -> list[TaskId]:
-        return _tasks_in(self.folder / "logs")
+        return list({*_tasks_in(self.folder / "logs"), *_tasks_in(self.folder / "released")})
 
     def tasks_with_containers(self) -> list[TaskId]:
         """Those beside the folder, whose records may have been lost."""
@@ -180,7 +181,18 @@ class AgentDisk:
         for newer, (_, size, folder) in enumerate(sorted(logs, reverse=True)):
             total_bytes += size
             if (newer >= KEPT_LOGS or total_bytes > KEPT_LOG_BYTES) and folder not in in_use:
+                self._remember_if_released(folder)
                 shutil.rmtree(folder, ignore_errors=True)
+        with suppress(OSError):
+            marks = sorted(_tasks_in(self.folder / "released"), key=lambda task: -task.attempt)
+            for task in marks[MAX_RELEASED + 1 :]:  # the one more shows that a list is not whole
+                (self.folder / "released" / _name(task)).unlink()
+
+    def _remember_if_released(self, log_folder: Path) -> None:
+        with suppress(OSError, ValueError):
+            if int(log_folder.suffix[1:]) > RELEASED_ATTEMPTS:
+                (self.folder / "released").mkdir(0o700, exist_ok=True)
+                (self.folder / "released" / log_folder.name).touch(0o600)
 
 
 class AuditFile:

@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec.structs import asdict, replace
 
 from hocket.model import api, routes
+from hocket.model.arrays import split_id
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import Cancellation, JobUpdate
 from hocket.model.messages import ReadLog
@@ -59,9 +60,17 @@ def _check_checkpoint(spec: JobSpec) -> None:
 async def cancel(call: Call[Cancellation]) -> api.JobSummary:
     job = await call.job()
     if not (job.is_finished or job.cancelled):
+        if _is_from_a_backup(call.replica, job):
+            check_agents_have_called(call.replica)
         command = commands.Cancel(job.id, call.caller.name, call.input.state)
         await call.replica.write(call.once(command) if command.only else command)
     return summary(call.replica.state, elements.shown(call.replica.state, job.id))
+
+
+def _is_from_a_backup(replica: Replica, job: Job) -> bool:
+    ledger = replica.state.ledger
+    is_older = int(split_id(job.id)[0]) < 1000 * ledger.restored_s  # see `core.restore`
+    return is_older or "restore" in job.holds or replica.restored_s != ledger.restored_s
 
 
 @handlers.of(routes.HOLD)
@@ -73,14 +82,15 @@ async def hold(call: Call[api.Input]) -> api.Done:
 async def release(call: Call[api.Input]) -> api.Done:
     job = await call.job()
     if call.is_operator:
-        check_agents_have_called(call.replica.state)
+        check_agents_have_called(call.replica)
     return await call.change(commands.Release(job.id, call.caller.name, not call.is_operator))
 
 
-def check_agents_have_called(state: State) -> None:
+def check_agents_have_called(replica: Replica) -> None:
     """A server that a restored backup lacks is known only once its agent calls."""
-    ledger = state.ledger
-    if ledger.restored_s and ledger.uptime_s < ledger.restored_uptime_s + RECONNECTING_S:
+    ledger = replica.state.ledger
+    is_recent = ledger.restored_s and ledger.uptime_s < ledger.restored_uptime_s + RECONNECTING_S
+    if is_recent or replica.restored_s != ledger.restored_s:  # the log has yet to hear of it
         raise Refused("retry_later", "agents have not had time to call since the restore")
 
 

@@ -227,6 +227,7 @@ class SetPool(_Command, frozen=True):
 class RemoveServer(_Command, frozen=True):
     server: int
     minds_ports: bool = False  # see `gang_ports`; false only in older entries
+    minds_power_orders: bool = False  # likewise
 
 
 class SetLink(_Command, frozen=True):

@@ -12,13 +12,11 @@ The planner does not know of a held job, so it earns nothing by waiting. It lose
 start, and joins the back of the queue. Only a restore leaves it its age.
 """
 
-from collections.abc import Iterable
-
 from msgspec.structs import replace
 
 from hocket.model import words
 from hocket.model.api import Hold
-from hocket.model.messages import TaskStatus
+from hocket.model.messages import Status
 from hocket.model.planning import JobGone
 from hocket.scheduler.core import elements, resources
 from hocket.scheduler.core.job_facts import introduce
@@ -26,6 +24,8 @@ from hocket.scheduler.core.plans import without_plan
 from hocket.scheduler.core.records import Job
 from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import Event, move
+
+CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
 
 
 def hold(state: State, job: Job, why: Hold | None) -> Job:
@@ -62,17 +62,28 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
     state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
 
 
-def note_released(state: State, number: int, begun: Iterable[TaskStatus]) -> None:
+def note_released(state: State, number: int, status: Status) -> None:
     """Records that a server has already run jobs that an operator released.
 
     The state does not know of those runs if the same backup has been restored a second time.
     """
-    for task in begun:
+    state.ledger.untold_attempt = max(state.ledger.untold_attempt, status.untold_attempt)
+    for task in status.released:
         job = state.jobs.get(task.job)
         if job and not job.is_finished and task.attempt > job.attempt:
             job = replace(job, released_to=number)
             waits = job.state == "held" and not job.cancelled
             state.put_job(replace(job, reason=why_held(state, job)) if waits else job)
+
+
+def may_have_run_untold(state: State, job: Job) -> bool:
+    """Whether it may be among the released jobs for which some server's list had no room.
+
+    Their attempts are numbered from the time of their restore, and a later job is none of them.
+    """
+    untold = state.ledger.untold_attempt
+    was_there = job.submitted_s < untold / 1000 + CLOCK_SLACK_S or (job.may_repeat and job.restored)
+    return job.attempt < untold and was_there
 
 
 def why_held(state: State, job: Job) -> str:

@@ -138,9 +138,12 @@ def _release_restored(state: State, held: list[Job], by: str) -> Done:
 
 def _objection(state: State, job: Job) -> str | None:
     """Why a job that a restore holds may not run again."""
+    advice = "cancel it, and submit it anew if it should run again"
     if job.released_to is not None:
-        advice = "cancel it, and submit it anew if it should run again"
         return f"job {job.id} is held, because {holds.why_held(state, job)}; {advice}"
+    if holds.may_have_run_untold(state, job):
+        why = "a server has run more released jobs than it can list"
+        return f"job {job.id} may have run after an earlier restore, since {why}; {advice}"
     doubt = state.why_it_may_run(job.id)
     if job.may_repeat and not doubt and (other := forgotten_keys.why_one_may_run(state)):
         doubt = f"{other}, and may have the same key"

@@ -103,6 +103,10 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
     if command.minds_ports and (gangs := gang_ports.meeting_at(state, command.server)):
         why = f"job {gangs[0].id} runs on elsewhere, and still has its port there"
         raise Refused("conflict", f"{name} cannot be removed yet, since {why}")
+    orders = [one for one in server.power_orders if one.replica != FORGOTTEN_REPLICA]
+    if command.minds_power_orders and orders:  # it could be added again, and would not have them
+        advice = "wait, or if a replica died at that, see `hocket server reclaim`"
+        raise Refused("conflict", f"a power command may still switch {name} off; {advice}")
     account_for(state, command.server, replace(disowned(state, server), removed=True))
     return Done(f"{name} is removed, and its agent is no longer let in.")
 

@@ -450,6 +450,7 @@ class Ledger(Struct):
     restored_uptime_s: float = 0.0
     keys_in_doubt: bool = False  # from then until an operator trusts them
     unlisted: tuple[int, ...] = ()  # servers whose agents have called since, though they were lost
+    untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
     cluster: Cluster = NO_CLUSTER
     link_gbps: dict[int, float] = {}  # where it is not as built
     timing: bool = True
