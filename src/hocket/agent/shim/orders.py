@@ -79,7 +79,8 @@ class Orders(TypedDict):
 def completed(orders: Json) -> Orders:
     """An agent of format 2 starts whichever shim is installed, and its orders lack these."""
     lacking: Json = {"peers": [], "node_rank": 0, "awaits_peers": False, "enter_network": []}
-    return cast(Orders, lacking | {"starts_steps": bool(orders["step_key"])} | orders)
+    lacking |= {"starts_steps": bool(orders["step_key"]), "container_folder": "/"}  # never lost
+    return cast(Orders, lacking | orders)
 
 
 def entry_of(orders: Orders, tag: int) -> LaunchEntry:
