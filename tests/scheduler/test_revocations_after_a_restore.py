@@ -1,11 +1,17 @@
-"""A restored log has forgotten a revocation, and so has the disk of a replica that then starts."""
+"""The log lacks a revocation, and so does the disk of a replica that then starts.
+
+A restore has forgotten it, or it was made while the store had no quorum.
+"""
 
 import asyncio
+import shutil
 from contextlib import closing, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 
+import pytest
 import uvloop
+from msgspec.structs import replace
 
 from hocket.model import routes
 from hocket.scheduler.service import ReplicaSettings, serve
@@ -17,7 +23,7 @@ from hocket.site.tls import client_context, store_context
 from hocket.store.gateway import Gateway
 from hocket.store.managed.maintenance import QUOTA_BYTES
 from hocket.store.managed.supervisor import Supervisor
-from tests.scheduler.served import CLUSTER, MemoryStore, request
+from tests.scheduler.served import CLUSTER, MemoryStore, Served, request
 from tests.waiting import eventually
 
 ALICE, BOB = Identity("user", "alice"), Identity("user", "bob")
@@ -31,12 +37,15 @@ def answer_to(site: Site, who: Identity) -> int | None:
     return None
 
 
-def test_it_serves_nobody_until_it_knows_what_most_replicas_have_revoked(tmp_path: Path) -> None:
+@pytest.mark.parametrize("restored_s", [1_000, 0], ids=["restore", "outage"])
+def test_it_serves_nobody_until_it_knows_what_most_replicas_have_revoked(
+    tmp_path: Path, restored_s: int
+) -> None:
     site = create_site(tmp_path / "site", CLUSTER, local_replicas(3), users=["alice", "bob"])
     old = export_site(site, Identity.replica(0), tmp_path / "old")
     revoke(site, [BOB])
     store = MemoryStore()
-    store.restored_s = 1_000
+    store.restored_s = restored_s
 
     async def scene() -> None:
         settings = ReplicaSettings(old, 0, Path(), "best-fit", False, lambda _: None)
@@ -53,3 +62,23 @@ def test_it_serves_nobody_until_it_knows_what_most_replicas_have_revoked(tmp_pat
             await gateway.session.close()
 
     uvloop.run(scene())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no supervisors to ask")
+def test_nor_does_one_on_a_site_with_its_own_etcd_serve_the_revoked(tmp_path: Path) -> None:
+    """The other replicas have the file, and have yet to tell the log."""
+    site = Served(tmp_path / "site", 3).site
+    old = replace(site, folder=shutil.copytree(site.folder, tmp_path / "old"))
+    revoke(site, [BOB])
+
+    async def scene() -> int | None:
+        settings = ReplicaSettings(old, 0, Path(), "best-fit", False, lambda _: None)
+        stop = asyncio.Event()
+        serving = asyncio.create_task(serve(settings, CLUSTER, MemoryStore(), stop))
+        try:
+            return await asyncio.to_thread(eventually, lambda: answer_to(site, BOB))
+        finally:
+            stop.set()
+            await serving
+
+    assert uvloop.run(scene()) in (401, 503)

@@ -22,8 +22,9 @@ log = logging.getLogger(__name__)
 async def learn_from_most(site: Site, me: int, authenticator: Authenticator) -> None:
     """Returns once it knows the files of a majority of the replicas, and of all that answered.
 
-    A restored log may lack a revocation, and so may this replica's own disk. The others tell the
-    log again, but that takes a leader, and until then this one would serve the revoked.
+    The log lacks a revocation that a restore forgot or that was made in an outage, and so may this
+    replica's own disk. The others tell the log, but that takes a leader, and until then this one
+    would serve the revoked.
     """
     count, has_warned = len(site.replicas), False
     unheard = [member for member in range(count) if member != me]
@@ -39,8 +40,8 @@ async def learn_from_most(site: Site, me: int, authenticator: Authenticator) -> 
             if not has_warned:
                 has_warned = True
                 log.warning(
-                    "Serving nothing until most replicas have said whom they have revoked, since "
-                    "the store was once restored. Replica %s has not.",
+                    "Serving nothing until most replicas have said whom they have revoked. "
+                    "Replica %s has not.",
                     " and ".join(map(str, unheard)),
                 )
             await asyncio.sleep(REREAD_S / 4)
