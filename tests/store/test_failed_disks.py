@@ -103,8 +103,10 @@ def test_a_member_whose_disk_has_hung_passes_for_no_voter_and_blocks_nobody(tmp_
             url, pid = members.site.store_urls[A], members.pid(A)
             last = await ask_health(members.gateway, url)
 
-            async def as_before(gateway: Gateway, endpoint: str) -> maintenance.MemberHealth:
-                return last if endpoint == url else await ask_health(gateway, endpoint)
+            async def as_before(
+                gateway: Gateway, endpoint: str, *within_s: float
+            ) -> maintenance.MemberHealth:
+                return last if endpoint == url else await ask_health(gateway, endpoint, *within_s)
 
             async def never_end(etcd: Etcd, grace_s: float = 0.0) -> None:
                 await (asyncio.Event().wait() if etcd.pid == pid else stop(etcd, grace_s))

@@ -20,7 +20,6 @@ from hocket.store.gateway import Gateway, OutcomeUnknown
 from hocket.store.layout import SOURCE_KEY
 from hocket.store.managed import maintenance
 from hocket.store.managed.disk import sync
-from hocket.store.managed.peers import Supervisors
 from hocket.store.managed.process import run_tool
 from hocket.store.managed.rules import (
     Order,
@@ -35,8 +34,16 @@ from hocket.store.managed.rules import (
     most_have_data,
 )
 from hocket.store.managed.seed import check_backup, digest_of
+from hocket.store.patience import PatientSupervisors, giving_up_after
 from hocket.store.programs import find_programs
-from hocket.store.timeouts import BOOTSTRAPPING_S, HUNG_S, MOST_CLOCK_ERROR_S, ONE_OFF_DEADLINE_S
+from hocket.store.timeouts import (
+    BOOTSTRAPPING_S,
+    HEALTH_S,
+    HELD_UP_S,
+    HUNG_S,
+    MOST_CLOCK_ERROR_S,
+    ONE_OFF_DEADLINE_S,
+)
 
 log = logging.getLogger(__name__)
 
@@ -76,7 +83,7 @@ async def operate(site: Site, replica: int | None = None) -> AsyncIterator["Oper
 class Operator:
     def __init__(self, site: Site, me: int, gateway: Gateway) -> None:
         self._site, self._me, self._gateway = site, me, gateway
-        self._peers = Supervisors(gateway.session, site)
+        self._peers = PatientSupervisors(gateway.session, site)
 
     async def members(self) -> list[MemberView]:
         return await asyncio.gather(*map(self._member, range(len(self._site.store_urls))))
@@ -221,9 +228,11 @@ class Operator:
     async def _member(self, number: int) -> MemberView:
         member = MemberView(number, "silent", "its etcd does not answer, or knows of no leader")
         with contextlib.suppress(OutcomeUnknown):
-            health = await maintenance.ask_health(self._gateway, self._site.store_urls[number])
-            note = "; ".join(health.errors)
-            member = MemberView(number, "voter", note, health.raft_index, health.db_size)
+            async with giving_up_after(HEALTH_S):
+                url = self._site.store_urls[number]
+                health = await maintenance.ask_health(self._gateway, url, HELD_UP_S)
+                note = "; ".join(health.errors)
+                member = MemberView(number, "voter", note, health.raft_index, health.db_size)
         if self._site.store_endpoints:
             if member.state == "voter" and not await self._applies(self._site.store_urls[number]):
                 member.state, member.note = "failed", _STALLED

@@ -41,8 +41,11 @@ ORDER = Decoder[Order](SUPERVISORS, "the order", Order)
 
 
 class Supervisors:
-    def __init__(self, session: aiohttp.ClientSession, site: Site) -> None:
+    def __init__(
+        self, session: aiohttp.ClientSession, site: Site, report_s: float = SUPERVISOR_S
+    ) -> None:
         self._session = session
+        self._report_s = report_s
         self._urls = [f"https://{r.host}:{r.supervisor_port}" for r in site.replicas]
         self._of_another_release: set[int] = set()  # members, each of which is logged once
         self._asking: dict[int, asyncio.Task[SupervisorReport | None]] = {}  # by member
@@ -98,7 +101,7 @@ class Supervisors:
         url = f"{self._urls[member]}/report"
         try:
             async with (
-                asyncio.timeout(SUPERVISOR_S),
+                asyncio.timeout(self._report_s),
                 self._session.get(url, raise_for_status=True) as answer,
             ):
                 return REPORT.decode(await answer.read())
