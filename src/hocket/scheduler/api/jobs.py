@@ -9,7 +9,7 @@ from hocket.model import api, routes
 from hocket.model.arrays import split_id
 from hocket.model.flows import describe_outflows
 from hocket.model.job_control import Cancellation, JobUpdate
-from hocket.model.messages import ReadLog
+from hocket.model.messages import LogChunk, ReadLog
 from hocket.model.planning import Running, Waiting
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.calls import Call, Handlers
@@ -204,10 +204,10 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes, rank, job.user, job.key)
     if progress in ("ran", "may have run"):
         read = replace(read, submitted_s=job.submitted_s)
-    if (chunk := await call.replica.read_log(number, read)) is None:
-        raise Refused("unavailable", f"the log is on {state.server_name(number)}, which is silent")
+    chunk = await _fetch(call.replica, number, read)
     if chunk.missing and progress == "ran":
-        raise Refused("not_found", f"{state.server_name(number)} no longer has the log")
+        how = "was removed, with" if state.servers[number].removed else "no longer has"
+        raise Refused("not_found", f"{state.server_name(number)} {how} the log")
     gone = progress not in ("starting", "running")
     end = chunk.offset + len(chunk.data)
     complete = gone and end >= chunk.size_bytes
@@ -217,6 +217,16 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
     return api.LogPage(
         attempt, chunk.data, chunk.offset, end, chunk.size_bytes, complete, missing, may_be_short
     )
+
+
+async def _fetch(replica: Replica, number: int, read: ReadLog) -> LogChunk:
+    if replica.state.servers[number].removed:  # its agent is never let in again
+        return LogChunk(0, max(0, read.offset), b"", 0, missing=True)
+    if (chunk := await replica.read_log(number, read)) is None:
+        how = "is silent" if replica.state.servers[number].replica is None else "did not answer"
+        name = replica.state.server_name(number)
+        raise Refused("unavailable", f"the log is on {name}, which {how}")
+    return chunk
 
 
 def _log_of(job: Job, query: api.LogQuery, servers: int) -> tuple[int, int | None]:
