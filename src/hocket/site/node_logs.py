@@ -1,8 +1,10 @@
 """The logs of replicas and agents: sentences on a terminal, and lines of JSON anywhere else."""
 
+import asyncio
 import json
 import logging
 import sys
+import traceback
 
 from hocket.model.words import printable
 
@@ -37,9 +39,23 @@ def _is_news(record: logging.LogRecord) -> bool:
     return not (was_closed and record.getMessage().startswith("Fatal error on SSL protocol"))
 
 
+def _is_no_late_wakeup(record: logging.LogRecord) -> bool:
+    """Leaves out a slip of aiohttp's, which comes after the answer has been sent.
+
+    If a request ends in the very turn in which a closing server stops waiting for it, aiohttp
+    wakes a waiter that it has just cancelled. It then closes the connection, as it would have.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    if not isinstance(error, asyncio.InvalidStateError):
+        return True
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    return not frames or frames[-1].f_code.co_qualname != "RequestHandler._handle_request"
+
+
 def start_logging(node: object) -> None:
     handler = logging.StreamHandler()
     plain = _Sentences("%(asctime)s %(levelname)s %(message)s")
     handler.setFormatter(plain if sys.stderr.isatty() else _JsonLines(str(node)))
+    handler.addFilter(_is_no_late_wakeup)
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.getLogger("asyncio").addFilter(_is_news)
