@@ -64,6 +64,16 @@ It also repeated another tester's find, that [a restore passed a quota](bug-rest
 - **Of the check.** A gang went back to the queue, unstarted, after a power cut. The load sent malformed dependencies, and users' releases that only an operator may make. A job meant to fail in attempt 1 first ran in attempt 2.
 - **Not repeated (U5).** In 1 of 20 tries, a replica with an old disk served two reads to a user who had been revoked during an outage.
 
+## What became of five of them
+
+| lead | verdict |
+| --- | --- |
+| Not repeated (U5) | [A bug](bug-revocation-in-an-outage.md), repeated by forcing its order. Mended, except on a site with its own etcd. |
+| Status | [A bug](bug-slow-status-blames-the-store.md): a command that was short of processor time blamed the store. Mended. That it was the cause in this run is inferred, since only the last answer was kept. |
+| Log (Q13) | [A bug](bug-log-of-a-removed-server.md). Mended. The check must now accept `not_found` for such a log. |
+| Traceback | [A harmless slip of aiohttp's](bug-traceback-as-a-server-closes.md), after the answer was sent. It is no longer logged. |
+| Step | No bug. The step was from outside, and its server was told to save at 3490.34 s, so it got the signal, as [the page on steps](../docs/steps.md#from-inside-a-job) says. The trainers had to wait 1.1 s more for the other server, whose agent was restarting. The check takes a trainer's signal for the start of a stop, and should take the order to save. `test_a_step_from_outside_is_signalled_while_the_trainer_awaits_its_other_servers` forces that order. |
+
 ## What was judged
 
 | lines | judged | how, or what was left out |

@@ -213,6 +213,24 @@ def test_a_step_from_outside_neither_spoils_a_save_nor_passes_for_one(scheduler:
     assert "none of its processes handles" in scheduler.exit_of("2").fault
 
 
+@pytest.mark.usefixtures("agent")
+def test_a_step_from_outside_is_signalled_while_the_trainer_awaits_its_other_servers(
+    scheduler: Scheduler,
+) -> None:
+    peers = (Peer(0, "127.0.0.1", 29_500), Peer(1, "127.0.0.1", 29_500))
+    script = f"trap 'echo saved; exit 0' TERM; echo ready; {LOOP}"
+    saver = launch("1", script, stoppable=True, peers=peers)
+    step = run(scheduler, saver)
+    eventually(lambda: scheduler.log("1"))
+    step.start("echo; exec sleep 600")
+    step.line()
+    scheduler.desire(replace(saver, stop=True, save=True, hold=True))
+    assert step.rest()[1] == 143
+    assert "saved" not in str(scheduler.log("1"))
+    scheduler.desire(replace(saver, stop=True, save=True))
+    assert scheduler.exit_of("1").save == "in_time"
+
+
 def test_a_step_goes_through_the_launcher_which_sees_none_of_its_choices(
     unstarted: AgentProcess, scheduler: Scheduler, tmp_path: Path
 ) -> None:
