@@ -18,7 +18,7 @@ async def states(site: Site, pause_s: float) -> list[str]:
     async with operate(site) as operator:
         if pause_s:
             hold_up()
-        found = [member.state for member in await operator.members()]
+        found: list[str] = [member.state for member in await operator.members()]
         pause_s = 0.0
     return found
 

@@ -18,6 +18,7 @@ from hocket.store.timeouts import HELD_UP_S, OWN_TICK_S, SUPERVISOR_S
 async def giving_up_after(own_s: float) -> AsyncIterator[None]:
     """Leaves the block quietly after so many ticks, of which a pause of any length is one."""
     loop = asyncio.get_running_loop()
+    timer: asyncio.Handle
 
     def tick(left: int) -> None:
         nonlocal timer
