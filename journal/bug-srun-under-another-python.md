@@ -7,8 +7,8 @@ line did. An independent tester of the clients found it.
 
 **The fix.** Inside a job they are links to `site/slurm-command`, which starts the agent's own Python with `-E`. No shell
 comes between, so the tasks' variables stay as they are. It needs `env -S`, of coreutils 8.30, and an agent whose Hocket is
-installed and not merely on its `PYTHONPATH`.
+installed and not merely on its `PYTHONPATH`. Otherwise they are links to the program, as before.
 
 **The test.** `test_the_commands_do_not_mind_a_script_s_own_python` in `tests/slurm/test_as_slurm.py`.
 
-Those commands find that Python in `HOCKET_PYTHON`, so under `env -i` they now fail.
+At first that [broke them under `env -i`](bug-commands-need-a-variable.md).

@@ -1,10 +1,15 @@
 """Scripts that must do what they would under Slurm, and once did other work in silence."""
 
+import os
+import subprocess
+import sys
+import sysconfig
 from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 
+import hocket
 from hocket.agent.shim.steps import MOST_PROCESSES
 from hocket.client import Client, OutcomeUnknown
 from hocket.client.steps import StepSpec
@@ -281,3 +286,34 @@ def test_a_script_s_limits_reach_its_tasks(client: Client) -> None:
         srun --export=NONE /bin/sh -c 'echo $(ulimit -n; ulimit -s; ulimit -c)'
         """)
     assert output(client, job) == ["777 4096 0"] * 2
+
+
+def test_the_commands_start_in_an_emptied_environment(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1
+        env -i "$(command -v scontrol)" show hostnames one,two
+        env -i PATH="${PATH%%:*}" PYTHONHOME=/another scontrol show hostnames three
+        """)
+    assert " ".join(output(client, job)) == "one two three"
+
+
+def test_an_agent_whose_python_needs_its_variables_links_to_the_program(tmp_path: Path) -> None:
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path / "bare"], check=True)
+    code = "from hocket.site.slurm_commands import *; assert links_for_jobs() == command_links()"
+    variables = {
+        "PYTHONPATH": os.pathsep.join([str(Path(hocket.__file__).parents[1]), *sys.path]),
+        "PATH": sysconfig.get_path("scripts"),
+    }
+    subprocess.run([tmp_path / "bare/bin/python", "-c", code], env=variables, check=True)
+
+
+def test_a_step_keeps_to_fewer_nodes_rather_than_wait_or_hold_spare_gpus(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2 --gpus-per-node=4
+        echo $(srun -n3 --gpus-per-task=1 printenv SLURM_NNODES)
+        srun -n1 --gpus=4 sh -c 'touch serving; until [ -e served ]; do sleep 0.1; done' &
+        until [ -e serving ]; do sleep 0.1; done
+        echo $(srun -n2 --gpus-per-task=1 printenv SLURM_NNODES)
+        touch served; wait
+        """)
+    assert output(client, job) == ["1 1 1", "1 1"]

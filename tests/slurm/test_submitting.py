@@ -60,6 +60,22 @@ def test_a_script_s_key_can_be_sent_again_from_another_login() -> None:
     assert shell(f"SSH_CONNECTION=2 {line} argument").returncode == 1
 
 
+@pytest.mark.parametrize(
+    ("name", "line"),
+    [
+        ("WINDOW", "WINDOW={} hocket submit"),
+        ("TERM_WEIGHT", "TERM_WEIGHT={} hocket submit"),
+        ("COLUMNS", "hocket submit -e COLUMNS={}"),
+    ],
+)
+def test_a_setting_does_not_pass_for_a_variable_of_the_login(name: str, line: str) -> None:
+    Path("job.sbatch").write_text("true")
+    line = f"unset STY; {line} --hold --key {name} job.sbatch"
+    printed(line.format(5))
+    other = shell(line.format(10))
+    assert (other.returncode, f"value of {name}" in other.stderr) == (1, True)
+
+
 def test_a_requeued_script_can_send_its_keys_again(client: Client) -> None:
     Path("inner.sbatch").write_text("true")
     job = submit("""

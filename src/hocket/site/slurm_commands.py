@@ -2,7 +2,10 @@
 
 import os
 import shutil
+import subprocess
+import sys
 import sysconfig
+from functools import cache
 from pathlib import Path
 
 from hocket.model.errors import HocketError
@@ -14,9 +17,17 @@ _IN_JOBS = Path(__file__).with_name("slurm-command")
 
 def links_for_jobs() -> dict[str, str]:
     """As `command_links`, for a script that may set up another Python."""
-    if os.access(_IN_JOBS, os.X_OK):  # an install may have dropped its mode
-        return dict.fromkeys(SLURM_COMMANDS, str(_IN_JOBS))
+    if os.access(_IN_JOBS, os.X_OK) and _starts_alone():  # an install may have dropped its mode
+        return dict.fromkeys(SLURM_COMMANDS, str(_IN_JOBS)) | {".python": sys.executable}
     return command_links()
+
+
+@cache
+def _starts_alone() -> bool:
+    """Not if `env` is too old for -S, or if this Python finds Hocket only by its variables."""
+    line = ["/usr/bin/env", "-S", f"${{{PYTHON_VARIABLE}}} -EP", "-c", "import hocket, msgspec"]
+    variables = os.environ | {PYTHON_VARIABLE: sys.executable}
+    return subprocess.run(line, env=variables, capture_output=True, check=False).returncode == 0
 
 
 def command_links() -> dict[str, str]:

@@ -2,6 +2,7 @@
 
 import os
 import socket
+from contextlib import suppress
 from typing import BinaryIO, NamedTuple
 
 from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
@@ -51,7 +52,14 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     if each * shape.tasks[0] > shape.gpus:
         raise HocketError(f"{shape.tasks[0]} tasks of {each} GPUs need more than {shape.gpus}")
     shares = Shares(shared, _wholes(len(hosts), len(devices)))
-    taken = _take(options, _needs(options, shape, has_input), candidates, shares, len(devices))
+    taken = None
+    if (packed := _packed(options, len(devices), has_input)) and len(packed.tasks) < nodes:
+        if shape.gpus * nodes <= packed.gpus * len(packed.tasks):
+            taken = shares.take(candidates, _needs(options, shape, has_input))
+        if not taken:
+            shape, nodes = packed, len(packed.tasks)
+    needs = _needs(options, shape, has_input)
+    taken = taken or _take(options, needs, candidates, shares, len(devices))
     shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, [hosts[node] for node in taken], shared.tell() - 1)
     tasks: list[Task] = []
@@ -110,6 +118,23 @@ def _inherited(options: Options, nodes: int, job_nodes: int) -> Options:
     elif not options.keys() >= {"ntasks", "ntasks-per-node"}:
         inherited.setdefault("nodes", str(min(nodes, most_nodes(options))))
     return {name: value for name, value in inherited.items() if value}
+
+
+def _packed(options: Options, width: int, has_input: bool) -> Shape | None:
+    """A step that counts its tasks and GPUs but not its nodes, on the fewest that hold it.
+
+    It goes there rather than wait for other steps, which may be waiting for it, or hold spare GPUs.
+    """
+    if "ntasks" not in options or options.keys() & {"nodes", "nodelist"}:
+        return None
+    if not options.keys() & {"gpus", "gpus-per-task"}:
+        return None
+    with suppress(HocketError):
+        shape = shape_of(options, width)
+        _needs(options, shape, has_input)
+        if gpus_per_task(options) * shape.tasks[0] <= shape.gpus and shape.gpus:
+            return shape
+    return None
 
 
 def _wholes(nodes: int, width: int) -> list[Share]:
