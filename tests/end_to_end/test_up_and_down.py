@@ -11,6 +11,7 @@ from hocket.lab.trial import Emulation, Trial, at_least
 from hocket.model.flows import seen_link_shares
 from hocket.model.job import Profile
 from tests.end_to_end.terminal import Terminal
+from tests.lab.planner import await_planner
 
 SMALL = "--racks 2 --servers-per-rack 1"
 
@@ -62,6 +63,7 @@ def test_the_schedulers_pins_steer_the_packets(tmp_path: Path) -> None:
     jobs = [Emulation(f"job{n}", 3, Profile(200 + 70 * n, 0.6, 0.02), seed=n) for n in (0, 1)]
     with Lab(cluster, tmp_path / "lab", replicas=1) as lab, lab.client() as client:
         assert lab.fabric
+        await_planner(lab)
         trial = Trial(lab)
         trial.start(jobs)
         trial.run(timing=False, until=at_least(2))

@@ -118,7 +118,7 @@ def lose_a_submission(monkeypatch: pytest.MonkeyPatch) -> None:
     ask, lost = Endpoint.ask, list[str]()
 
     def lossy(self: Endpoint, method: str, path: str, body: bytes | None, *rest: Any) -> object:
-        if method == "POST" and (not lost or lost == [rest[-1]]):
+        if (method, path) == ("POST", "/v1/jobs") and (not lost or lost == [rest[-1]]):
             code: ProblemCode = "conflict" if lost else "unknown"
             lost[:] = [rest[-1]]
             return Problem(code, "lost")

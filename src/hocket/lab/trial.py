@@ -142,7 +142,7 @@ class Trial:
 
     def require_running(self) -> None:
         for job in self._client.jobs().jobs:
-            if job.state in FINISHED:
+            if job.state in FINISHED and job.job in self.ids.values():
                 raise HocketError(f"job {job.name} ended too soon: {job.reason}")
 
 

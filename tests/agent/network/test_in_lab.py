@@ -10,6 +10,7 @@ from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
 from hocket.model.mesh import mesh_of
+from tests.lab.planner import await_planner
 from tests.waiting import eventually
 
 CLUSTER = lab_cluster(2, 2, spines=3, link_gbps=0.05)
@@ -27,6 +28,7 @@ JOB = Emulation(
 @pytest.fixture(scope="module")
 def lab(nftables: None, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     with Lab(CLUSTER, tmp_path_factory.mktemp("ecmp") / "lab", replicas=1) as lab:
+        await_planner(lab)
         yield lab
 
 

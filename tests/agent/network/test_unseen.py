@@ -9,6 +9,7 @@ from hocket.lab.lab import Lab, lab_cluster
 from hocket.lab.trial import Emulation, Trial
 from hocket.model.job import Profile
 from hocket.model.mesh import Dimension, edges
+from tests.lab.planner import await_planner
 from tests.waiting import eventually
 
 CLUSTER = lab_cluster(2, 4, spines=2, link_gbps=0.1, flows_per_pair=2, flows_seen=False)
@@ -23,6 +24,7 @@ SILENT = Emulation("silent", 2, PROFILE, 2, declared=False, flags=("--gate=none"
 @pytest.fixture(scope="module")
 def trial(namespaces: None, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trial]:
     with Lab(CLUSTER, tmp_path_factory.mktemp("unseen") / "lab", replicas=1) as lab:
+        await_planner(lab)
         trial = Trial(lab)
         trial.start([TELLING, SILENT])
         yield trial
