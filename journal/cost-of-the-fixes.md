@@ -16,7 +16,7 @@ The fixes in the files named `bug-*.md` were kept whatever they cost. Each file 
 
 The first three are from `bench/run scale --servers 12000 --parts acks --seed 4101`, at 39023e9. The median rate fell by 9%, though the ranges overlap.
 Goodput is from `bench/run sites --seeds 1`, on its 24 random sites, at 681f055. Single sites moved by up to 2 points, and one lost 4 with no flows seen.
-The README's simulated sites were not run again.
+The README's simulated sites were not run again, and nothing in this table was measured again for format 3.
 
 ## Time and availability
 
@@ -27,13 +27,19 @@ The README's simulated sites were not run again.
 - A stop waits for a silent server, so that no wrapper there goes on.
 - A gate that is in doubt about its plan runs free more often.
 - `--requeue-at-limit` needs `--checkpoint`, the planner stops no job without one, and `SaveOnSignal` refuses persistent workers.
-- Steering needs Linux 5.12. Firewalls between servers must allow ports 29800 to 29927.
+- Steering needs Linux 5.12. Firewalls between servers must allow ports 29800 to 29927, and 29937.
+- The shims of a job of several servers begin and end together. Each exit is reported about 0.4 s later, or 3 s if a peer is out of reach.
+  While a server is silent, a warning comes up to 5 s late, and a trainer under a script gets none.
+- An agent is turned away if it has older credentials than its server last used. One that may be on another machine waits for a fence.
+- A replica of a restored site serves nothing until it has heard of most replicas' revocations.
+- Under Lightning and the Trainer, an epoch takes 1.2 to 1.6 s more with a million rows, and a stop saves what training has changed, caches too.
+- Slurm's commands inside a job need `env -S`, which came with coreutils 8.30.
 
 ## Formats and protocols
 
 | | now | an upgrade |
 | --- | --- | --- |
-| the store's state | 2 | reads format 1, and applies its entries by the rules of their time |
-| the store's supervisors | 2 | needs the same release on every replica |
-| the agent protocol | 2 | needs replicas and agents upgraded together; jobs run on |
+| the store's state | 3 | reads formats 1 and 2, and applies their entries by the rules of their time |
+| the store's supervisors | 3 | needs the same release on every replica |
+| the agent protocol | 3 | needs replicas and agents upgraded together; jobs run on |
 | an agent's disk | 2 | adopts format 1, which an earlier release then refuses |
