@@ -163,3 +163,12 @@ def test_so_does_one_whose_server_has_yet_to_be_heard(site: Driver) -> None:
     site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
     register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
     assert site.state_of(job) == "queued"
+
+
+@pytest.mark.xfail(strict=True, reason="a task that nobody remembers looks like one that was lost")
+def test_a_restore_spares_that_job_even_if_the_agent_has_forgotten_the_exit(site: Driver) -> None:
+    job = site.run(JobSpec(("train",), 16), 0, 1)
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 1)
+    register(site, 0, TaskStatus(job, 1))
+    assert site.state_of(job) == "running"

@@ -82,3 +82,16 @@ def test_a_machine_that_was_replaced_since_the_backup_keeps_its_jobs(
     site.do(commands.Restored(int(START_S) + 60))
     assert boot(site, "other", "elsewhere", 3000, TaskStatus("999", 1))
     assert desired(site.state, 0).spared == ("999",)
+
+
+@pytest.mark.xfail(strict=True, reason="the backup knows nothing of the old machine's successor")
+def test_no_release_rests_on_a_machine_that_was_replaced_since_the_backup(site: Driver) -> None:
+    """The job has since begun on the new machine, which has yet to be heard."""
+    assert boot(site, "table", "host0", 2000)
+    job = site.submit(JobSpec(("train",), 8))
+    site.do(commands.Restored(int(START_S) + 60))
+    site.now_s = START_S + 120
+    assert boot(site, "rebooted", "host0", 2000)
+    for server in 1, 2, 3:
+        site.report(server, boot="again", replaces=site.state.servers[server].incarnation)
+    assert site.refusal(commands.Release(job, "admin")) == "conflict"
