@@ -5,6 +5,7 @@ import signal
 import sys
 from pathlib import Path
 
+import psutil
 import pytest
 
 from hocket.client import Client
@@ -76,6 +77,26 @@ def test_a_script_that_is_stopped_before_its_srun_goes_no_further_and_runs_again
     output(client, job)
     assert Path("published").read_text() == "whole\n"
     assert [stop.outcome for stop in client.status(job).stops] == ["unstarted"]
+
+
+@pytest.mark.xfail(strict=True, reason="a script that is held for its srun is never let go")
+@pytest.mark.parametrize("limit", ["", "--time-limit 10s"], ids=["stop", "time limit"])
+def test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds(
+    client: Client, limit: str
+) -> None:
+    """Its tasks have no handler, and finish only once the script is held."""
+    Path("task.sh").write_text("touch up$SLURM_PROCID; until [ -e go ]; do sleep 0.05; done")
+    script = "\n#SBATCH -N2\necho $$ > pid\nsrun sh task.sh && touch published"
+    job = submit(script, f"--stoppable --checkpoint run {limit} job.sh")
+    eventually(lambda: Path("up0").exists() and Path("up1").exists())
+    shell = psutil.Process(int(Path("pid").read_text()))
+    if not limit:
+        eventually(lambda: client.status(job).state == "running")
+        client.requeue(job)
+    eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+    Path("go").touch()
+    ended = client.wait(job, DEADLINE_S)
+    assert (ended.state, ended.attempt, Path("published").exists()) == ("succeeded", 1, True)
 
 
 def test_a_script_that_requeues_itself_during_a_stop_runs_again(client: Client) -> None:
