@@ -132,7 +132,7 @@ def test_nothing_of_a_container_outlives_its_job(
     scheduler.exit_of("1")
     assert not (cgroup.folder.exists() or server.processes())
     scheduler.desire()
-    eventually(lambda: not any(server.containers.iterdir()))
+    eventually(lambda: [it.name for it in server.containers.iterdir()] == [".hocket"])
     assert (kept / "file").exists() and not any(server.home.iterdir())
 
 

@@ -10,7 +10,7 @@ audit.jsonl         every order that was accepted or rejected
 
 A job cannot outlive its container's files. So all that the runtime keeps for a task, until that is
 forgotten, is beside the data folder, in NAME-containers/JOB.ATTEMPT/. If that would be on another
-disk, or where others may write, it is inside, in containers/JOB.ATTEMPT/.
+disk, or where others may write, or if another's files are there, it is inside, in containers/.
 """
 
 import hashlib
@@ -41,6 +41,7 @@ AUDIT_BYTES = 64 << 20
 
 _MARK = "submission-"
 _SUCCESS = "success"
+_OURS = ".hocket"  # in the folder of containers, from which an agent may then remove what it likes
 LAUNCH_BYTES = 256 * 1024  # room for the folders and the record of a large launch
 
 
@@ -87,6 +88,8 @@ class AgentDisk:
             _set_aside(Path(orders["workdir"]))
             make_work_folder(Path(orders["workdir"]), owner_of(orders))
         if folder := orders["container_folder"]:
+            (home := Path(folder).parent).mkdir(0o700, exist_ok=True)
+            (home / _OURS).touch(0o600)
             _remove_as_root(Path(folder))
             make_work_folder(Path(folder), owner_of(orders))
         record_file = Path(orders["record_file"])
@@ -242,7 +245,15 @@ def _may_use_beside(folder: Path) -> bool:
         above = folder.parent.stat()
         is_own = above.st_uid == os.geteuid() and above.st_mode & 0o033 == 0o011
         is_same_disk = not folder.exists() or folder.stat().st_dev == above.st_dev
-        return is_own and is_same_disk and os.access(folder.parent, os.W_OK)
+        is_free = not _holds_anothers_files(Path(f"{folder}-containers"))
+        return is_own and is_same_disk and is_free and os.access(folder.parent, os.W_OK)
+    return False
+
+
+def _holds_anothers_files(home: Path) -> bool:
+    with suppress(FileNotFoundError):
+        names = {path.name for path in home.iterdir()} - {"lost+found"}
+        return bool(names) and _OURS not in names
     return False
 
 

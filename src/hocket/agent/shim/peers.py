@@ -106,9 +106,13 @@ class Peers:
                 self.messenger = self._send_messenger(awaited)
         return False
 
-    def take_leave(self) -> None:
-        """Once the task is gone. A shim that does not hear this needs the scheduler's word."""
-        until_s = time.monotonic() + FAREWELL_S
+    def take_leave(self, deadline_s: float) -> None:
+        """Once the task is gone. A shim that does not hear this needs the scheduler's word.
+
+        It is brief if the task has used up its grace, in which the others have had time to ask.
+        """
+        now_s = time.monotonic()
+        until_s = min(now_s + FAREWELL_S, max(now_s + PEER_AGREES_S, deadline_s))
         with self.asking("gone"):
             while not self.have_agreed() and self._output is not None:
                 (poll := select.poll()).register(self._output, 0)

@@ -1,0 +1,34 @@
+from pathlib import Path
+from typing import cast
+
+import pytest
+
+from hocket.agent.core.events import TaskId
+from hocket.agent.executor.disk import AgentDisk
+from hocket.agent.shim.orders import Orders
+
+TASK = TaskId("24", 10)
+
+
+@pytest.fixture
+def disk(tmp_path: Path) -> AgentDisk:
+    tmp_path.chmod(0o755)
+    return AgentDisk(tmp_path / "data")
+
+
+def test_nothing_is_removed_from_a_folder_that_only_has_that_name(disk: AgentDisk) -> None:
+    (image := disk.folder.with_name("data-containers") / "24.10").mkdir(parents=True)
+    disk.forget(TASK, 1)
+    assert image.exists() and not disk.tasks_with_containers()
+    assert disk.container_folder(TASK).is_relative_to(disk.folder)
+
+
+def test_a_fresh_disk_that_is_mounted_there_is_used(
+    disk: AgentDisk, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("hocket.agent.executor.disk.owner_of", lambda _: None)
+    (disk.folder.with_name("data-containers") / "lost+found").mkdir(parents=True)
+    orders = {"user": "ann", "key": "", "makes_workdir": False}
+    orders |= {"container_folder": str(disk.container_folder(TASK))}
+    disk.prepare(TASK, cast(Orders, orders | {"record_file": str(disk.record_file(1))}))
+    assert disk.tasks_with_containers() == [TASK]
