@@ -9,6 +9,9 @@ Only processor time told such a trainer from a driver, and workers often use mor
 A program that names `KeyboardInterrupt` is now taken to handle it (`agent/shim/python_source.py`). The shim reads its script, and the modules
 which that imports from its own folder. The cost: a driver that names it gets the signal, as any with a handler does, and must pass it on.
 
-Still open: such a trainer whose `except` lies deeper, as in a library, if a busier child of it has a handler of its own.
+Still open: such a trainer whose `except` lies deeper, as in a library, if a busier child of it has a handler of its own. It is killed
+unsaved at its limit. An independent tester confirmed that, and the same for one that was started by a relative path and has changed its folder.
+`test_such_a_trainer_is_told_though_a_library_catches_the_interrupt` is expected to fail. The cost is real too: a driver that ends with
+`except KeyboardInterrupt: sys.exit(130)`, or has the word in a comment, loses its trainer's save, and the stop is shown as failed.
 
 Test: `test_such_a_trainer_is_told_though_its_busier_worker_has_a_handler` in `tests/agent/shim/test_wrappers.py`.

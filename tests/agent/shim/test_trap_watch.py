@@ -1,8 +1,9 @@
 """Real scripts whose traps may not exit. The traps run, and the scripts do not go on."""
 
-import os
 import shlex
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import psutil
@@ -14,14 +15,23 @@ from tests.agent.shim.test_saving import tell_to_save
 from tests.agent.shim.test_wrappers import TRAIN, has_saved, job_in, python, stop
 from tests.waiting import eventually
 
-
-def may_trace() -> bool:
-    scope = Path("/proc/sys/kernel/yama/ptrace_scope")
-    return not scope.exists() or int(scope.read_text()) <= (2 if os.geteuid() == 0 else 0)
-
+# It tries, since a seccomp filter or a sandbox may refuse what no setting shows.
+PROBE = """import ctypes, os
+ptrace = ctypes.CDLL(None).ptrace; ptrace.argtypes = [ctypes.c_long] * 4
+word, parent, (wait, go) = ctypes.c_int(), os.getpid(), os.pipe()
+if os.fork():
+    os.close(go); os.read(wait, 1); word.value = 1
+elif not ptrace(0x4206, parent, 0, 0):
+    print("ptrace"); ptrace(0x4207, parent, 0, 0); os.waitpid(parent, 0)
+    if os.uname().machine == "x86_64":
+        ptrace(6, parent, 848, ctypes.addressof(word)); ptrace(6, parent, 904, 0xD0001)
+    os.close(go); ptrace(7, parent, 0, 0)
+    if os.WIFSTOPPED(os.waitpid(parent, 0)[1]): print("watchpoints"); os.kill(parent, 9)"""
+ALLOWED = subprocess.run([sys.executable, "-Sc", PROBE], stdout=subprocess.PIPE, text=True).stdout
 
 pytestmark = pytest.mark.usefixtures("agent")
-traces = pytest.mark.skipif(not may_trace(), reason="the kernel forbids ptrace")
+traces = pytest.mark.skipif("ptrace" not in ALLOWED, reason="ptrace is refused")
+watches = pytest.mark.skipif("watchpoints" not in ALLOWED, reason="there are no watchpoints")
 has_dash = pytest.mark.skipif(not shutil.which("dash"), reason="dash")
 COPY = "cp -r saves kept"
 UNTIL_TRACED = "until grep -q 'TracerPid:.[1-9]' /proc/$PPID/status; do sleep 0.01; done"
@@ -56,7 +66,7 @@ def test_a_trap_runs_though_it_may_not_exit_and_its_script_does_not_go_on(
     assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept/weights").exists()
 
 
-@traces
+@watches
 @pytest.mark.parametrize(
     "script",
     [
@@ -148,7 +158,7 @@ def test_such_a_trap_waits_for_the_save_of_a_trainer_that_starts_late(
 
 
 @traces
-@pytest.mark.parametrize("first", ["", "trap 'rm -f scratch' EXIT; "])
+@pytest.mark.parametrize("first", ["", pytest.param("trap 'rm -f scratch' EXIT; ", marks=watches)])
 @pytest.mark.parametrize(("code", "fault"), [(0, ""), (3, "it exited with code 3")])
 def test_a_watched_trap_that_is_the_save_is_judged_by_its_own_exit_code(
     scheduler: Scheduler, tmp_path: Path, first: str, code: int, fault: str
@@ -205,3 +215,55 @@ def test_no_command_is_run_with_what_a_stopped_trainer_printed(
 ) -> None:
     script = shlex.join([shell, "-c", f"trap {trap}; touch published $(LOG=2 {TRAIN})"])
     assert has_saved(stop(scheduler, tmp_path, script))
+
+
+@traces
+@pytest.mark.xfail(strict=True, reason="bystanders are signalled only after the traps")
+def test_a_trap_that_waits_for_a_bystander_does_not_spoil_a_save(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    script = f"trap 'wait || exit' TERM; sleep 600 & {TRAIN}; touch published"
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=3))
+
+
+@pytest.mark.xfail(strict=True, reason="the trainer's own command is completed, with its code of 0")
+@pytest.mark.parametrize(
+    ("is_done", "script"),
+    [
+        ("$? = 0", f"{TRAIN}; echo done"),
+        pytest.param("-v out", f"trap exit TERM; out=$(LOG=2 {TRAIN}); echo done", marks=watches),
+    ],
+    ids=["its exit code", "its output"],
+)
+def test_the_trap_on_exit_does_not_take_a_stopped_trainer_for_a_finished_one(
+    scheduler: Scheduler, tmp_path: Path, is_done: str, script: str
+) -> None:
+    stop(scheduler, tmp_path, f"trap '[ {is_done} ] && touch published' EXIT; {script}")
+
+
+@watches
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an assignment makes no system call")
+def test_nor_does_it_where_watchpoints_are_refused(tmp_path: Path) -> None:
+    traps = "trap '[ $ok ] && touch published' EXIT; trap 'true || exit' TERM"
+    script = f"{traps}; sh -c 'echo; exec cat' && ok=1 && exit"
+    shim = f"""from subprocess import PIPE, Popen
+from hocket.agent.shim import process_tree, trap_watch
+trap_watch._watch_writes = lambda *_: None
+(shell := Popen(["bash", "-c", {script!r}], stdin=PIPE, stdout=PIPE)).stdout.readline()
+is_watched = trap_watch.watch_trap(process_tree.read_process(shell.pid), 15)
+shell.send_signal(15 if is_watched else trap_watch.UNTRAPPED); shell.communicate()"""
+    subprocess.run([sys.executable, "-c", shim], cwd=tmp_path, check=True)
+    assert not (tmp_path / "published").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="a plain warning reaches the script and its trainer at once")
+def test_the_trap_on_exit_waits_for_the_save_after_a_plain_warning_too(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    slowly = "'any(time.sleep(0.01) or Path(\"left\").exists() for _ in range(2000))'"
+    script = f"trap '{COPY}; touch left' EXIT; {TRAIN} {slowly}; touch published"
+    scheduler.desire(job := job_in(tmp_path, script, grace_s=3600))
+    eventually(lambda: scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True))
+    scheduler.exit_of("1")
+    assert (tmp_path / "kept/weights").exists()

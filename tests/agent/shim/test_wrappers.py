@@ -294,6 +294,19 @@ def test_such_a_trainer_is_told_though_its_busier_worker_has_a_handler(
     assert (tmp_path / "saves").exists()
 
 
+@pytest.mark.xfail(strict=True, reason="only the script and the modules beside it are read")
+@pytest.mark.usefixtures("agent")
+def test_such_a_trainer_is_told_though_a_library_catches_the_interrupt(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    worker = python(f"{WORKS}import signal; signal.signal(2, print); print(); time.sleep(600)")
+    (tmp_path / "lib").mkdir()
+    (tmp_path / "lib/fit.py").write_text(beside(worker.replace(" -c ", " -uc ")) + INTERRUPTED)
+    script = f"PYTHONPATH=lib exec {python('import fit')}"
+    stop(scheduler, tmp_path, script, warning_signal="SIGINT", save_limit_s=3)
+    assert (tmp_path / "saves").exists()
+
+
 @pytest.mark.xfail(strict=True, reason="the two look like a trainer and its helper")
 @pytest.mark.usefixtures("agent")
 def test_a_trainer_under_a_python_wrapper_may_save_on_a_keyboard_interrupt(
