@@ -9,6 +9,6 @@ reboot.
 
 **The fix.** Newer credentials count as another address does: an agent with them, and another launch table, that lacks the
 server's tasks waits for a fence. So a server that crashes with jobs, between the copying of renewed credentials and its agent's
-restart, needs a fence too. The runbook also says to revoke the old ones.
+restart, needs a fence too, unless its disk has a record of each. The runbook also says to revoke the old ones.
 
 **The test.** `test_a_successor_of_the_same_name_waits_if_the_old_machine_came_first` in `tests/scheduler/core/test_rivals.py`.

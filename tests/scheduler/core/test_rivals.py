@@ -2,17 +2,28 @@
 
 import pytest
 
-from hocket.model.messages import Status, TaskStatus
+from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
 from tests.scheduler.core.driver import START_S, Driver
 
+LOST, WELL = Exit("lost"), Exit("exited", 0)
 
-def boot(site: Driver, table: str, address: str, issued_ms: int, *tasks: TaskStatus) -> bool:
+
+def boot(
+    site: Driver,
+    table: str,
+    address: str,
+    issued_ms: int,
+    *tasks: TaskStatus,
+    finished: tuple[TaskStatus, ...] = (),
+) -> bool:
     """Whether a new agent of server 0 is registered."""
     name = f"boot{site.state.ledger.position}"
-    status = Status(name, site.state.servers[0].incarnation, address, 9000, tasks, table)
+    status = Status(
+        name, site.state.servers[0].incarnation, address, 9000, tasks, table, finished=finished
+    )
     site.do(commands.Reported(0, 0, status, issued_ms=issued_ms))
     return site.state.servers[0].incarnation == name
 
@@ -95,3 +106,32 @@ def test_no_release_rests_on_a_machine_that_was_replaced_since_the_backup(site: 
     for server in 1, 2, 3:
         site.report(server, boot="again", replaces=site.state.servers[server].incarnation)
     assert site.refusal(commands.Release(job, "admin")) == "conflict"
+
+
+@pytest.mark.parametrize("end", [LOST, WELL])
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_what_a_machine_once_ran_does_not_let_it_in_after_a_restore(
+    site: Driver, job: str, end: Exit, is_recorded: bool
+) -> None:
+    site.do(commands.Restored(int(START_S) + 60))
+    old = (TaskStatus("999", 1, end),)
+    tasks, finished = ((), old) if is_recorded else (old, ())
+    assert not boot(site, "other", "elsewhere", 2000, *tasks, finished=finished)
+    assert site.state_of(job) == "running"
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_the_end_of_the_backup_s_own_task_does(site: Driver, job: str, is_recorded: bool) -> None:
+    site.do(commands.Restored(int(START_S) + 60))
+    own = (TaskStatus(job, 1, WELL),)
+    tasks, finished = ((), own) if is_recorded else (own, ())
+    assert boot(site, "other", "elsewhere", 2000, *tasks, finished=finished)
+    assert site.state_of(job) == "succeeded"
+
+
+def test_a_reboot_with_renewed_credentials_needs_no_fence_if_the_disk_has_its_tasks(
+    site: Driver, job: str
+) -> None:
+    assert boot(site, "other", "host0", 3000, TaskStatus(job, 1, LOST))
+    assert site.state_of(job) == "failed"
+    assert boot(site, "third", "host0", 4000)  # nor if it has none
