@@ -159,6 +159,28 @@ def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     assert (job.end().state, bool(job.saves), job.has_published) == ("cancelled", is_warned, False)
 
 
+NOTES_SIGNALS = """
+import os, pathlib, signal
+numbers = signal.SIGTERM, signal.SIGCONT
+for number in numbers:
+    signal.signal(number, print)
+signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
+pathlib.Path("training-" + os.environ["NODE_RANK"]).touch()
+pathlib.Path("first-" + os.environ["NODE_RANK"]).write_text(signal.sigwait(numbers).name)
+"""
+
+
+def test_a_bare_trainer_goes_on_while_a_silent_shim_is_awaited(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (tmp_path / "notes.py").write_text(NOTES_SIGNALS)
+    (job := Pair(lab, client, tmp_path, f"exec {sys.executable} notes.py")).await_training()
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        job.await_no_processes(1)
+    assert (job.end().state, (tmp_path / "first-1").read_text()) == ("cancelled", "SIGCONT")
+
+
 def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: Path) -> None:
     """Its port is as silent as if it were off."""
     script = f"trap 'touch warned-$NODE_RANK; exit' TERM; {TRAIN} & wait"

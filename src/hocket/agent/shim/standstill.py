@@ -81,3 +81,13 @@ def wrapped(branches: Iterable[Branch]) -> list[Process]:
         for *above, trainer in branches
         if trainer.role == "program" and any(each.role != "launcher" for each in above)
     ]
+
+
+def bare_roots(branches: list[Branch]) -> set[int]:
+    """The shim's children that are only trainers or launchers, and so need not stand still."""
+    others = {
+        branch[0].pid
+        for branch in branches
+        if branch[-1].role != "program" or any(each.role != "launcher" for each in branch[:-1])
+    }
+    return {branch[0].pid for branch in branches} - others
