@@ -307,6 +307,16 @@ def test_such_a_trainer_is_told_though_a_library_catches_the_interrupt(
     assert (tmp_path / "saves").exists()
 
 
+@pytest.mark.xfail(strict=True, reason="the word is taken for a handler")
+@pytest.mark.usefixtures("agent")
+def test_a_driver_that_only_names_the_interrupt_is_not_taken_for_the_trainer(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    run = f"subprocess.run({shlex.split(TRAIN)}, close_fds=False)"
+    script = python(f"import subprocess; {run}; KeyboardInterrupt")
+    assert has_saved(stop(scheduler, tmp_path, script, warning_signal="SIGINT"))
+
+
 @pytest.mark.xfail(strict=True, reason="the two look like a trainer and its helper")
 @pytest.mark.usefixtures("agent")
 def test_a_trainer_under_a_python_wrapper_may_save_on_a_keyboard_interrupt(

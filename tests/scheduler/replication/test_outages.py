@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import Mock
 
+import pytest
 from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
@@ -71,3 +72,14 @@ def test_after_an_outage_no_earlier_report_lets_a_gang_start() -> None:
     end_outage(site, commands.Reported(0, 0, replace(ALIVE, ready=(TaskStatus(job, 1),))))
     site.ready(job, 1)
     assert standby.is_on_standby(site.state, site.state.jobs[job])
+
+
+@pytest.mark.xfail(strict=True, reason="an agent is known for a rival only by its first report")
+def test_a_second_machine_does_not_disconnect_a_server_s_agent() -> None:
+    sessions, right = (
+        Sessions(0, Mock(state=Driver().state), Mock(), Mock(), Mock(), Mock()),
+        Mock(),
+    )
+    sessions.open(0, right)
+    sessions.open(0, Mock())
+    assert not right.close.called
