@@ -317,3 +317,22 @@ def test_a_step_keeps_to_fewer_nodes_rather_than_wait_or_hold_spare_gpus(client:
         touch served; wait
         """)
     assert output(client, job) == ["1 1 1", "1 1"]
+
+
+@pytest.mark.parametrize(("served", "passing", "tasks"), [(1, 2, 4), (2, 1, 3)])
+def test_a_step_that_fits_on_no_one_node_is_spread_once_it_can_be(
+    client: Client, served: int, passing: int, tasks: int
+) -> None:
+    job = submit(f"""
+        #SBATCH -N2 --gpus-per-node=4
+        hold() {{
+            srun -N2 --gpus-per-node=$1 sh -c "touch $2; until [ -e $3 ]; do sleep 0.1; done" &
+            until [ -e $2 ]; do sleep 0.1; done
+        }}
+        hold {served} serving served
+        hold {passing} passing passed
+        (until grep -qs waiting said; do sleep 0.1; done; touch passed) &
+        echo $(srun -n{tasks} --gpus-per-task=1 printenv SLURM_NNODES 2>said)
+        touch served; wait
+        """)
+    assert output(client, job) == [" ".join("2" * tasks)]

@@ -52,14 +52,12 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     if each * shape.tasks[0] > shape.gpus:
         raise HocketError(f"{shape.tasks[0]} tasks of {each} GPUs need more than {shape.gpus}")
     shares = Shares(shared, _wholes(len(hosts), len(devices)))
-    taken = None
     if (packed := _packed(options, len(devices), has_input)) and len(packed.tasks) < nodes:
-        if shape.gpus * nodes <= packed.gpus * len(packed.tasks):
-            taken = shares.take(candidates, _needs(options, shape, has_input))
-        if not taken:
-            shape, nodes = packed, len(packed.tasks)
-    needs = _needs(options, shape, has_input)
-    taken = taken or _take(options, needs, candidates, shares, len(devices))
+        shapes = sorted([shape, packed], key=lambda it: it.gpus * len(it.tasks))
+        taken = shares.wait_for(candidates, *(_needs(options, it, has_input) for it in shapes))
+        shape, nodes = shape if len(taken) == nodes else packed, len(taken)
+    else:
+        taken = _take(options, _needs(options, shape, has_input), candidates, shares, len(devices))
     shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, [hosts[node] for node in taken], shared.tell() - 1)
     tasks: list[Task] = []

@@ -47,14 +47,20 @@ class Shares:
         fcntl.lockf(self._file, fcntl.LOCK_UN)
         return None
 
-    def wait_for(self, candidates: Sequence[int], needs: Sequence[Share]) -> Taken:
-        if (taken := self.take(candidates, needs)) is None:
+    def wait_for(self, candidates: Sequence[int], *choices: Sequence[Share]) -> Taken:
+        """Meets the first of these lists of needs that can be met."""
+
+        def take() -> Taken | None:
+            return next(filter(None, (self.take(candidates, each) for each in choices)), None)
+
+        if (taken := take()) is None:
+            needs = choices[0]
             wanted = "GPUs" if needs[0].gpus else "CPUs" if needs[0].cpus else ""
             what = f"other steps' {wanted}; --overlap shares them"
             say(f"srun: waiting for {what if wanted else 'other steps to end'}")
         while taken is None:
             time.sleep(LOOK_AGAIN_S)
-            taken = self.take(candidates, needs)
+            taken = take()
         return taken
 
     def _take_on(self, node: int, need: Share) -> list[int] | None:
