@@ -6,7 +6,7 @@ import pytest
 
 from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
 from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
-from tests.gate.test_state_outside_checkpoints import RECIPES, STEPS, TRAINER, train
+from tests.gate.test_state_outside_checkpoints import LIGHTNING, RECIPES, STEPS, TRAINER, train
 from tests.installed import needs
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -179,3 +179,65 @@ def in_step(model):
     return open(model.folder + "/file", "w").write("")
 """
     assert_no_stop_matters(tmp_path, recipe, SCRATCH + habit)
+
+
+UNSEEN = {
+    "a hook with no flag": """
+def in_step(model):
+    global count
+    if (count := count + 1) == 2:
+        model.a.register_forward_hook(lambda part, given, result: result * 2)
+    return 0.0
+""",
+    "a flag for what is unseen": """
+def in_step(model):
+    global is_warm
+    if not is_warm:
+        is_warm, model.a.weight.offset = True, 1.0
+    return getattr(model.a.weight, "offset", 0.0)
+""",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is neither saved nor refused")
+@pytest.mark.parametrize("recipe", RECIPES)
+@pytest.mark.parametrize("habit", UNSEEN)
+def test_what_a_step_set_up_is_not_lost_in_silence(tmp_path: Path, recipe: str, habit: str) -> None:
+    expected = train(tmp_path / "whole", recipe, UNSEEN[habit], range(0))
+    try:
+        found = train(tmp_path / "stopped", recipe, UNSEEN[habit], range(4, 5))
+    except ValueError as refusal:
+        if "could not save" not in str(refusal):
+            raise
+    else:
+        assert found == expected
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+@pytest.mark.parametrize("way", ["register_hook", "register_post_accumulate_grad_hook"])
+def test_no_flag_is_restored_without_its_hook_on_a_parameter(
+    tmp_path: Path, recipe: str, way: str
+) -> None:
+    habit = f"""
+def in_step(model):
+    global is_warm
+    is_warm = is_warm or bool(model.a.weight.{way}(lambda given: None))
+    return 0.0
+"""
+    with pytest.raises(ValueError, match=r"could not save .*\.is_warm"):
+        train(tmp_path, recipe, habit, range(4, 5))
+
+
+@needs("lightning")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last save comes after that hook")
+def test_a_run_that_is_killed_in_its_last_hook_is_not_trained_again(tmp_path: Path) -> None:
+    habit = """
+def at_end(model):
+    if not (folder / "killed").exists():
+        (folder / "killed").touch()
+        raise SystemExit
+    model.a.weight.data.add_(1)
+"""
+    (tmp_path / "killed").touch()
+    expected = train(tmp_path, LIGHTNING, habit, range(0))
+    assert train(tmp_path / "cut", LIGHTNING, habit, range(STEPS, STEPS + 1)) == expected
