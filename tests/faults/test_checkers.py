@@ -133,6 +133,10 @@ QUOTA = Setting("quota", "default", 1, 0.5, 0.6)
 REVOCATION = Setting("revoked", 0, 1, 2.0, 2.1)
 STORM = [Window("storm", 2.2, 4.8), loop(4.6, 2)]
 NEWCOMER = replace(OTHER, at_s=3.0)
+ENDED, PEER_EXIT = Exited("a", 5.0, 143), Exited("b", 5.0, 0)
+PEER_STOP = accept(4.8, server=2, stop=True)
+PEER_STOPPED_LATER: list[Line] = [replace(PEER_STOP, at_s=5.5), Exited("b", 5.6, 143)]
+RUN_ANEW = [accept(1.2, server=2), accept(1.4, server=2, stop=True), ORDERS[1]]
 
 # The promise, what its checker must say, the lines that are taken out, and those that are put in.
 BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
@@ -208,6 +212,16 @@ BAD: list[tuple[str, str, Sequence[Line], Sequence[Line]]] = [
     ("P7", "nobody had told", [EXIT], [CUT_OFF, Exited("a", 5.0, 143)]),
     ("P7", "an older plan", [], [*PLACED_ANEW, DROPPED, accept(5.8, version=2)]),
     ("P7", "nobody had told", [EXIT], [CUT_OFF]),
+    ("P7", "nobody had told", [EXIT], [ENDED, accept(4.8, server=2, stop=True, attempt=2)]),
+    ("P7", "nobody had told", [EXIT], [ENDED, accept(4.8, server=2, stop=True, job="2")]),
+    ("P7", "nobody had told", [EXIT], [ENDED, accept(2, server=1), replace(PEER_STOP, server=1)]),
+    ("P7", "nobody had told", [EXIT], [ENDED, replace(PEER_STOP, verdict="reject")]),
+    ("P7", "nobody had told", [EXIT], [ENDED, replace(PEER_STOP, launches=())]),
+    ("P7", "nobody had told", [EXIT, ORDERS[1]], [ENDED, *RUN_ANEW]),
+    ("P7", "nobody had told", [EXIT, ORDERS[1]], [ENDED, ON_STANDBY[1], PEER_STOP]),
+    ("P7", "nobody had told", [EXIT, PEER_EXIT], [ENDED, Exited("b", 4.7, 0), PEER_STOP]),
+    ("P7", "nobody had told", [EXIT], [replace(ENDED, at_s=4.7), PEER_STOP]),
+    ("P7", "nobody had told", [EXIT, PEER_EXIT], [*PEER_STOPPED_LATER, CUT_OFF]),
     ("P8", "yet made a job", [SUBMIT], [replace(SUBMIT, outcome="refused", job="")]),
     ("P8", "took 20.0 s", [], [Call("submit", "slow", 1.0, 21.0, "unknown")]),
     ("P8", "different job", [], [replace(SUBMIT, order=Order(changed=True), duplicate=True)]),
@@ -293,6 +307,9 @@ EXCUSED: list[tuple[str, Sequence[Line], Sequence[Line]]] = [
     ("P7", [], [*PLACED_ANEW, accept(5.2, version=2), DROPPED]),
     ("power", GOOD[:1], [FENCING, CUT_OFF, OFF]),
     ("P7", [EXIT], [accept(4.9, stop=True), Exited("a", 5.0, 143)]),
+    ("P7", [EXIT], [CUT_OFF, PEER_STOP, ENDED]),
+    ("P7", [EXIT], [CUT_OFF, PEER_STOP]),
+    ("P7", [EXIT, ORDERS[1]], [*RUN_ANEW, PEER_STOP, replace(DROPPED, server=2), ENDED]),
     ("P2", NEVER_RAN, [replace(FIRST, attempt=2), FULL_DISK]),
     ("P2", ON_ONE_SERVER, [replace(FIRST, attempt=2), REFUSAL, *CRASHES]),
     ("P2", [*NEVER_RAN, *ORDERS], [AGAIN, CUT_OFF, *ON_STANDBY]),

@@ -14,6 +14,7 @@ from tests.faults.records import Looped, Verdict
 
 OFF_GRID_MS = 0.5
 TAKING_UP_S = 2.0  # from an agent's accepting a plan until the job's gate has it
+LOOP_GAP_S = 0.5  # a process that is killed was alive for up to this long after its last loop
 MOST_HELD = 0.05  # of the time
 HOLD_CREDIT_S = 2.0  # ten loops, which a gate may have saved up or may owe
 
@@ -29,11 +30,33 @@ class Accepted:
         self._versions: dict[tuple[int, str, int], dict[int, float]] = defaultdict(dict)
         self._start_s: dict[tuple[int, str, int], float] = {}
         self._stops_s: dict[tuple[int, str, int], list[float]] = defaultdict(list)
+        self._orders_s: dict[tuple[int, str, int], list[tuple[float, float]]] = defaultdict(list)
+        self._runs_of = grouped(history.processes, _task)
         for server in list(history.verdicts_on):
             before: set[tuple[int, str, int]] = set()
+            standing: dict[tuple[int, str, int], float] = {}
             for verdict in accepts_on(history, server):
                 if verdict.position is not None:
+                    standing = self._take_orders(verdict, before, standing)
                     before = self._take(verdict, before)
+            for task, from_s in standing.items():
+                self._orders_s[task].append((from_s, math.inf))
+
+    def _take_orders(
+        self,
+        verdict: Verdict,
+        wanted: set[tuple[int, str, int]],
+        standing: dict[tuple[int, str, int], float],
+    ) -> dict[tuple[int, str, int], float]:
+        """Notes from when until when an order stood to stop a task that had been told to run."""
+        stopped = {(verdict.server, one.job, one.attempt) for one in verdict.launches if one.stop}
+        for task in standing.keys() - stopped:
+            self._orders_s[task].append((standing[task], verdict.at_s))
+        return {
+            task: standing.get(task, verdict.at_s)
+            for task in stopped
+            if task in wanted or task in standing
+        }
 
     def _take(
         self, verdict: Verdict, before: set[tuple[int, str, int]]
@@ -57,6 +80,22 @@ class Accepted:
 
     def stop_s(self, process: Process) -> float:
         return min(self.stops_s(process), default=math.inf)
+
+    def was_stopped_through_a_peer(self, process: Process) -> bool:
+        """Whether, while it lived, another of its servers had an order that a shim passes on.
+
+        An order that follows its end may be the result of it. A task that is over passes on none.
+        """
+        it = process.started
+        alive_s = process.exited.at_s if process.exited else process.last_sign_s + LOOP_GAP_S
+        for peer in set(it.servers) - {it.server}:
+            task = peer, it.job, it.attempt
+            runs = self._runs_of.get(task, [])
+            ends_s = [run.exited.at_s if run.exited else math.inf for run in runs]
+            by_s = min(alive_s, max(ends_s, default=math.inf))
+            if any(from_s <= by_s and it.at_s < to_s for from_s, to_s in self._orders_s[task]):
+                return True
+        return False
 
     def stops_s(self, process: Process) -> list[float]:
         return self._stops_s[_task(process)]
@@ -186,4 +225,5 @@ def _was_cut_short(history: History, accepted: Accepted, process: Process) -> bo
     server, last_s = [process.started.server], process.last_sign_s
     by_s = process.exited.at_s if process.exited else last_s + STALL_S
     struck = history.struck(server, last_s, by_s, DESTROYING | {"pause job"})
-    return accepted.stop_s(process) > by_s and not struck
+    was_told = accepted.stop_s(process) <= by_s or accepted.was_stopped_through_a_peer(process)
+    return not (was_told or struck)
