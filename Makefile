@@ -69,7 +69,7 @@ test: lint test-tools
 
 # Each of these starts a cluster or a training framework, so it gets two cores.
 test-slow: test-tools
-	$(BIN)/pytest -m slow --numprocesses $$((($$(nproc) + 1) / 2)) --maxprocesses 4
+	$(BIN)/pytest -m slow --numprocesses $$((($$(nproc) + 1) / 2)) --maxprocesses 8
 
 lint: setup
 	$(BIN)/ruff format --check
