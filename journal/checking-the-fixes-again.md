@@ -74,6 +74,38 @@ It also repeated another tester's find, that [a restore passed a quota](bug-rest
 | Traceback | [A harmless slip of aiohttp's](bug-traceback-as-a-server-closes.md), after the answer was sent. It is no longer logged. |
 | Step | No bug. The step was from outside, and its server was told to save at 3490.34 s, so it got the signal, as [the page on steps](../docs/steps.md#from-inside-a-job) says. The trainers had to wait 1.1 s more for the other server, whose agent was restarting. The check takes a trainer's signal for the start of a stop, and should take the order to save. `test_a_step_from_outside_is_signalled_while_the_trainer_awaits_its_other_servers` forces that order. |
 
+## At the last change of the code
+
+We ran the plain check again at 99bd187, for 5 minutes each, beside the tests.
+
+| seed | replicas | options | faults | jobs | violations |
+| --- | --- | --- | --- | --- | --- |
+| 73001 | 3 | | 89 | 995 | 0 |
+| 73002 | 5 | lost writes | 92 | 1,159 | 6 answers took about 7 s, and `--signal` reached a task before its handler. The load was over 100. |
+| 73003 | 3 | trusted disks | 127 | 2,085 | 3 lines of one traceback, from an agent that could start no thread as its power was cut; and 1 step, as above |
+| 73004 | 3 | lost writes | 124 | 1,451 | 0 |
+| 73005 | 5 | | 149 | 2,342 | 0 |
+
+Before that, other testers made four short runs at a high load, and one more of blackouts. Two found [a stall](bug-ending-gang-stands-still.md), one had an early
+`--signal`, one was spoiled by a change of its code as it ran, and one had no violation.
+
+**`bench/run faults --seed 72001` has not passed as a whole.** Its 16 clusters were too many for the machine, which was also running tests.
+
+| commit | clusters | load | faults | violations |
+| --- | --- | --- | --- | --- |
+| 6411c8f | all; most gave up | up to 390 | 102 | 214: 160 deadlines; 34 stalls, endings and unfinished jobs; 16 of P2; 4 of half a model |
+| ef49f70 | 16, of which 7 gave up; we ended it early | about 170 | 427 | 28: 14 deadlines; 3 of P7; 7 of P2; 4 of half a model |
+| 8a1c844 | 1 and 3 | about 40 | 231 | 0, but two schedules could not set their scene |
+| 8a1c844 | 5, 7, 11, 12 and 14 | about 30 | 360 | 0 |
+
+The last two runs are of the seven clusters that gave up in the second.
+
+- **P2.** No job ran twice: each of the 23 ran in one attempt only. The checker excuses an attempt that never began only after a fault of its own making.
+- **P7.** In the three of the second run, a shim had passed on an order before its peer's agent heard it. The checker now accepts that, and an independent check tightened that change.
+- **Half a model** is `shutdown-on-a-word`, which shows the first of the [known issues](../README.md#known-issues).
+- **`gang-waits` and `outage-while-starting`** wait for half a gang's processes, and none starts any more until all its shims are there. They still need replacing.
+- The stalls of the first run were not looked into one by one. Some will be the stall above, which was mended after it.
+
 ## What was judged
 
 | lines | judged | how, or what was left out |
