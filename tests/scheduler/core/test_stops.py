@@ -353,3 +353,22 @@ def test_a_stop_uses_up_the_time_that_the_job_ran(site: Driver, checkpoint: str 
         site.report(server, job, replace(SAVED, checkpoint_changed=bool(checkpoint), ran_s=ran_s))
     assert site.state.jobs[job].stops[-1].outcome == ("saved" if checkpoint else "unconfirmed")
     assert site.state.jobs[job].time_left_s == 3600 - 1000 + STOPPABLE.save_limit_s
+
+
+@pytest.mark.parametrize(
+    ("outcome", "end"),
+    [
+        ("failed", Exit("exited", 1, save="failed", ran_s=2000.0)),
+        ("killed", Exit("exited", 137, save="too_late", ran_s=2000.0)),
+        ("unstarted", replace(SAVED, checkpoint_changed=False, cut_short="step_refused")),
+        ("lost", Exit("lost")),
+    ],
+)
+def test_so_does_one_that_did_not_save(site: Driver, outcome: str, end: Exit) -> None:
+    job = site.run(replace(STOPPABLE, accelerators=8, time_limit_s=3600.0), 0)
+    site.wait(2000)
+    site.do(commands.Requeue(job, "alice"))
+    site.report(0, job, end)
+    stopped = site.state.jobs[job]
+    assert (stopped.state, stopped.stops[-1].outcome, stopped.ran_s) == ("queued", outcome, 0.0)
+    assert stopped.time_left_s == pytest.approx(3600 - 2000 + STOPPABLE.save_limit_s, abs=1)

@@ -176,11 +176,15 @@ def conclude(state: State, job: Job) -> Job:
         _set_failed_save(state, job, has_failed=True)
     if outcome == "saved":
         _set_failed_save(state, job, has_failed=False)
-    elif outcome != "unconfirmed" or job.counted_s is None:  # as it is in older entries
-        return job
     ran_s = job.lasted_s if job.counted_s is None else min(job.lasted_s, job.counted_s)
+    if outcome == "saved" or (outcome == "unconfirmed" and job.counted_s is not None):
+        job = replace(job, ran_s=job.ran_s + ran_s)
+    elif state.changes.before_format_4 or job.stop_cause != "checkpoint" or outcome == "finished":
+        return job  # at its time limit, what earlier attempts used decides what follows
+    elif job.counted_s is None:
+        ran_s = max(0.0, job.stopped_uptime_s - job.launched_uptime_s)
     limit_used_s = job.limit_used_s + ran_s - min(job.spec.save_limit_s, ran_s / 2)
-    return replace(job, ran_s=job.ran_s + ran_s, limit_used_s=limit_used_s)
+    return replace(job, limit_used_s=limit_used_s)
 
 
 def _set_failed_save(state: State, job: Job, has_failed: bool) -> None:

@@ -333,11 +333,15 @@ class Entry(Struct, frozen=True, array_like=True):
         return self.at_s if self.counted_s is None else self.counted_s
 
 
-class EarlierEntry(Entry, frozen=True):
-    """Of a format before 3."""
+class EntryBeforeFormat4(Entry, frozen=True):
+    pass
 
 
-class EntryOfFormat1(EarlierEntry, frozen=True):
+class EntryBeforeFormat3(EntryBeforeFormat4, frozen=True):
+    pass
+
+
+class EntryOfFormat1(EntryBeforeFormat3, frozen=True):
     """It is applied by the rules of its time: see `format_1`."""
 
 

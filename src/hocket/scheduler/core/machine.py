@@ -102,7 +102,8 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
 def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes(of_format_1=isinstance(entry, EntryOfFormat1))
-    changes.before_format_3 = isinstance(entry, commands.EarlierEntry)
+    changes.before_format_3 = isinstance(entry, commands.EntryBeforeFormat3)
+    changes.before_format_4 = isinstance(entry, commands.EntryBeforeFormat4)
     if entry.epoch != ledger.epoch:
         format_1.take_over(state)
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None

@@ -107,7 +107,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     had_trainers: bool = False  # likewise, that left well
     queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
-    limit_used_s: float = 0.0  # of its time limit, by such attempts since it last failed
+    limit_used_s: float = 0.0  # of its time limit, by stopped attempts since it last failed
     room: tuple[int, ...] = ()  # servers that the planner is emptying for it
     # Its place in the queue and promised start, until all its tasks have started.
     standing: Standing | None = None

@@ -21,7 +21,12 @@ from typing import Protocol
 from msgspec import Raw, Struct, msgpack
 
 from hocket.model.formats import STATE, Decoder
-from hocket.scheduler.core.commands import EarlierEntry, Entry, EntryOfFormat1
+from hocket.scheduler.core.commands import (
+    Entry,
+    EntryBeforeFormat3,
+    EntryBeforeFormat4,
+    EntryOfFormat1,
+)
 from hocket.scheduler.core.snapshot import Loader
 from hocket.scheduler.core.state import State
 from hocket.store.client import (
@@ -66,7 +71,8 @@ class _EntryStart(Struct, array_like=True):
 _ENTRY = Decoder[Entry](STATE, "the store's log", Entry, stored=True)
 _EARLIER_ENTRIES = {
     b"\x01": Decoder[Entry](STATE, "the store's log", EntryOfFormat1, stored=True),
-    b"\x02": Decoder[Entry](STATE, "the store's log", EarlierEntry, stored=True),
+    b"\x02": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat3, stored=True),
+    b"\x03": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat4, stored=True),
 }
 _ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart, stored=True)
 
