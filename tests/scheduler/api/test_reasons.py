@@ -92,6 +92,11 @@ def test_the_first_job_is_told_its_latest_start(
     assert "first in the queue" not in told("queued", Waiting("slots"))
 
 
+def test_a_job_is_told_which_server_keeps_its_quota_in_doubt() -> None:
+    words = told("queued", Waiting("quota"), now=NOW._replace(unheard_server="gpu3, which is off"))
+    assert "may be using it on gpu3, which is off." in words[0]
+
+
 @pytest.mark.parametrize(("quota", "never"), [(8, True), (16, False)])
 def test_a_job_is_told_if_its_quota_could_never_hold_it(quota: int, never: bool) -> None:
     words = told("queued", Waiting("quota"), now=NOW._replace(quotas={"speech": quota}))

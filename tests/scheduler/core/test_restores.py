@@ -143,10 +143,11 @@ def test_a_restore_spares_a_job_whose_other_task_has_finished_since_the_backup(
 def test_a_forgotten_job_counts_against_its_tenant_s_quota(site: Driver) -> None:
     site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
     site.now_s = RESTORED_S + 60
+    for server in 1, 2, 3:
+        register(site, server)
     register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
     assert QuotaSet("default", 0) in site.state.changes.facts
     assert QuotaSet("default", 0) in briefing(loaded(snapshot.encode(site.state)))
-    register(site, 1)
     site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
     assert site.state_of(job) == "queued"
     site.report(0, boot="again")
@@ -155,7 +156,6 @@ def test_a_forgotten_job_counts_against_its_tenant_s_quota(site: Driver) -> None
     assert site.state_of(job) == "starting"
 
 
-@pytest.mark.xfail(strict=True, reason="a server that is unheard may run any tenant's job")
 def test_so_does_one_whose_server_has_yet_to_be_heard(site: Driver) -> None:
     site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
     site.now_s = RESTORED_S + 60
@@ -163,6 +163,19 @@ def test_so_does_one_whose_server_has_yet_to_be_heard(site: Driver) -> None:
     site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
     register(site, 0, TaskStatus("999", 1), holdings=(Holding("999", "default", "bob", 8),))
     assert site.state_of(job) == "queued"
+
+
+def test_a_quota_is_of_use_again_once_the_last_server_is_heard_or_fenced(site: Driver) -> None:
+    site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
+    assert site.state.changes.facts[-1] == QuotaSet("default", 0)
+    site.now_s = RESTORED_S + 60
+    for server in 1, 2, 3:
+        register(site, server)
+    assert QuotaSet("default", 0) in briefing(loaded(snapshot.encode(site.state)))
+    site.fence(0)
+    assert QuotaSet("default", 8) in site.state.changes.facts
+    site.place(job := site.submit(ONE, new_key(RESTORED_S)), 1)
+    assert site.state_of(job) == "starting"
 
 
 @pytest.mark.xfail(strict=True, reason="a task that nobody remembers looks like one that was lost")

@@ -30,6 +30,7 @@ class Circumstances(NamedTuple):
     quotas: Mapping[str, int]
     servers: Mapping[ServerState, int]  # how many of that pool are in each state
     has_pools: bool = False
+    unheard_server: str | None = None  # since a restore
 
 
 def explain(why: Why, cluster: Circumstances) -> Iterator[str]:
@@ -187,6 +188,11 @@ def _waiting(job: JobDetail, explanation: Waiting | Running | None, cluster: Cir
             return (
                 f"{opening} because it needs {needs}, and the tenant {job.tenant} may hold only "
                 f"{cluster.quotas[job.tenant]:,}. It cannot start until an operator raises that."
+            )
+        case Waiting("quota") if cluster.unheard_server:
+            return (
+                f"{opening} because the tenant {job.tenant} has a quota, and may be using it on "
+                f"{cluster.unheard_server}."
             )
         case Waiting("quota"):
             return (

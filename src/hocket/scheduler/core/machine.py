@@ -104,6 +104,7 @@ def apply(state: State, entry: Entry) -> Changes:
     changes = state.changes = Changes(of_format_1=isinstance(entry, EntryOfFormat1))
     changes.before_format_3 = isinstance(entry, commands.EntryBeforeFormat3)
     changes.before_format_4 = isinstance(entry, commands.EntryBeforeFormat4)
+    had_doubt = state.quotas_in_doubt
     if entry.epoch != ledger.epoch:
         format_1.take_over(state)
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
@@ -127,6 +128,8 @@ def apply(state: State, entry: Entry) -> Changes:
             agenda.work(state)
     if resources.note_growth(state):
         agenda.work(state)
+    if had_doubt != state.quotas_in_doubt:
+        changes.facts += map(state.quota_fact, sorted(ledger.quotas))
     checkpoints.tell_planner(state)
     resources.judge_sizes(state)
     admission.forget_old_jobs(state)

@@ -222,7 +222,14 @@ class State:
     def quota_fact(self, tenant: str) -> QuotaSet:
         """The planner knows nothing of orphans, so it gets only what they leave."""
         quota = self.ledger.quotas.get(tenant)
+        if quota and self.quotas_in_doubt:
+            return QuotaSet(tenant, 0)
         return QuotaSet(tenant, quota and max(0, quota - self.held_by_orphans[tenant]))
+
+    @property
+    def quotas_in_doubt(self) -> bool:
+        """A server that has not reported since a restore may be running any tenant's jobs."""
+        return bool(self.unheard or self.ledger.unlisted)
 
     def server_fact(self, number: int) -> ServerChanged:
         server = self.servers[number]

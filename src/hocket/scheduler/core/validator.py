@@ -92,6 +92,12 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
 
 def _over_quota(state: State, job: Job) -> str | None:
     tenant = job.spec.tenant
+    if (
+        tenant in state.ledger.quotas
+        and state.quotas_in_doubt
+        and not state.changes.before_format_4
+    ):
+        return f"the tenant {tenant} may hold its quota on {state.unheard_server()}"
     room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
     room -= state.held_by_orphans[tenant]
     return f"the tenant {tenant} would be over its quota" if job.accelerators > room else None
