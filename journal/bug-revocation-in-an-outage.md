@@ -10,8 +10,8 @@ read the log first. It [asked for their files](bug-restore-and-old-disk-forget-r
 A start takes a second longer if another replica's machine is silent. A replica that starts serves nothing until it reaches
 enough supervisors to make a majority with itself, even if the store has a quorum.
 
-**Still open** on a site with its own etcd, which has no supervisors. One replica is enough there, and it cannot tell
-whether the others are dead or have yet to speak. Waiting for most of them would take that away.
+A site with its own etcd has no supervisors, so there the replicas ask each other, with two new messages. One replica used to be
+enough to start there, and now it takes most of them.
 
 **The tests.** In `tests/scheduler/test_revocations_after_a_restore.py`, the `outage` case of
-`test_it_serves_nobody_until_it_knows_what_most_replicas_have_revoked`. The test after it is expected to fail.
+`test_it_serves_nobody_until_it_knows_what_most_replicas_have_revoked`, and the test after it.

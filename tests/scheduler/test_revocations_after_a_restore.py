@@ -64,21 +64,28 @@ def test_it_serves_nobody_until_it_knows_what_most_replicas_have_revoked(
     uvloop.run(scene())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no supervisors to ask")
 def test_nor_does_one_on_a_site_with_its_own_etcd_serve_the_revoked(tmp_path: Path) -> None:
-    """The other replicas have the file, and have yet to tell the log."""
+    """The other replica has the file, but a store of its own, so that it cannot tell the log."""
     site = Served(tmp_path / "site", 3).site
     old = replace(site, folder=shutil.copytree(site.folder, tmp_path / "old"))
     revoke(site, [BOB])
 
-    async def scene() -> int | None:
-        settings = ReplicaSettings(old, 0, Path(), "best-fit", False, lambda _: None)
-        stop = asyncio.Event()
-        serving = asyncio.create_task(serve(settings, CLUSTER, MemoryStore(), stop))
-        try:
-            return await asyncio.to_thread(eventually, lambda: answer_to(site, BOB))
-        finally:
-            stop.set()
-            await serving
+    async def scene() -> None:
+        async with asyncio.TaskGroup() as tasks:
 
-    assert uvloop.run(scene()) in (401, 503)
+            def start(folder: Site, replica: int, store: MemoryStore) -> None:
+                settings = ReplicaSettings(
+                    folder, replica, Path(), "best-fit", False, lambda _: None
+                )
+                tasks.create_task(serve(settings, CLUSTER, store, stop))
+
+            stop, apart = asyncio.Event(), MemoryStore()
+            apart.restored_s = 1_000  # so that its entries are not taken over either
+            start(old, 0, MemoryStore())
+            assert await asyncio.to_thread(eventually, lambda: answer_to(site, BOB)) == 503
+            start(site, 1, apart)
+            await asyncio.to_thread(eventually, lambda: answer_to(site, ALICE) == 200)
+            assert await asyncio.to_thread(answer_to, site, BOB) == 401
+            stop.set()
+
+    uvloop.run(scene())

@@ -94,7 +94,7 @@ def test_the_first_job_is_told_its_latest_start(
 
 def test_a_job_is_told_which_server_keeps_its_quota_in_doubt() -> None:
     words = told("queued", Waiting("quota"), now=NOW._replace(unheard_server="gpu3, which is off"))
-    assert "may be using it on gpu3, which is off." in words[0]
+    assert "may be using it on gpu3, which is off." in words
 
 
 @pytest.mark.parametrize(("quota", "never"), [(8, True), (16, False)])

@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import AsyncExitStack, suppress
 from itertools import islice
 
 from hocket.scheduler.core.commands import Refused, Revoke
 from hocket.scheduler.replica import Replica
+from hocket.scheduler.replication.peers import AskRevoked, PeerMessage, Questions, Revoked
 from hocket.site.authenticator import REREAD_S, Authenticator
 from hocket.site.config import Site
 from hocket.site.tls import store_context
@@ -19,7 +21,31 @@ MOST_A_COMMAND = 1_000
 log = logging.getLogger(__name__)
 
 
-async def learn_from_most(site: Site, me: int, authenticator: Authenticator) -> None:
+class FromPeers:
+    """Asks the other replicas themselves, on a site that has no supervisors, and answers them."""
+
+    def __init__(self, authenticator: Authenticator, send: Callable[[int, PeerMessage], None]):
+        self.pass_on: Callable[[int, PeerMessage], None] = lambda peer, message: None
+        self._authenticator, self._send = authenticator, send
+        self._questions = Questions[Revoked]()
+
+    def receive(self, peer: int, message: PeerMessage) -> None:
+        match message:
+            case AskRevoked(question):
+                self._send(peer, Revoked(question, self._authenticator.revoked_beyond({})))
+            case Revoked(question):
+                self._questions.answer(question, message)
+            case _:
+                self.pass_on(peer, message)
+
+    async def revocations(self, peer: int) -> dict[str, int] | None:
+        answer = await self._questions.ask(lambda n: self._send(peer, AskRevoked(n)), REREAD_S)
+        return answer.revoked_ms if answer else None
+
+
+async def learn_from_most(
+    site: Site, me: int, authenticator: Authenticator, peers: FromPeers
+) -> None:
     """Returns once it knows the files of a majority of the replicas, and of all that answered.
 
     The log lacks a revocation that a restore forgot or that was made in an outage, and so may this
@@ -28,10 +54,13 @@ async def learn_from_most(site: Site, me: int, authenticator: Authenticator) -> 
     """
     count, has_warned = len(site.replicas), False
     unheard = [member for member in range(count) if member != me]
-    async with (session := Gateway(store_context(site, me)).session):
-        supervisors = Supervisors(session, site)
+    async with AsyncExitStack() as stack:
+        ask = peers.revocations
+        if not site.store_endpoints:
+            session = await stack.enter_async_context(Gateway(store_context(site, me)).session)
+            ask = Supervisors(session, site).revocations
         while True:
-            files = await asyncio.gather(*map(supervisors.revocations, unheard))
+            files = await asyncio.gather(*map(ask, unheard))
             for revoked_ms in filter(None, files):
                 authenticator.learn(revoked_ms)
             unheard = [member for member, file in zip(unheard, files, strict=True) if file is None]

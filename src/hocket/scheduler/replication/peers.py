@@ -82,6 +82,15 @@ class RelayStep(Struct, frozen=True, tag=True):
     ask: AskStep
 
 
+class AskRevoked(Struct, frozen=True, tag=True):
+    question: int
+
+
+class Revoked(Struct, frozen=True, tag=True):
+    question: int
+    revoked_ms: dict[str, int]
+
+
 PeerMessage = (
     Greeting
     | Forward
@@ -95,6 +104,8 @@ PeerMessage = (
     | LogChunk
     | RelayStep
     | StepReply
+    | AskRevoked
+    | Revoked
 )
 FROM_PEER = Decoder[PeerMessage](STATE, "the other replica's message", PeerMessage)
 
