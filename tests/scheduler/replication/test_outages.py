@@ -74,12 +74,20 @@ def test_after_an_outage_no_earlier_report_lets_a_gang_start() -> None:
     assert standby.is_on_standby(site.state, site.state.jobs[job])
 
 
-@pytest.mark.xfail(strict=True, reason="an agent is known for a rival only by its first report")
-def test_a_second_machine_does_not_disconnect_a_server_s_agent() -> None:
-    sessions, right = (
-        Sessions(0, Mock(state=Driver().state), Mock(), Mock(), Mock(), Mock()),
-        Mock(),
-    )
-    sessions.open(0, right)
-    sessions.open(0, Mock())
-    assert not right.close.called
+@pytest.mark.parametrize("is_the_same", [False, True])
+def test_only_a_server_s_own_machine_disconnects_its_agent(
+    monkeypatch: pytest.MonkeyPatch, is_the_same: bool
+) -> None:
+    monkeypatch.setattr("hocket.scheduler.agents.sessions.now_s", lambda: 0.0)
+    site = Driver()
+    site.run(JobSpec(("train",), 8), 0)
+    site.state.put_server(0, server := replace(site.state.servers[0], launch_table="table"))
+    proposals, first, second = Mock(), Mock(), Mock()
+    sessions = Sessions(0, Mock(state=site.state), proposals, Mock(), Mock(), Mock())
+    sessions.open(0, first)
+    newcomer = sessions.open(0, second)
+    assert newcomer and second.send.called and not first.close.called
+    address = server.address if is_the_same else "elsewhere"
+    sessions.receive(newcomer, Status("new", server.incarnation, address, 9000, launch_table="new"))
+    assert (first.close.called, second.close.called) == (is_the_same, not is_the_same)
+    assert proposals.propose.called == is_the_same and len(sessions) == 1
