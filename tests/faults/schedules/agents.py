@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Desired, Status
 from hocket.model.spec import new_key
+from tests.faults.history import read_starts
 from tests.faults.load import Job
 from tests.faults.rig import Missed, expect
 from tests.faults.schedules.scene import BRIEF, RESIDENT, RESIDENT_GANG, Scene, launch_in
@@ -228,16 +229,28 @@ def outage_while_starting(scene: Scene) -> None:
 
 
 def _start_all_but_one(scene: Scene, restarts: int) -> tuple[Job, int]:
-    """A gang, and the server whose order to start is held back."""
+    """A gang, and the server whose order to start is held back.
+
+    The other tasks have begun once their agents say so, and can then never be run again. Their
+    shims start no process until the last one is there.
+    """
     key = new_key()
+    begun: set[tuple[str, int]] = set()
 
     def starts_the_last(passage: Passage) -> bool:
+        if isinstance(status := passage.message, Status):
+            begun.update((one.job, passage.server) for one in status.tasks if one.attempt == 1)
         launch = launch_in(passage.message, key)
         return launch is not None and (launch.attempt, launch.node_rank) == (1, 2)
 
     scene.faults.hold(starts_the_last)
     job = scene.submit(replace(RESIDENT_GANG, life_s=4.0, restarts=restarts), key)
     server = scene.held("the order for the last task", starts_the_last).server
-    if len(scene.starts(key, at_least=2)) > 2:
+
+    def servers_begun() -> set[int]:
+        return {number for name, number in begun.copy() if name == job.job}
+
+    expect("two tasks to begin", lambda: len(servers_begun()) >= 2)
+    if server in servers_begun() or len(read_starts(scene.rig.records, key)) > 2:
         raise Missed("half a gang")
     return job, server
