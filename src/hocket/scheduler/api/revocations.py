@@ -38,8 +38,8 @@ class FromPeers:
             case _:
                 self.pass_on(peer, message)
 
-    async def revocations(self, peer: int) -> dict[str, int] | None:
-        answer = await self._questions.ask(lambda n: self._send(peer, AskRevoked(n)), REREAD_S)
+    async def revocations(self, member: int) -> dict[str, int] | None:
+        answer = await self._questions.ask(lambda n: self._send(member, AskRevoked(n)), REREAD_S)
         return answer.revoked_ms if answer else None
 
 
