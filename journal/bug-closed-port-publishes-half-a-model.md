@@ -13,11 +13,13 @@ considered, but mends neither a killed shim nor a rule that comes later.
 them cannot be reached. After a shim is killed, the other servers' warning comes a second later. If an agent is late as well, wrapped trainers get none.
 The word `gone` is new.
 
-**One case stays open.** A bare trainer is warned after 5 s of silence, though the silent server may run the same command with a wrapper, as by
-`if [ $NODE_RANK = 0 ]`. That needs a late agent, and also a silent, killed or unreachable shim. Treating every trainer as wrapped was tried. It mends this,
-but then no trainer at all is warned when one server loses power. Shims could instead report their wrappers through the scheduler as they
-appear, which would still leave a moment, and was not tried.
+**A script that only the silent server has,** as by `if [ $NODE_RANK = 0 ]`, could still go on, since a bare trainer elsewhere was warned after 5 s.
+Treating every trainer as wrapped was tried, but then no trainer at all is warned when one server loses power. Now that script is
+[guarded](bug-shutdown-publishes-half-a-model.md), and its shim tells the others of it beforehand. If it cannot vouch for it, their bare trainers are not warned either.
+
+**One case stays open:** that shim has been paused since before its trainer had a handler, and its agent is late too. It has then guarded and said nothing,
+just like a server that lost power while its bare trainer was starting, whose peers must be warned.
 
 **The tests,** in `tests/end_to_end/test_peers.py`: `test_a_killed_shim_is_not_taken_for_the_end_of_its_task`,
-`test_a_port_that_a_firewall_rejects_is_not_taken_for_the_end_of_its_task`, `test_nor_is_it_with_no_agent_to_say_so`, and the expected failure
-`test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has`.
+`test_a_port_that_a_firewall_rejects_is_not_taken_for_the_end_of_its_task`, `test_nor_is_it_with_no_agent_to_say_so`, `test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has`,
+and the expected failure `test_nor_if_that_shim_has_been_paused_since_before_its_trainer_began`.

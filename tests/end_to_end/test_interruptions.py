@@ -18,6 +18,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.timeouts import PEERS_WAIT_S
 from hocket.client import Client, JobSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.api import JobDetail
@@ -65,6 +66,28 @@ def end_jobs_for_a_shutdown(data: Path) -> None:
 def processes_of_jobs(agent: psutil.Process) -> list[psutil.Process]:
     shims = agent.children()
     return [each for each in agent.children(recursive=True) if each not in shims]
+
+
+def is_traced(process: psutil.Process) -> bool:
+    return "TracerPid:\t0\n" not in Path(f"/proc/{process.pid}/status").read_text()
+
+
+def is_guarded(agent: psutil.Process) -> bool:
+    """Whether a wrapper of its one job is traced, and the other shims have heard of that."""
+    with suppress(psutil.NoSuchProcess, OSError, ValueError):
+        (shim,) = agent.children()
+        is_found = any(map(is_traced, shim.children(recursive=True)))
+        return is_found and shim.status() == psutil.STATUS_SLEEPING and len(shim.children()) == 1
+    return False
+
+
+def has_acted(agent: psutil.Process) -> bool:
+    """Whether its jobs have done all that they can: what is left has ended, or is kept stopped."""
+    still = psutil.STATUS_ZOMBIE, psutil.STATUS_TRACING_STOP
+    with suppress(psutil.NoSuchProcess):
+        processes = processes_of_jobs(agent)
+        return all(it.status() in still or "has_agreed" in str(it.cmdline()) for it in processes)
+    return False
 
 
 class Trial:
@@ -159,11 +182,14 @@ class Trial:
 
     def _signal_before_the_shim(self, agent: psutil.Process, other: psutil.Process) -> None:
         (shim,) = (each for each in agent.children() if each.children())
+        eventually(lambda: is_guarded(other))
         shim.suspend()
         try:
-            for process in processes_of_jobs(agent):
-                process.terminate()
-            eventually(lambda: not processes_of_jobs(other))
+            for process in *processes_of_jobs(agent), shim:
+                with suppress(psutil.NoSuchProcess):
+                    process.terminate()
+            eventually(lambda: has_acted(other))
+            time.sleep(PEERS_WAIT_S + LATE_S)  # which is all that a shim waits for a blocked port
         finally:
             shim.resume()
 
@@ -248,11 +274,10 @@ def test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_wo
     cross(small_lab, tmp_path, ["bash"], RUDE_SHUTDOWN, "training")
 
 
-@pytest.mark.xfail(strict=True, reason="without the jobs' unit, a trainer hears before its shim")
 def test_nor_does_a_shutdown_that_signals_the_trainers_itself(
     small_lab: Lab, tmp_path: Path
 ) -> None:
-    cross(small_lab, tmp_path, ["bash"], BARE_SHUTDOWN, "training")
+    cross(small_lab, tmp_path, ["bash", "python", "trap"], BARE_SHUTDOWN, "training")
 
 
 def test_a_cancellation_lets_no_script_go_on_though_its_agent_is_late(

@@ -21,11 +21,18 @@ from hocket.model import routes
 from hocket.model.api import JobDetail, Reason
 from hocket.slurm.batch import batch_job
 from tests.end_to_end import counting_trainer
-from tests.end_to_end.test_interruptions import LATE_S, end_jobs_for_a_shutdown, processes_of_jobs
+from tests.end_to_end.test_interruptions import (
+    LATE_S,
+    end_jobs_for_a_shutdown,
+    has_acted,
+    is_guarded,
+    processes_of_jobs,
+)
 from tests.waiting import eventually
 
 TRAIN = f"{sys.executable} train.py"
 WRAPPED = f"{TRAIN} && cat run/0 >>published"
+ONLOOKER = "(sleep 600; :) &"  # for which no shim vouches
 STEPS_PORT = 29937
 # The agent pauses itself when it is told to start a task, or just after it has, if a file says so.
 LEAVES = """
@@ -88,6 +95,13 @@ class Pair:
         (shim,) = eventually(self.agents[node_rank].children)
         return shim
 
+    def script(self, node_rank: int) -> psutil.Process:
+        """Beside it there may be a messenger."""
+        return min(self.shim(node_rank).children(), key=psutil.Process.create_time)
+
+    def await_guard(self, node_rank: int) -> None:
+        eventually(lambda: is_guarded(self.agents[node_rank]))
+
     def end(self) -> JobDetail:
         eventually(lambda: self.client.status(self.id).finished_s)
         eventually(lambda: not any(agent.children() for agent in self.agents))
@@ -138,7 +152,7 @@ def test_so_does_one_that_comes_while_a_stop_waits_for_the_other_agent(
 ) -> None:
     job = Pair(lab, client, tmp_path, WRAPPED, stoppable=True, checkpoint="run")
     job.await_training()
-    (script,) = job.shim(1).children()
+    script = job.script(1)
     with paused(job.agents[0]):
         client.requeue(job.id)
         eventually(lambda: script.status() == psutil.STATUS_STOPPED)
@@ -147,7 +161,9 @@ def test_so_does_one_that_comes_while_a_stop_waits_for_the_other_agent(
     assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
 
 
-@pytest.mark.parametrize(("script", "is_warned"), [(WRAPPED, False), (f"exec {TRAIN}", True)])
+@pytest.mark.parametrize(
+    ("script", "is_warned"), [(f"{ONLOOKER} {WRAPPED}", False), (f"exec {TRAIN}", True)]
+)
 def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     lab: Lab, client: Client, tmp_path: Path, script: str, is_warned: bool
 ) -> None:
@@ -174,18 +190,34 @@ def test_a_bare_trainer_goes_on_while_a_silent_shim_is_awaited(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
     (tmp_path / "notes.py").write_text(NOTES_SIGNALS)
-    (job := Pair(lab, client, tmp_path, f"exec {sys.executable} notes.py")).await_training()
+    notes = f"exec {sys.executable} notes.py"
+    script = f'[ "$NODE_RANK" = 0 ] || {notes}; touch training-0; exec sleep 600'
+    (job := Pair(lab, client, tmp_path, script)).await_training()
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
         job.await_no_processes(1)
     assert (job.end().state, (tmp_path / "first-1").read_text()) == ("cancelled", "SIGCONT")
 
 
+def test_it_is_warned_instead_if_that_shim_has_vouched(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    (tmp_path / "notes.py").write_text(NOTES_SIGNALS)
+    notes = f"{sys.executable} notes.py"
+    job = Pair(lab, client, tmp_path, f'[ "$NODE_RANK" = 0 ] || exec {notes}; {notes}; :')
+    job.await_training()
+    job.await_guard(0)
+    with paused(job.agents[0], job.shim(0)):
+        client.cancel(job.id)
+        job.await_no_processes(1)
+    assert (job.end().state, (tmp_path / "first-1").read_text()) == ("cancelled", "SIGTERM")
+
+
 def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: Path) -> None:
     """Its port is as silent as if it were off."""
-    script = f"trap 'touch warned-$NODE_RANK; exit' TERM; {TRAIN} & wait"
+    script = f"trap 'touch warned-$NODE_RANK; exit' TERM; {ONLOOKER} {TRAIN} & wait"
     (job := Pair(lab, client, tmp_path, script)).await_training()
-    (shell,), server = job.shim(1).children(), client.status(job.id).tasks[0].server
+    shell, server = job.script(1), client.status(job.id).tasks[0].server
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
         eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
@@ -198,10 +230,10 @@ def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: P
 def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
     lab: Lab, client: Client, tmp_path: Path, is_held_first: bool
 ) -> None:
-    script = f"trap 'sleep 5.5; touch trapped-$NODE_RANK; exit' TERM; {WRAPPED}"
+    script = f"trap 'sleep 5.5; touch trapped-$NODE_RANK; exit' TERM; {ONLOOKER} {WRAPPED}"
     job = Pair(lab, client, tmp_path, script, grace_s=8.0, stoppable=True)
     job.await_training()
-    (shell,) = job.shim(1).children()
+    shell = job.script(1)
     with paused(job.agents[0], job.shim(0)):
         if is_held_first:
             client.requeue(job.id)
@@ -227,15 +259,26 @@ def test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_si
     assert (job.end().state, job.saves) == ("cancelled", 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a server that is off is like one whose shim is only late")
+UNVOUCHED = pytest.mark.xfail(strict=True, reason="no shim vouches for a shell beside a trainer")
+
+
+@pytest.mark.parametrize(
+    ("script", "stoppable"),
+    [
+        (WRAPPED, False),
+        (f"trap 'rm -f scratch' TERM; {WRAPPED}", True),
+        pytest.param(f"{ONLOOKER} {WRAPPED}", False, marks=UNVOUCHED),
+    ],
+)
 def test_a_wrapped_trainer_is_warned_though_a_shim_stays_silent(
-    lab: Lab, client: Client, tmp_path: Path
+    lab: Lab, client: Client, tmp_path: Path, script: str, stoppable: bool
 ) -> None:
-    (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=2.0)).await_training()
+    (job := Pair(lab, client, tmp_path, script, grace_s=2.0, stoppable=stoppable)).await_training()
+    job.await_guard(0)
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
-        job.await_no_processes(1)
-    assert (job.end().state, job.saves) == ("cancelled", 2)
+        await_no_trainer_on_the_second(job)
+    assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
 
 
 def test_a_server_whose_part_has_ended_is_not_waited_for(
@@ -275,27 +318,52 @@ def test_nor_is_it_with_no_agent_to_say_so(lab: Lab, client: Client, tmp_path: P
 def await_no_trainer_on_the_second(job: Pair) -> None:
     """And then for whatever the first server's script does if its own trainer has left too."""
     job.await_no_processes(1)
-    eventually(lambda: job.has_published or not job.saves)
+    eventually(lambda: not job.saves or has_acted(job.agents[0]))
+
+
+def is_alive(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return bool(process.status() != psutil.STATUS_ZOMBIE)
+    return False
 
 
 def test_a_killed_shim_is_not_taken_for_the_end_of_its_task(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
     (job := Pair(lab, client, tmp_path, WRAPPED, grace_s=2.0)).await_training()
+    shell = job.script(0)
     with paused(job.agents[0]):
         job.shim(0).kill()
+        client.cancel(job.id)
+        job.await_no_processes(1)
+        eventually(lambda: not (job.saves and is_alive(shell)))
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+
+
+@pytest.mark.parametrize("first", [WRAPPED, f"{TRAIN} | (cat; touch published)"])
+def test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has(
+    lab: Lab, client: Client, tmp_path: Path, first: str
+) -> None:
+    script = f'if [ "$NODE_RANK" = 0 ]; then {first}; else exec {TRAIN}; fi'
+    (job := Pair(lab, client, tmp_path, script, grace_s=4.0)).await_training()
+    job.await_guard(0)
+    with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
         await_no_trainer_on_the_second(job)
     assert (job.end().state, job.has_published) == ("cancelled", False)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a shim what a silent server runs")
-def test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has(
+@pytest.mark.xfail(strict=True, reason="a shim guards only the trainers that it has seen")
+def test_nor_if_that_shim_has_been_paused_since_before_its_trainer_began(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
-    script = f'if [ "$NODE_RANK" = 0 ]; then {WRAPPED}; else exec {TRAIN}; fi'
-    (job := Pair(lab, client, tmp_path, script, grace_s=4.0)).await_training()
+    waits = "touch waits; until [ -e begin ]; do sleep 0.1; done"
+    script = f'if [ "$NODE_RANK" = 0 ]; then {waits}; {WRAPPED}; else exec {TRAIN}; fi'
+    job = Pair(lab, client, tmp_path, script, grace_s=4.0)
+    eventually(lambda: (tmp_path / "waits").exists() and client.status(job.id).state == "running")
     with paused(job.agents[0], job.shim(0)):
+        (tmp_path / "begin").touch()
+        job.await_training()
         client.cancel(job.id)
         await_no_trainer_on_the_second(job)
     assert (job.end().state, job.has_published) == ("cancelled", False)
@@ -304,8 +372,8 @@ def test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has(
 def test_a_task_that_is_continued_while_it_waits_is_paused_again(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
-    (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
-    (shell,) = job.shim(1).children()
+    (job := Pair(lab, client, tmp_path, f"{ONLOOKER} {WRAPPED}")).await_training()
+    shell = job.script(1)
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
         eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
@@ -405,7 +473,7 @@ def test_a_port_that_a_firewall_rejects_is_not_taken_for_the_end_of_its_task(
     rejects = f"""sh -c 'case "$5" in *has_agreed*) exec {empty} "$@";; esac; exec "$@"' -"""
     with lab_that_enters_through(rejects, tmp_path / "site", True) as lab, lab.client() as client:
         (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
-        (shell,) = job.shim(1).children()
+        shell = job.script(1)
         with paused(job.agents[0]):
             client.cancel(job.id)
             eventually(lambda: job.saves or shell.status() == psutil.STATUS_STOPPED)

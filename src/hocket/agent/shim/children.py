@@ -13,6 +13,7 @@ from pathlib import Path
 
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.container import Container
+from hocket.agent.shim.guard import Guard
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.outcome import ExitRecord, describe_exit
 from hocket.agent.shim.output_files import Tees
@@ -35,6 +36,7 @@ class Children:
         self.failure: ExitRecord | None = None  # the first
         self.save: Save | None = None  # which is told of every exit
         self.tees = Tees()
+        self.guard = Guard(orders, steps.peers)
         self.are_told_to_end = False
         self._spares_tees = True
         self._orders = orders
@@ -73,6 +75,15 @@ class Children:
         """All but those that serve it, and the steps that were started from outside."""
         return _children() - self._steps.pids(own=False) - self._servants()
 
+    def tend_guard(self) -> None:
+        """Call it often, until any process is signalled. The job's one script needs no guard.
+
+        It learns from the other servers' own shims how its steps have ended.
+        """
+        peers = self._steps.peers
+        if peers and peers.answer(lambda: not self.failure) and not self.guard.is_lifted:
+            self.guard.tend(self.of_the_job, self.running if self._orders["starts_steps"] else ())
+
     def reap(self) -> bool:
         """Reaps dead children. False once no descendant is left, but those that serve the job.
 
@@ -87,8 +98,10 @@ class Children:
                     return False
                 if pid == 0:
                     return not (servants := self._servants()) or bool(_children() - servants)
+                is_guarded = self.guard.takes(pid, wait_status)
                 if os.WIFSTOPPED(wait_status):
-                    let_go(pid, wait_status)
+                    if not is_guarded:
+                        let_go(pid, wait_status)
                     wake_main_thread()  # for the rest
                     return True
                 self._steps.collected(pid, code := os.waitstatus_to_exitcode(wait_status))
@@ -118,6 +131,7 @@ class Children:
 
     def kill(self) -> None:
         """Returns once they are all gone."""
+        self._steps.peers.recall_messenger()
         self.runtime, self._spares_tees = 0, False
         patience_s = time.monotonic() + TRACER_WAIT_S
         while (self.reap() and not _have_all_ended()) or (

@@ -1,9 +1,9 @@
 """A program that gives a shim's word to the shims on its job's other servers. See `peers`.
 
-It reads what to say, and to whom, from its input. It prints a line for each one that has agreed,
-or whose port another job has by now, and tries the rest again. It is a process of its own, since
-the network that jobs use may not be the shim's. It imports nothing of ours, since it may outlive an
-upgrade.
+It reads what to say, and to whom, from its input. It prints a line for each one that it is about
+to tell, and another for each that has agreed, or whose port another job has by now. It tries the
+rest again. It is a process of its own, since the network that jobs use may not be the shim's. It
+imports nothing of ours, since it may outlive an upgrade.
 """
 
 import json
@@ -29,6 +29,7 @@ def has_agreed(errand: dict[str, Any], tls: ssl.SSLContext, peer: list[Any], wai
             tls.wrap_socket(plain, server_hostname=errand["name"]) as connection,
             connection.makefile("rb") as lines,
         ):
+            os.write(1, b"reached %d\n" % peer[2])
             connection.sendall(json.dumps(errand["request"]).encode() + b"\n")
             reply = json.loads(lines.readline(MOST_REPLY_BYTES))
     except ConnectionRefusedError:

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping
 
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.outcome import ExitRecord
+from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.process_tree import Branch, Process, find_handlers, read_process
 from hocket.agent.shim.steps import Steps
 from hocket.agent.timeouts import PAUSING_S, PEER_AGREES_S, PEERS_WAIT_S, WRAPPER_TURN_S
@@ -74,12 +75,19 @@ def handlers(children: Iterable[int], number: int) -> list[Branch]:
     return [it for root in roots for it in find_handlers((root,), number, lambda _: False, True)]
 
 
-def wrapped(branches: Iterable[Branch]) -> list[Process]:
-    """The trainers among them that have a wrapper, as their like on other servers then have too."""
+def not_to_be_warned(branches: Iterable[Branch], peers: Peers) -> list[Process]:
+    """The trainers among them whose save could let a script on a silent server go on.
+
+    That server is taken to have wrappers if it has said so, or if these have.
+    """
+    if peers.have_vouched():
+        return []
+    has_wrappers = peers.awaits_a_guard()
     return [
         trainer
         for *above, trainer in branches
-        if trainer.role == "program" and any(each.role != "launcher" for each in above)
+        if trainer.role == "program"
+        if has_wrappers or any(each.role != "launcher" for each in above)
     ]
 
 

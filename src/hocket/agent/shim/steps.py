@@ -97,6 +97,8 @@ class Steps:
             raise Refusal("not_found", "the job is not running on that server")
         if verb == ("peer" if is_own else "lost"):
             return self.peers.hear(body) if is_own else self.peers.pass_over(body)
+        if verb == "guard" and is_own:
+            return self.peers.hear_of_guard(body)
         if verb == "tell" and is_own:
             return self._hear(name, body)
         if verb == "start" and name == SHELL:

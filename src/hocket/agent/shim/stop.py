@@ -25,13 +25,17 @@ from hocket.agent.shim.checkpoint_path import CheckpointPath
 from hocket.agent.shim.children import Children
 from hocket.agent.shim.errands import read_files
 from hocket.agent.shim.orders import Orders
-from hocket.agent.shim.outcome import Saved
-from hocket.agent.shim.process_tree import Process
+from hocket.agent.shim.outcome import ExitRecord, Saved
+from hocket.agent.shim.process_tree import Branch, Process
 from hocket.agent.shim.saving import Save, Scripts, log_end
 from hocket.agent.shim.signals import HOLD, SAVE, STOP, orders_so_far
-from hocket.agent.shim.standstill import go_on_unagreed, handlers, patience_s, wrapped
+from hocket.agent.shim.standstill import go_on_unagreed, handlers, not_to_be_warned, patience_s
 from hocket.agent.shim.steps import Steps
 from hocket.agent.timeouts import CHECKPOINT_SCAN_S, HOLD_AT_LIMIT_S, PEERS_WAIT_S, WATCHDOG_S
+
+_UNEXPLAINED = ExitRecord(
+    cause="lost", code=None, detail="its trainer left, perhaps on another server's word"
+)
 
 
 class Pause(Protocol):
@@ -96,6 +100,9 @@ class Stop:
         """For a job that gets only its warning, on which its trainers will save and exit with 0."""
         return self._save.survivors(self._children.of_the_job())
 
+    def survivors_above(self, branches: list[Branch]) -> dict[Process, int]:
+        return dict(self._save.wrappers.survivors(branches))
+
     def _hold(self, limit_at_s: float, say_held: Callable[[], None]) -> None:
         """A server whose trainers have yet to start keeps the others waiting for half the limit."""
         until_s = math.inf
@@ -106,7 +113,8 @@ class Stop:
             self._look_at_checkpoint()  # first, so that all which a chosen trainer writes counts
             if not self._advance(may_signal=False) or self._save.is_over:
                 return
-            if self._save.is_held or now_s > self._began_s + self._limit_s / 2:
+            is_held = self._save.is_held and self._children.guard.is_lifted
+            if is_held or now_s > self._began_s + self._limit_s / 2:
                 say_held()
             self._waiting.pause(for_peers=True)
 
@@ -115,12 +123,15 @@ class Stop:
         peers, number = self._steps.peers, self._orders["warning_signal"]
         began_s = time.monotonic()
         until_s = began_s + min(PEERS_WAIT_S, self._limit_s / 4)
+        if self._children.guard.departed():  # so it is not held, and nothing is signalled
+            return
         with peers.asking("hold"):
             while peers and SAVE not in orders_so_far() and self._advance(may_signal=False):
                 if self._save.is_over or peers.have_agreed():
                     return
                 if (now_s := time.monotonic()) > until_s:
-                    trainers = wrapped(handlers(self._children.of_the_job(), number))
+                    branches = handlers(self._children.of_the_job(), number)
+                    trainers = not_to_be_warned(branches, peers)
                     is_over = _has_only_its_grace() and now_s > began_s + patience_s(self._orders)
                     if is_over or not trainers:
                         go_on_unagreed(self._steps, trainers)
@@ -165,6 +176,8 @@ class Stop:
         self._children.reap()
         if self._waiting.left_s() <= 0 or self._has_ended_first():
             return False
+        if not self._has_lifted_guard(is_patient=not may_signal and orders_so_far() <= {HOLD}):
+            return not self._children.failure
         has_waited = time.monotonic() > self._began_s + self._limit_s / 10
         scripts: Scripts = "any" if has_waited or _has_only_its_grace() else "likely"
         self._save.advance(self._children.of_the_job(), may_signal, scripts)
@@ -172,6 +185,19 @@ class Stop:
             self._steps.peers.is_held.set()
         self._steps.news.holds_back = not (self._save.has_begun and self._save.is_found)
         return True
+
+    def _has_lifted_guard(self, is_patient: bool) -> bool:
+        """A trainer that has left already has finished, but only if the other servers say so."""
+        children = self._children
+        if is_patient:
+            children.tend_guard()
+        if not children.guard.departed():
+            children.guard.lift(children.reap)
+        if not children.guard.departed():
+            return True
+        if children.guard.is_lifted or not is_patient or self._steps.peers.ended_by is not None:
+            children.failure = _UNEXPLAINED.copy()
+        return False
 
     def _has_ended_first(self) -> bool:
         children = self._children

@@ -2,7 +2,8 @@
 
 A child can make the shim its tracer, and then stops at every signal until it is let go. A tracer
 elsewhere can keep a dead child from being reaped, or stop a killed one just before it frees its
-memory and files. Standard library only, for the shim.
+memory and files. The shim also traces wrappers itself, for `guard`.
+Standard library only, for the shim.
 """
 
 import ctypes
@@ -14,7 +15,8 @@ from pathlib import Path
 
 from hocket.agent.shim.process_tree import read_process
 
-_DETACH = 17
+_CONTINUE, _DETACH, _SEIZE, _INTERRUPT, _LISTEN = 7, 17, 0x4206, 0x4207, 0x4208
+_KILL_ON_EXIT = 0x100000
 
 _ptrace = ctypes.CDLL(None).ptrace
 
@@ -23,6 +25,36 @@ def let_go(pid: int, wait_status: int) -> None:
     """Stops tracing a thread, and gives it the signal that stopped it, unless tracing made that."""
     number = os.WSTOPSIG(wait_status)
     _ptrace(_DETACH, pid, None, ctypes.c_long(0 if number == signal.SIGTRAP else number))
+
+
+def seize(thread: int) -> bool:
+    """From now on it stops at every signal, and is killed if the shim dies."""
+    return bool(_ptrace(_SEIZE, thread, None, ctypes.c_long(_KILL_ON_EXIT)) == 0)
+
+
+def interrupt(thread: int) -> None:
+    _ptrace(_INTERRUPT, thread, None, None)
+
+
+def resume(thread: int, wait_status: int) -> None:
+    """Has a seized thread do as it would without a tracer, which may be to stay paused."""
+    number, is_event = os.WSTOPSIG(wait_status), wait_status >> 16
+    request = _LISTEN if is_event and number != signal.SIGTRAP else _CONTINUE
+    _ptrace(request, thread, None, ctypes.c_long(0 if is_event else number))
+
+
+def parent_thread(parent: int, child: int) -> int:
+    """The one that gets the signal of the child's exit."""
+    with suppress(OSError):
+        for thread in _threads(parent):
+            with suppress(OSError):
+                if str(child) in Path(f"/proc/{parent}/task/{thread}/children").read_text().split():
+                    return thread
+    return parent
+
+
+def has_other_threads(pid: int) -> bool:
+    return _status(pid).get("Threads") != "1"
 
 
 def has_ended(pid: int) -> bool:
