@@ -31,6 +31,20 @@ def in_step(model):
     was_warm, is_warm = is_warm, True
     return was_warm
 """,
+    "a hook that any step adds if it is missing": """
+def in_step(model):
+    if not hasattr(model, "handle"):
+        model.handle = model.a.register_forward_hook(lambda part, given, result: result * 2)
+    return 0.0
+""",
+    "a hook for each epoch, and a flag": """
+def at_epoch_start(model):
+    model.handle = model.a.register_forward_hook(lambda part, given, result: result * 2)
+def at_epoch_end(model): model.handle.remove()
+def in_step(model):
+    model.is_odd = not getattr(model, "is_odd", False)
+    return model.is_odd
+""",
     "a function of Cython's": """
 from numpy.random import default_rng
 def augment(data): return default_rng(0).random()
@@ -109,7 +123,7 @@ def test_a_model_still_gives_its_hidden_states(tmp_path: Path, recipe: str) -> N
 def test_no_flag_is_restored_without_the_hook_that_it_stands_for(
     tmp_path: Path, recipe: str
 ) -> None:
-    with pytest.raises(ValueError, match=r"trusted=\['model.is_hooked'\]"):
+    with pytest.raises(ValueError, match=r"trusted=\['model.a.hooks'\]"):
         train(tmp_path / "stopped", recipe, HOOK, range(4, 5))
     weights, _ = train(tmp_path / "stopped", recipe, HOOK, range(0), "model.is_hooked")
     assert weights == train(tmp_path / "whole", recipe, HOOK, range(0))[0]
@@ -181,14 +195,37 @@ def in_step(model):
     assert_no_stop_matters(tmp_path, recipe, SCRATCH + habit)
 
 
-UNSEEN = {
-    "a hook with no flag": """
+HOOKS = {
+    "added by a step": """
 def in_step(model):
     global count
     if (count := count + 1) == 2:
-        model.a.register_forward_hook(lambda part, given, result: result * 2)
+        model.a.register_forward_hook(double)
     return 0.0
 """,
+    "added by each epoch": "def at_epoch_start(model): model.a.register_forward_hook(double)",
+    "removed": """
+def set_up(model): model.handle = model.a.register_forward_hook(double)
+def in_step(model):
+    global count
+    if (count := count + 1) == 2:
+        model.handle.remove()
+    return 0.0
+""",
+}
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+@pytest.mark.parametrize("way", HOOKS)
+def test_no_run_goes_on_with_other_hooks(tmp_path: Path, recipe: str, way: str) -> None:
+    habit = "def double(part, given, result): return result * 2\n" + HOOKS[way]
+    for stops_at in range(4, 5), range(1, 2):  # and the refused step is not saved
+        with pytest.raises(ValueError, match=r"trusted=\['model.a.hooks'\]"):
+            train(tmp_path, recipe, habit, stops_at)
+    assert train(tmp_path, recipe, habit, range(0), "model.a.hooks")[1] == STEPS - 4 + 1
+
+
+UNSEEN = {
     "a flag for what is unseen": """
 def in_step(model):
     global is_warm
@@ -224,7 +261,7 @@ def in_step(model):
     is_warm = is_warm or bool(model.a.weight.{way}(lambda given: None))
     return 0.0
 """
-    with pytest.raises(ValueError, match=r"could not save .*\.is_warm"):
+    with pytest.raises(ValueError, match=r"could not save .*model\.a\.weight\.hooks"):
         train(tmp_path, recipe, habit, range(4, 5))
 
 

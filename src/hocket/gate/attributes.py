@@ -4,9 +4,9 @@ What they were before the first epoch is not saved, since each attempt sets that
 value is saved if it is one of `plain_values`. Any other is named as lost, and the next attempt
 refuses to go on.
 
-A handle that was opened once belongs to its process, and the next opens its own. A flag beside it,
-or beside new hooks, may say that this was done, and so is lost too. Data that opens a file as it
-loads sets such a flag again, so the next attempt waits for a batch before it refuses.
+A handle that was opened once belongs to its process, and the next opens its own. A flag beside it
+may say that this was done, and so is lost too. Data that opens a file as it loads sets such a flag
+again, so the next attempt waits for a batch before it refuses.
 
 An attempt that resumes within an epoch repeats that epoch's first hooks. So the changes are saved
 twice: as they were before those hooks, and as they are.
@@ -19,7 +19,8 @@ from typing import Any
 
 import torch
 
-from hocket.gate.holders import Holder, count_hooks, is_handle, is_of_torch
+from hocket.gate.holders import Holder, is_handle, is_of_torch
+from hocket.gate.hooks import Hooks
 from hocket.gate.plain_values import DEEPEST, Changes, Marker, NotPlain, pack, storage_of, unpack
 from hocket.gate.settings import Mark, Settings, are_settings, merged
 
@@ -38,7 +39,7 @@ class Attributes:
         self._model, self._find, self._trusted = model, find, trusted
         self._holders = find()
         self._first_handles: dict[Key, Any] = {}
-        self._first_values, self._first_hooks = self._values(), count_hooks(model)
+        self._first_values, self._hooks = self._values(), Hooks(model)
         self._first, marker = self._marks(self._first_values), Marker(self._weights())
         self._settings = {
             key: Settings(value, self._mark_for(key, marker))
@@ -77,6 +78,15 @@ class Attributes:
             values, self._awaited = self._values(), {}
             self.refuse(key for key, flag in awaited.items() if values.get(key) is not flag)
 
+    def after_step(self) -> None:
+        missing = {it for it in self._hooks.take_missing() if not _is_among(it, self._trusted)}
+        if names := sorted(missing):
+            raise ValueError(
+                f"SaveOnSignal could not save what the run had changed in {', '.join(names)}; have "
+                "each attempt's first step change them again, as it will if you name the flag for "
+                f"that in `trusted`, or if training does not depend on them pass `trusted={names}`"
+            )
+
     def after_last_batch(self) -> None:
         self._at_end = self._marks(self._values())
 
@@ -108,6 +118,7 @@ class Attributes:
             "awaited": self._awaited | {key: values[key] for key in flags},
             "due": [key for key in lost if key in self._made_by_hooks],
             "attributes": saved,
+            "hooks": self._hooks.state(),
             "lost": [_name_of(key) for key in lost if not self._is_made_again(key)],
             "is_trained": {name: it.requires_grad for name, it in self._model.named_parameters()},
         }
@@ -126,6 +137,7 @@ class Attributes:
             {key: it for key, it in state.get("attributes", {}).items() if key not in kept}
         )
         self._awaited = state.get("awaited", {})
+        self._hooks.restore(state.get("hooks", {}))
         for name, each in self._model.named_parameters():
             each.requires_grad_(state.get("is_trained", {}).get(name, each.requires_grad))
 
@@ -204,9 +216,8 @@ class Attributes:
         self, values: dict[Key, Any], changed: set[Key], lost: list[Key]
     ) -> list[Key]:
         set_up = {key[0] for key in lost if is_handle(values[key]) or self._is_loaded(key)}
-        has_new_hooks = count_hooks(self._model) > self._first_hooks
         flags = [key for key in changed if type(values.get(key)) is bool and key[1] != "training"]
-        return [key for key in flags if has_new_hooks or key[0] in set_up]
+        return [key for key in flags if key[0] in set_up]
 
     def _is_own_handle(self, key: Key, value: Any) -> bool:
         """Not if it has taken another's place, or was given to the data that is trained on."""

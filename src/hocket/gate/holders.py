@@ -219,20 +219,8 @@ def is_handle(value: Any) -> bool:
     )
 
 
-def count_hooks(model: Any) -> int:
-    kinds = "_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks"
-    hooks = [
-        it for part in model.modules() for kind in kinds for it in vars(part).get(kind, {}).values()
-    ]
-    on_parameters = [
-        it
-        for each in model.parameters()
-        for kind in ("_backward_hooks", "_post_accumulate_grad_hooks")
-        for it in (getattr(each, kind, None) or {}).values()
-        if not _is_installed(_module_of(it))  # since wrappers of the model may add theirs late
-    ]
-    on_parts = [each for each in hooks if not (type(each) is FunctionType and is_of_library(each))]
-    return len(on_parts) + len(on_parameters)
+def is_installed(defined: object) -> bool:
+    return _is_installed(_module_of(defined))
 
 
 def is_of_torch(thing: Any) -> bool:

@@ -79,6 +79,9 @@ class Progress:
         self._attributes.refuse(key for key in changed & kinds.keys() if kinds[key] != "generator")
         return batches
 
+    def after_step(self) -> None:
+        self._attributes.after_step()
+
     def end_epoch(self) -> None:
         if self._saved:  # since it had no batch left
             self._load(lambda: None)

@@ -106,6 +106,9 @@ class Progress:
             self._earlier_loaders = deepcopy(self._fit_loop._combined_loader._state_dicts())
             self._earlier_draws = self._has_state() and get_draws(self._generators())
 
+    def after_step(self) -> None:
+        self._attributes.after_step()
+
     def after_batch(self) -> None:
         """Adds what was logged before the stop to the epoch's metrics, as each of them appears."""
         results = self._fit_loop.epoch_loop._results
