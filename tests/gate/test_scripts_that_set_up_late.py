@@ -6,7 +6,7 @@ import pytest
 
 from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
 from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
-from tests.gate.test_state_outside_checkpoints import LIGHTNING, RECIPES, STEPS, TRAINER, train
+from tests.gate.test_state_outside_checkpoints import AVERAGE, LIGHTNING, RECIPES, STEPS, TRAINER, train
 from tests.installed import needs
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -266,15 +266,23 @@ def in_step(model):
 
 
 @needs("lightning")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last save comes after that hook")
-def test_a_run_that_is_killed_in_its_last_hook_is_not_trained_again(tmp_path: Path) -> None:
+@pytest.mark.parametrize("stops_at", [range(0), range(STEPS, STEPS + 1)], ids=["in", "before"])
+@pytest.mark.parametrize("more", ["", 'options = {"max_steps": 8}', AVERAGE], ids=range(3))
+def test_a_run_that_is_killed_in_its_last_hook_is_not_trained_again(
+    tmp_path: Path, stops_at: range, more: str
+) -> None:
     habit = """
+def in_step(model):
+    global count
+    return (count := count + 1)
 def at_end(model):
+    model.a.weight.data.add_(count + random.random() + model.current_epoch)
     if not (folder / "killed").exists():
         (folder / "killed").touch()
         raise SystemExit
-    model.a.weight.data.add_(1)
 """
     (tmp_path / "killed").touch()
-    expected = train(tmp_path, LIGHTNING, habit, range(0))
-    assert train(tmp_path / "cut", LIGHTNING, habit, range(STEPS, STEPS + 1)) == expected
+    expected = train(tmp_path, LIGHTNING, habit + more, range(0))
+    for _ in "the run", "one more attempt, which calls no hook again":
+        assert train(tmp_path / "cut", LIGHTNING, habit + more, stops_at) == expected
+        expected = expected[0], 1

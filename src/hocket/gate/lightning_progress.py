@@ -17,7 +17,7 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_map_only
 
-from hocket.gate.attributes import Attributes
+from hocket.gate.attributes import Attributes, refuse_if_lost
 from hocket.gate.draws import (
     DataDraws,
     draw_from_each_global_generator,
@@ -41,6 +41,7 @@ class Progress:
         self._done = loop.batch_progress.current.processed if is_after_stop or is_mid_epoch else 0
         self._is_first_epoch = True
         self._draws_at_start: Any = saved and saved["draws_at_start"]
+        self._draws_before_hooks: Any = None
         self._earlier_loaders: list[Any] = []
         self._earlier_draws: Any = None
         self._trusted = trusted
@@ -107,7 +108,8 @@ class Progress:
             self._earlier_draws = self._has_state() and get_draws(self._generators())
 
     def after_step(self) -> None:
-        self._attributes.after_step()
+        if not self._is_first_epoch:
+            self._attributes.after_step()
 
     def after_batch(self) -> None:
         """Adds what was logged before the stop to the epoch's metrics, as each of them appears."""
@@ -127,6 +129,21 @@ class Progress:
 
     def state(self) -> Any:
         loaders = self._fit_loop._combined_loader._state_dicts()
+        state = self._results() | self._attributes.state()
+        return state | {"loaders": self._earlier_loaders if self._is_read_ahead() else loaders}
+
+    def state_before_end(self) -> Any:
+        return self._results() | self.attributes()
+
+    def resume_end(self, saved: Any) -> None:
+        """For an attempt that has only `on_train_end` left, and so repeats no epoch's hooks."""
+        self._attributes, self._is_first_epoch = attributes_of(self._trainer, self._trusted), False
+        if saved:
+            refuse_if_lost([saved], self._trusted)
+            self._attributes.refuse_unless_made(saved)
+            self._restore(saved)
+
+    def _results(self) -> Any:
         state = {
             "draws_before_reading_ahead": self._is_read_ahead() and self._earlier_draws,
             "draws_before_hooks": self._draws_before_hooks,
@@ -137,9 +154,7 @@ class Progress:
             "metrics": {name: each.metric_state for name, each in self._metrics().items()},
             "logged": self._unmerged | self._logged(),
         }
-        state = tree_map_only(torch.Tensor, lambda tensor: tensor.detach().cpu(), state)
-        state |= self._attributes.state()
-        return state | {"loaders": self._earlier_loaders if self._is_read_ahead() else loaders}
+        return tree_map_only(torch.Tensor, lambda tensor: tensor.detach().cpu(), state)
 
     def attributes(self) -> Any:
         return {} if self._is_first_epoch else self._attributes.state(is_epoch_over=True)
