@@ -1,5 +1,6 @@
 """A stop must neither refuse an ordinary script, nor give an attempt what belonged to the last."""
 
+import decimal
 from pathlib import Path
 
 import pytest
@@ -44,6 +45,14 @@ def at_epoch_end(model): model.handle.remove()
 def in_step(model):
     model.is_odd = not getattr(model, "is_odd", False)
     return model.is_odd
+""",
+    "iterators at rest, and rows with a cache": """
+class Row:
+    kept = None
+rows, done, waiting = [Row() for _ in range(300)], iter([]), (at for at in range(9))
+def in_step(model):
+    rows[0].kept = rows[0].kept or object()
+    return bool(done and waiting)
 """,
     "a function of Cython's": """
 from numpy.random import default_rng
@@ -111,6 +120,17 @@ def assert_no_stop_matters(folder: Path, recipe: str, habit: str) -> None:
 @pytest.mark.parametrize("habit", HABITS)
 def test_a_stop_does_it_no_harm(tmp_path: Path, recipe: str, habit: str) -> None:
     assert_no_stop_matters(tmp_path, recipe, HABITS[habit])
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_a_script_may_keep_the_framework_s_optimizer(tmp_path: Path, recipe: str) -> None:
+    habit = """
+def set_up(model):
+    model.optimizer = torch.optim.Adam(model.parameters(), 0.1)
+    type(model).configure_optimizers = lambda self: self.optimizer
+"""
+    given = recipe.replace("None, data,", "None, data, optimizers=(model.optimizer, None),")
+    assert_no_stop_matters(tmp_path, given, habit)
 
 
 @needs("transformers")
@@ -225,29 +245,20 @@ def test_no_run_goes_on_with_other_hooks(tmp_path: Path, recipe: str, way: str) 
     assert train(tmp_path, recipe, habit, range(0), "model.a.hooks")[1] == STEPS - 4 + 1
 
 
-UNSEEN = {
-    "a flag for what is unseen": """
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a flag for a message")
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_what_a_flag_stands_for_is_not_lost_in_silence(tmp_path: Path, recipe: str) -> None:
+    habit = """
+import decimal
+decimal.setcontext(decimal.Context())  # as a new process has it
 def in_step(model):
     global is_warm
     if not is_warm:
-        is_warm, model.a.weight.offset = True, 1.0
-    return getattr(model.a.weight, "offset", 0.0)
-""",
-}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is neither saved nor refused")
-@pytest.mark.parametrize("recipe", RECIPES)
-@pytest.mark.parametrize("habit", UNSEEN)
-def test_what_a_step_set_up_is_not_lost_in_silence(tmp_path: Path, recipe: str, habit: str) -> None:
-    expected = train(tmp_path / "whole", recipe, UNSEEN[habit], range(0))
-    try:
-        found = train(tmp_path / "stopped", recipe, UNSEEN[habit], range(4, 5))
-    except ValueError as refusal:
-        if "could not save" not in str(refusal):
-            raise
-    else:
-        assert found == expected
+        is_warm = decimal.setcontext(decimal.BasicContext) is None
+    return decimal.getcontext().prec
+"""
+    with decimal.localcontext():
+        assert_no_stop_matters(tmp_path, recipe, habit)
 
 
 @pytest.mark.parametrize("recipe", RECIPES)

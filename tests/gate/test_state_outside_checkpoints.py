@@ -141,6 +141,38 @@ def in_step(model):
     return model.teacher.model.weight.data.lerp_(model.a.weight.data, 0.5).item()
 def after(model): return model.teacher.model.weight.item()
 """,
+    "an object that each epoch makes": """
+class Meter:
+    __slots__ = ("total",)
+    def __init__(self): self.total = 0.0
+def at_epoch_start(model): model.meter = Meter()
+def in_step(model):
+    model.meter.total += 1
+    return model.meter.total
+""",
+    "own objects in a library's containers": """
+import collections
+def set_up(model): model.noises = collections.OrderedDict(a=collections.deque([Noise()]))
+def in_step(model):
+    model.noises["a"][0].strength += 1
+    return model.noises["a"][0].strength
+""",
+    "a library's object with a state": """
+scaler = torch.amp.GradScaler("cpu", init_scale=1.0, growth_interval=99)
+def in_step(model):
+    scaler.set_growth_factor(scaler.get_growth_factor() + 1)
+    return scaler.get_growth_factor()
+""",
+    "what the script assigns in a library's object": """
+import textwrap
+config = textwrap.TextWrapper(width=1)
+def in_step(model):
+    global is_warm
+    if not is_warm:
+        is_warm, model.a.weight.offset = True, 1.0
+    config.width += 1
+    return getattr(model.a.weight, "offset", 0.0) + config.width
+""",
     "hooks that change the weights": """
 def at_epoch_start(model): model.a.weight.data.mul_(random.random())
 def at_epoch_end(model):
@@ -184,13 +216,13 @@ def at_epoch_start(model): model.a.weight.data.add_(1)
 def train(folder: Path, recipe: str, habit: str, stops_at: range, *trusted: str) -> Any:
     folder.mkdir(exist_ok=True)
     (script := folder / "train.py").write_text(START + habit + recipe + END)
-    steps = iter(range(1, 99))  # of which no callback can see the inside
+    steps = iter(range(1, 99))
 
     def step() -> None:
         if next(steps) in stops_at:
             signal.raise_signal(signal.SIGTERM)
 
-    given = {"step": step, "folder": folder, "trusted": trusted}
+    given = {"step": step, "folder": folder, "trusted": [*trusted, "steps"]}
     for _ in range(STEPS + 1):
         with suppress(SystemExit):
             return runpy.run_path(str(script), given)["result"], next(steps)
@@ -263,10 +295,62 @@ def test_a_callback_that_cannot_resume_is_refused_at_the_start(tmp_path: Path, m
         train(tmp_path, LIGHTNING, habit, range(0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no callback can see this state")
+NEXT = "def set_up(model): model.it = {}\ndef in_step(model): return next(model.it)"
+UNSAVED = {
+    "a count": NEXT.format("itertools.count()"),
+    "a cycle": NEXT.format("itertools.cycle([1, 2])"),
+    "a generator": NEXT.format("(at for at in range(9))"),
+    "a second loader in each epoch": """
+def at_epoch_start(model): model.it = iter(torch.utils.data.DataLoader(range(3)))
+def in_step(model): return next(model.it)
+""",
+    "an endless loader": """
+class Endless:
+    def __iter__(self): return self
+    def __next__(self): return next(self.rest, None) or next(self.begin())
+    def begin(self):
+        self.rest = iter([1, 2, 3])
+        return self.rest
+def set_up(model): (setattr(model, "it", Endless()), model.it.begin())
+def in_step(model): return next(model.it)
+""",
+    "a second optimizer": """
+def set_up(model): model.it = torch.optim.Adam([model.b.bias])
+def in_step(model):
+    model.it.param_groups[0]["lr"] += 1
+    return model.it.param_groups[0]["lr"]
+""",
+    "a large container": """
+def set_up(model): model.it = [Noise() for _ in range(300)]
+def in_step(model):
+    model.it[-1].strength += 1
+    return model.it[-1].strength
+""",
+    "a context": """
+def at_epoch_end(model): model.it = getattr(model, "it", None) or torch.autocast("cpu")
+""",
+}
+
+
 @pytest.mark.parametrize("recipe", RECIPES)
-def test_a_stop_keeps_what_is_inside_a_library_s_object(tmp_path: Path, recipe: str) -> None:
-    habit = "import itertools\nticks = itertools.count()\ndef in_step(model): return next(ticks)\n"
+@pytest.mark.parametrize("habit", UNSAVED)
+def test_what_changed_inside_is_refused(tmp_path: Path, recipe: str, habit: str) -> None:
+    with pytest.raises(ValueError, match=r"trusted=\['model\.it"):
+        train(tmp_path, recipe, "import itertools\n" + UNSAVED[habit], range(4, 5))
+    assert train(tmp_path, recipe, "import itertools\n" + UNSAVED[habit], range(0), "model.it")
+
+
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_data_that_goes_on_from_epoch_to_epoch_is_refused(tmp_path: Path, recipe: str) -> None:
+    habit = "data.it = iter(range(99))\ndef augment(data): return next(data.it)"
+    with pytest.raises(ValueError, match=r"could not save .*\.it"):
+        train(tmp_path, recipe, habit, range(4, 5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a logger's insides")
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_a_stop_keeps_what_a_library_s_object_changes_in_itself(tmp_path: Path, recipe: str) -> None:
+    habit = "import queue\nseen = queue.Queue()\ndef in_step(model): return seen.put(1) or seen.qsize()"
     assert_no_stop_matters(tmp_path, recipe, habit)
 
 

@@ -19,7 +19,7 @@ from typing import Any
 
 import torch
 
-from hocket.gate.holders import Holder, is_handle, is_of_torch
+from hocket.gate.holders import Holder, is_handle, is_iterator, is_of_torch
 from hocket.gate.hooks import Hooks
 from hocket.gate.plain_values import DEEPEST, Changes, Marker, NotPlain, pack, storage_of, unpack
 from hocket.gate.settings import Mark, Settings, are_settings, merged
@@ -40,9 +40,9 @@ class Attributes:
         self._holders = find()
         self._first_handles: dict[Key, Any] = {}
         self._first_values, self._hooks = self._values(), Hooks(model)
-        self._first, marker = self._marks(self._first_values), Marker(self._weights())
+        self._first, mark_for = self._marks(self._first_values), self._marking()
         self._settings = {
-            key: Settings(value, self._mark_for(key, marker))
+            key: Settings(value, mark_for(key))
             for key, value in self._first_values.items()
             if are_settings(value)
         }
@@ -53,8 +53,10 @@ class Attributes:
         self._made_by_hooks: set[Key] = set()
         self._saved_before_hooks: dict[Key, Any] = {}
         self._before: dict[Key, Any] = {}
+        self._as_made: dict[Key, Any] = {}
 
     def before_hooks(self) -> None:
+        self._found_before = {id(each.thing): each for each in self._find().values()}
         self._values_before = self._values()
         self._before = self._marks(self._values_before)
         self._saved_before_hooks, _ = self._changes(self._values_before, self._before)
@@ -69,9 +71,27 @@ class Attributes:
         self._set_between_epochs |= _differing(self._at_end or self._before, after)
         self._values_before = {}
         self._before = {key: self._before.get(key) for key in self._saved_before_hooks}
-        marker = Marker(self._weights())
+        mark_for = self._marking()
         for key in changed & self._settings.keys():
-            self._settings[key].changes(values.get(key), self._mark_for(key, marker))
+            self._settings[key].changes(values.get(key), mark_for(key))
+        self._adopt()
+        self._as_made = self._marks({key: values.get(key) for key in self._made_by_hooks})
+
+    def _adopt(self) -> None:
+        """Watches the objects that the hooks made, since repeating them gives only their start."""
+        lasting, before, self._found_before = self._lasting_holders(), self._found_before, {}
+        new = {
+            name: each
+            for name, each in self._find().items()
+            if not (id(each.thing) in before or name in lasting or each.is_data)
+        }
+        self._holders |= new
+        for kept in self._first, self._first_values, self._settings:
+            for key in [key for key in kept if key[0] in new]:
+                del kept[key]
+        values = {key: it for key, it in self._values().items() if key[0] in new} if new else {}
+        self._first_values |= values
+        self._first |= self._marks(values)
 
     def after_load(self) -> None:
         if awaited := self._awaited:
@@ -113,13 +133,25 @@ class Attributes:
             for key, packed in self._saved_before_hooks.items()
         }
         flags = [key for key in lost if type(values[key]) is bool and self._is_loaded(key)]
+        due = [  # what a step has changed since is not made by the hooks alone
+            key
+            for key in lost
+            if key in self._made_by_hooks
+            if is_epoch_over or marks[key] == self._as_made[key] or is_handle(values[key])
+        ]
+        made = due + [  # or by loading, which does not rewind an iterator that it was given
+            key
+            for key in lost
+            if self._is_loaded(key)
+            if not (is_iterator(values[key]) and values[key] is self._first_values.get(key))
+        ]
         return {
             "attributes_before_hooks": {} if is_epoch_over else earlier,
             "awaited": self._awaited | {key: values[key] for key in flags},
-            "due": [key for key in lost if key in self._made_by_hooks],
+            "due": due,
             "attributes": saved,
             "hooks": self._hooks.state(),
-            "lost": [_name_of(key) for key in lost if not self._is_made_again(key)],
+            "lost": [_name_of(key) for key in lost if key not in made],
             "is_trained": {name: it.requires_grad for name, it in self._model.named_parameters()},
         }
 
@@ -179,20 +211,21 @@ class Attributes:
 
     def _marks(self, values: dict[Key, Any]) -> dict[Key, Any]:
         """For each attribute, something that is equal for as long as it has not changed."""
-        marker = Marker(self._weights())
-        return {key: self._mark_for(key, marker)(value) for key, value in values.items()}
+        mark_for = self._marking()
+        return {key: mark_for(key)(value) for key, value in values.items()}
 
-    def _mark_for(self, key: Key, marker: Marker) -> Mark:
-        return partial(
-            marker.mark, most=_NUMBERS_SEEN_IN_DATA if self._may_be_data(key) else 1 << 200
-        )
+    def _marking(self) -> Callable[[Key], Mark]:
+        weights, held = self._weights(), {id(each.thing) for each in self._holders.values()}
+        sampled = partial(Marker(weights, held, True).mark, most=_NUMBERS_SEEN_IN_DATA)
+        whole = partial(Marker(weights, held, False).mark, most=1 << 200)
+        return lambda key: sampled if self._may_be_data(key) else whole
 
     def _changes(
         self, values: dict[Key, Any], marks: dict[Key, Any]
     ) -> tuple[dict[Key, Any], list[Key]]:
         """Those that can be saved, and those that cannot."""
         holders, weights, saved, lost = self._lasting_holders(), self._weights(), {}, []
-        changed, marker = _differing(self._first, marks), Marker(weights)
+        changed, mark_for = _differing(self._first, marks), self._marking()
         for key in sorted(changed | self._touched):
             holder, value = holders.get(key[0]), values.get(key)
             if holder is None or _follows_parameters(holder.thing, value):
@@ -201,7 +234,7 @@ class Attributes:
             if is_same and not holder.is_saved and _is_own_parameter(value, weights):
                 value = value.data  # type: ignore[union-attr]
             if key in self._settings:
-                value = self._settings[key].changes(value, self._mark_for(key, marker))
+                value = self._settings[key].changes(value, mark_for(key))
             try:
                 packed = pack(value, DEEPEST, weights) if key in values else _GONE
                 saved[key] = packed, key[1] in _buffers_of(holder.thing), is_same
@@ -224,11 +257,8 @@ class Attributes:
         is_trained_on = self._holders[key[0]].is_data and not key[0].startswith(_HELD_OUT)
         return value is self._first_handles.get(key) and not is_trained_on
 
-    def _is_made_again(self, key: Key) -> bool:
-        """By the hooks that are repeated, or by a dataset as it loads, such as an open file."""
-        return self._is_loaded(key) or key in self._made_by_hooks
-
     def _is_loaded(self, key: Key) -> bool:
+        """And so made again by a dataset as it loads, such as an open file."""
         return self._holders[key[0]].is_data and key not in self._set_between_epochs
 
     def _may_be_data(self, key: Key) -> bool:
@@ -265,7 +295,7 @@ def _name_of(key: Key) -> str:
 
 
 def _is_among(name: str, trusted: Collection[str]) -> bool:
-    return any(f"{name}.".startswith(f"{each}.") for each in trusted)
+    return any(f"{name}.".startswith((f"{each}.", f"{each}[")) for each in trusted)
 
 
 def _differing(before: dict[Key, Any], after: dict[Key, Any]) -> set[Key]:

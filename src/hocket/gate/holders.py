@@ -5,22 +5,27 @@ attributes and small containers. A *holder* is one of these:
 
 - a root, a module of PyTorch, a random generator, or an object of the script's own classes;
 - a transform or a collator that is part of the data, even a library's;
+- a library's object that says that it has a state, by a `load_state_dict`;
 - a global variable, a closure or a class that the script's own code in any of those names.
 
-Any other object of a library, such as a logger or a client, has insides that are not ours to set.
+Any other object of a library, such as a logger or a parameter, has insides that are not ours to
+set. It holds only the attributes that the script's own code assigns.
 Each attempt finds a holder by the same way, which is its name.
 """
 
+import dis
 import sys
 from abc import ABC
 from argparse import Namespace
+from collections import deque
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache, lru_cache, partial
+from itertools import pairwise
 from pathlib import Path
 from threading import Thread
-from types import CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, Generic
 
 import torch
@@ -33,6 +38,7 @@ _LIBRARIES = "lightning", "pytorch_lightning", "lightning_fabric", "transformers
 _HOOKS_INSTALLED = "_output_capturing_hooks_installed"  # by transformers, in each process
 _OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {"training"} | {_HOOKS_INSTALLED}
 _OF_LIGHTNING = {"_trainer", "trainer", "_current_fx_name", "_metric_attributes", "log", "log_dict"}
+_CLOSING = "close", "release", "shutdown", "cleanup", "finish", "stop", "remove"  # unlike `no_grad`
 _MOST_FOUND, _MOST_ITEMS_FOLLOWED, _DEEPEST_ITEM = 20_000, 256, 2
 
 
@@ -48,14 +54,15 @@ class Holder:
         return type(self.thing) in (dict, CellType) or isinstance(self.thing, type)
 
     def attributes(self) -> dict[str, Any]:
-        thing = self.thing
-        if generators.is_generator(thing):
+        if self.only is not None and not self.only:
+            return {}
+        if generators.is_generator(thing := self.thing):
             return {"state": generators.state_of(thing)}
         if isinstance(thing, CellType):
             with suppress(ValueError):
                 return {"value": thing.cell_contents}
             return {}
-        found = dict(thing if type(thing) is dict else vars(thing))
+        found = dict(thing) if type(thing) is dict else fields_of(thing)
         if isinstance(thing, torch.nn.Module):
             found = _of_module(thing, found, self.is_saved)
         return {
@@ -73,6 +80,8 @@ class Holder:
             thing.cell_contents = value
         elif isinstance(thing, type):
             setattr(thing, attribute, value)
+        elif attribute in _slots_of(type(thing)):
+            object.__setattr__(thing, attribute, value)
         else:
             (thing if type(thing) is dict else vars(thing))[attribute] = value
 
@@ -92,11 +101,15 @@ class Survey:
         self._found: dict[str, Holder] = {}
         self._due: list[tuple[str, Holder]] = []
         self._code: list[Any] = []
-        self._known = {id(each): each for each in (*left_out, *generators.global_ones())}
+        self._others: list[tuple[str, Any]] = []
+        self._assigned: set[str] = set()
+        self._left_out = list(left_out)
+        self._known = {id(each): each for each in (*self._left_out, *generators.global_ones())}
         for name, part in model.named_modules(prefix="model") if model is not None else ():
             self._known[id(part)] = part
             if not hasattr(part, "metric_state"):
                 self._keep(name, Holder(part, is_saved=True))
+        self._others += model.named_parameters(prefix="model") if model is not None else ()
         self._follow()
 
     def add(self, name: str, root: Any, is_data: bool = False) -> None:
@@ -126,6 +139,11 @@ class Survey:
             else:
                 self._read_function(code)
             self._follow()
+        for name, thing in self._others:
+            if id(thing) not in self._known:
+                self._keep(name, Holder(thing, only=self._assigned))
+        for at, thing in enumerate(self._left_out):  # so that no container answers for them
+            self._keep(f"left out[{at}]", Holder(thing, only=set()))
         return self._found
 
     def _keep(self, name: str, holder: Holder) -> None:
@@ -146,9 +164,10 @@ class Survey:
         kind = type(value)
         if id(value) in self._known or len(self._found) > _MOST_FOUND:
             return
-        if kind in (list, tuple, dict):
+        if issubclass(kind, (list, tuple, dict, deque)) and not _is_object(value):
             if depth and len(value) <= _MOST_ITEMS_FOLLOWED:
-                for at, item in enumerate(list(value.values() if kind is dict else value)):
+                items = dict.values(value) if issubclass(kind, dict) else value
+                for at, item in enumerate(list(items)):
                     self._meet(f"{name}[{at}]", item, is_data, depth - 1)
         elif kind is MethodType:
             self._meet(name, (value.__self__, value.__func__), is_data)
@@ -166,6 +185,8 @@ class Survey:
             self._keep(name, Holder(value, is_data))
         elif _is_object(value) and _is_holder(kind, is_data):
             self._keep(name, Holder(value, is_data or _is_data(kind)))
+        elif _is_object(value) and not (is_handle(value) or is_iterator(value)):
+            self._others.append((name, value))
 
     def _read_class(self, kind: type) -> None:
         if is_own(kind, is_wholly=False):
@@ -185,6 +206,7 @@ class Survey:
                 self._keep(name, Holder(cell))
         defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
         self._meet(f"{function.__name__}.defaults", defaults, False)
+        self._assigned |= _assigned_in(function.__code__)
         names, spaces = _names_of(function.__code__), [function.__globals__]
         for space in spaces:  # which grows
             self._read_globals(space, names)
@@ -211,12 +233,39 @@ def is_own(kind: type, is_wholly: bool = True) -> bool:
     )
 
 
+@lru_cache(1024)
+def is_record(kind: type) -> bool:
+    """Whether all that is in its objects is the script's."""
+    return is_own(kind) or kind in (SimpleNamespace, Namespace)
+
+
+def fields_of(thing: Any) -> dict[str, Any]:
+    found = dict(vars(thing)) if type(thing).__dictoffset__ else {}
+    for name in _slots_of(type(thing)):
+        with suppress(AttributeError):
+            found[name] = object.__getattribute__(thing, name)
+    return found
+
+
+def with_inner(optimizers: Iterable[Any]) -> list[Any]:
+    """And those that they wrap. One that is wholly the script's is watched as any other object."""
+    found = [each for each in optimizers if each is not None]
+    for outer in found:  # which grows
+        inner = [it for it in fields_of(outer).values() if hasattr(type(it), "zero_grad")]
+        inner = [it for it in inner if not isinstance(it, torch.nn.Module)]
+        found += [it for it in inner if all(it is not each for each in found)]
+    return [each for each in found if not is_record(type(each))]
+
+
 def is_handle(value: Any) -> bool:
     """What a process has open: a file, a logger's writer, a progress bar, a lock or a thread."""
     kind = type(value)
-    return issubclass(kind, Thread) or (
-        hasattr(kind, "__exit__") and _is_installed(_module_of(kind))
-    )
+    is_open = hasattr(kind, "__exit__") and any(hasattr(kind, each) for each in _CLOSING)
+    return issubclass(kind, Thread) or (is_open and _is_installed(_module_of(kind)))
+
+
+def is_iterator(value: Any) -> bool:
+    return hasattr(type(value), "__next__") and not is_handle(value)
 
 
 def is_installed(defined: object) -> bool:
@@ -230,23 +279,26 @@ def is_of_torch(thing: Any) -> bool:
 def _is_object(value: Any) -> bool:
     kind = type(value)
     is_other = issubclass(kind, (type, FunctionType, ModuleType, DataLoader, torch.Tensor, dict))
-    return bool(kind.__dictoffset__) and not is_other and kind not in (MethodType, partial)
+    has_fields = bool(kind.__dictoffset__ or _slots_of(kind))
+    return has_fields and not is_other and kind not in (MethodType, partial)
 
 
 def _is_holder(kind: type, is_data: bool) -> bool:
-    if is_own(kind) or kind in (SimpleNamespace, Namespace):
+    if is_record(kind):
         return True
     if issubclass(kind, torch.nn.Module):
         return not kind.__module__.startswith(("torch.nn.parallel", "lightning", "pytorch_light"))
     if is_of_library(kind) and not kind.__module__.startswith("transformers"):
         return False
     is_transform = is_data and any("__call__" in vars(each) for each in kind.__mro__)
-    return is_transform or issubclass(kind, (Dataset, Sampler, LRScheduler))
+    has_state = hasattr(kind, "load_state_dict") and not any(map(is_of_library, kind.__mro__))
+    return is_transform or has_state or issubclass(kind, (Dataset, Sampler, LRScheduler))
 
 
 def _is_data(kind: type) -> bool:
     is_iterable = hasattr(kind, "__getitem__") or hasattr(kind, "__iter__")
-    return is_iterable and not issubclass(kind, torch.nn.Module)
+    is_stepped = hasattr(kind, "__next__") and not issubclass(kind, Dataset)  # by the script
+    return is_iterable and not (is_stepped or issubclass(kind, torch.nn.Module))
 
 
 def _module_of(defined: object) -> str:
@@ -283,6 +335,24 @@ def _names_in(kind: type, of_own_code: bool) -> set[str]:
 def _names_of(code: CodeType) -> set[str]:
     inner = [_names_of(each) for each in code.co_consts if isinstance(each, CodeType)]
     return set(code.co_names).union(*inner)
+
+
+@lru_cache(4096)
+def _assigned_in(code: CodeType) -> frozenset[str]:
+    """The attributes that it sets on other objects than `self`."""
+    steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    names = frozenset(
+        step.argval
+        for last, step in pairwise(steps)
+        if step.opname == "STORE_ATTR" and last.argrepr.rpartition(" ")[2] != "self"
+    )
+    return names.union(*(_assigned_in(it) for it in code.co_consts if isinstance(it, CodeType)))
+
+
+@lru_cache(1024)
+def _slots_of(kind: type) -> list[str]:
+    members = [pair for each in kind.__mro__ for pair in vars(each).items()] * is_own(kind)
+    return [name for name, member in members if type(member) is MemberDescriptorType]
 
 
 def _of_module(module: Any, found: dict[str, Any], is_saved: bool) -> dict[str, Any]:

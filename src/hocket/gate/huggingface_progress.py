@@ -14,7 +14,7 @@ from torch.utils.data import IterableDataset
 
 from hocket.gate.attributes import Attributes, refuse_if_lost
 from hocket.gate.draws import SeededBatches, get_draws, set_draws
-from hocket.gate.holders import Holder, Survey, is_of_library
+from hocket.gate.holders import Holder, Survey, is_of_library, with_inner
 
 
 class Progress:
@@ -124,7 +124,7 @@ class Progress:
 
     def _holders(self) -> dict[str, Holder]:
         trainer, dataset = self._trainer, getattr(self._loader, "dataset", None)
-        survey = Survey(trainer.model, [trainer.lr_scheduler])
+        survey = Survey(trainer.model, [trainer.lr_scheduler, *with_inner([trainer.optimizer])])
         parts = dataset.parts() if isinstance(dataset, SeededBatches) else (self._loader,)
         survey.add("train_dataset", trainer.train_dataset, is_data=True)
         survey.add("data_collator", trainer.data_collator, is_data=True)

@@ -25,7 +25,7 @@ from hocket.gate.draws import (
     renew_workers,
     set_draws,
 )
-from hocket.gate.holders import Holder, Survey, is_of_library
+from hocket.gate.holders import Holder, Survey, is_of_library, with_inner
 
 _BATCHES_COMPARED = 100
 
@@ -239,7 +239,8 @@ def _holders(trainer: Any) -> dict[str, Holder]:
     inside = [getattr(each, "dataset", None) for each in with_state]
     saved = [it for it in inside if hasattr(it, "load_state_dict") or not hasattr(it, "__len__")]
     schedulers = [config.scheduler for config in trainer.lr_scheduler_configs]
-    survey = Survey(trainer.lightning_module, [*with_state, *saved, *schedulers])
+    left_out = [*with_state, *saved, *schedulers, *with_inner(trainer.optimizers)]
+    survey = Survey(trainer.lightning_module, left_out)
     survey.add("datamodule", trainer.datamodule)
     for callback in trainer.callbacks:
         survey.add_subclass(callback, is_saved=not is_of_library(callback.state_dict))

@@ -3,18 +3,21 @@
 Any other value could only be pickled, and PyTorch would not load it with `weights_only`.
 """
 
+import gc
 import operator
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Set
 from datetime import datetime, timedelta
 from importlib import import_module
+from itertools import count
 from pathlib import Path
 from typing import Any
 
 import torch
 
 from hocket.gate import generators
+from hocket.gate.holders import fields_of, is_iterator, is_record
 
 _SCALARS = type(None), bool, int, float, complex, str, bytes
 _SEQUENCES = {each.__name__: each for each in (list, tuple, set, frozenset, torch.Size)}
@@ -53,9 +56,25 @@ class _SameItems:
     __hash__ = None  # type: ignore[assignment]
 
 
+class _SameWhereFilled:
+    """A row of data that fills an empty field is taken for a cache."""
+
+    def __init__(self, marks: dict[str, Any]) -> None:
+        self._marks = marks
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _SameWhereFilled) and all(
+            self._marks[name] == other._marks[name]
+            for name in self._marks.keys() & other._marks.keys()
+        )
+
+    __hash__ = None  # type: ignore[assignment]
+
+
 class Marker:
-    def __init__(self, weights: Set[int]) -> None:
-        self._weights = weights
+    def __init__(self, weights: Set[int], held: Set[int], may_be_data: bool) -> None:
+        """`held` has the ids of the holders, whose insides have marks of their own."""
+        self._weights, self._held, self._may_be_data = weights, held, may_be_data
 
     def mark(self, value: Any, most: int, around: tuple[int, ...] = ()) -> Any:
         """Data may be large, so it looks at about the `most` numbers, evenly spaced."""
@@ -72,15 +91,30 @@ class Marker:
             return value.shape, hash(seen.tobytes())
         data = value.data if kind is torch.nn.Parameter else value
         if _is_plain_tensor(data, self._weights):  # whose version misses a change by way of `data`
-            if (count := data.numel()) > most:
+            if (size := data.numel()) > most:
                 longest = data.shape.index(max(data.shape))
                 rows = data.view(-1) if data.is_contiguous() else data.movedim(longest, 0)
-                data = rows[:: count // most + 1]
+                data = rows[:: size // most + 1]
             if data.element_size() == 1:  # of which some kinds cannot be converted
                 data = data.view(torch.uint8)
             total = (data if data.is_complex() else data.float()).sum().item()
             return _Same(value), value.is_inference() or value._version, repr(total)
-        return _Same(value)
+        if id(value) in self._held:
+            return _Same(value)
+        if is_record(kind):
+            return _Same(value), self._mark_fields(value, most)
+        return _place_of(value) if is_iterator(value) else _Same(value)
+
+    def _mark_fields(self, record: Any, most: int) -> Any:
+        """Only its own, since records may be linked without end."""
+        around = (id(record),) * (DEEPEST - 1)
+        fields = fields_of(record).items()
+        marks = {
+            name: _Same(it) if is_record(type(it)) else self.mark(it, most, around)
+            for name, it in fields
+            if it is not None
+        }
+        return _SameWhereFilled(marks) if self._may_be_data else marks
 
     def _mark_parts(self, parts: list[Any], most: int, around: tuple[int, ...]) -> Any:
         if set(map(type, parts)).issubset(_SCALARS):
@@ -89,6 +123,21 @@ class Marker:
         each_most = max(most // len(parts), _NUMBERS_AN_ITEM)
         marks = [self.mark(each, each_most, around) for each in parts[::step]]
         return marks if step == 1 else (_SameItems(parts), marks)
+
+
+def _place_of(value: Any, depth: int = 6) -> Any:
+    """An iterator that has moved has fewer items left, or refers to something else."""
+    kind = type(value)
+    if kind in _SCALARS:
+        return [value]
+    if not depth or not (is_iterator(value) or (kind is tuple and len(value) <= _FEWEST_ITEMS)):
+        return _Same(value)
+    if kind is count:
+        return _Same(value), repr(value)
+    parts = vars(value).values() if kind.__dictoffset__ else gc.get_referents(value)
+    has_hint = kind.__module__ in ("builtins", "itertools") and hasattr(kind, "__length_hint__")
+    left = has_hint and operator.length_hint(value)
+    return _Same(value), left, [_place_of(each, depth - 1) for each in list(parts)]
 
 
 def storage_of(value: Any) -> int | None:
