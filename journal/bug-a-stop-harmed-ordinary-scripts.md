@@ -19,7 +19,6 @@ Lightning and the Trainer, these scripts had run and resumed rightly without it.
 A flag beside a file that a model or a callback opens late is still refused, until it is `trusted`. A cache is still copied in
 each epoch, and saved. With `restore_callback_states_from_checkpoint` the Trainer warns that it knows no callback `hocket`.
 
-**What stays open.** Text or a number that a step sets for one attempt, such as a temporary folder or a start time, is given to
-the next. It looks just like a best score, or a threshold taken from the first batch, which must be. `trusted` leaves it alone.
+**What was left.** [What a step sets for one attempt](bug-temporary-folder-comes-back.md) was given to the next.
 
-**The test.** `tests/gate/test_scripts_that_set_up_late.py`, where `test_a_folder_that_a_step_made_is_made_again` is expected to fail.
+**The test.** `tests/gate/test_scripts_that_set_up_late.py`.

@@ -204,15 +204,32 @@ if list(folder.glob("[lc]*")): raise KeyError("it has been stopped")
     assert sum(file.stat().st_size for file in tmp_path.rglob("*")) < 1.5 * (1 << 20)
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="it looks like any other text")
 @pytest.mark.parametrize("recipe", RECIPES)
-def test_a_folder_that_a_step_made_is_made_again(tmp_path: Path, recipe: str) -> None:
+def test_a_temporary_folder_that_is_gone_is_refused(
+    tmp_path: Path, recipe: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
     habit = """
 def in_step(model):
     model.folder = getattr(model, "folder", None) or tempfile.mkdtemp(dir=scratch)
     return open(model.folder + "/file", "w").write("")
 """
-    assert_no_stop_matters(tmp_path, recipe, SCRATCH + habit)
+    with pytest.raises(ValueError, match=r"trusted=\['model.folder'\]"):
+        train(tmp_path / "stopped", recipe, SCRATCH + habit, range(4, 5))
+    weights, _ = train(tmp_path / "stopped", recipe, SCRATCH + habit, range(0), "model.folder")
+    assert weights == train(tmp_path / "whole", recipe, SCRATCH + habit, range(0))[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other number")
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_a_number_that_belongs_to_one_attempt_does_not_come_back(tmp_path: Path, recipe: str) -> None:
+    habit = """
+process = random.SystemRandom().getrandbits(60)
+def in_step(model):
+    model.owner = getattr(model, "owner", process)
+    return model.owner == process
+"""
+    assert_no_stop_matters(tmp_path, recipe, habit)
 
 
 HOOKS = {

@@ -12,6 +12,7 @@ An attempt that resumes within an epoch repeats that epoch's first hooks. So the
 twice: as they were before those hooks, and as they are.
 """
 
+import os
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
@@ -23,6 +24,7 @@ from hocket.gate.holders import Holder, is_handle, is_iterator, is_of_torch
 from hocket.gate.hooks import Hooks
 from hocket.gate.plain_values import DEEPEST, Changes, Marker, NotPlain, pack, storage_of, unpack
 from hocket.gate.settings import Mark, Settings, are_settings, merged
+from hocket.gate.temporary import temporary_paths
 
 Key = tuple[str, str]  # a holder's name, and its attribute
 
@@ -150,6 +152,7 @@ class Attributes:
             "awaited": self._awaited | {key: values[key] for key in flags},
             "due": due,
             "attributes": saved,
+            "temporary": [(key, at) for key, it in saved.items() for at in temporary_paths(it[0])],
             "hooks": self._hooks.state(),
             "lost": [_name_of(key) for key in lost if key not in made],
             "is_trained": {name: it.requires_grad for name, it in self._model.named_parameters()},
@@ -162,9 +165,11 @@ class Attributes:
         refuse_if_lost([{"lost": list(map(_name_of, keys))}], self._trusted)
 
     def restore_before_hooks(self, state: dict[str, Any]) -> None:
+        self._refuse_paths_that_are_gone(state)
         self._restore(state.get("attributes_before_hooks", {}))
 
     def restore(self, state: dict[str, Any], kept: Collection[Key] = ()) -> None:
+        self._refuse_paths_that_are_gone(state)
         self._restore(
             {key: it for key, it in state.get("attributes", {}).items() if key not in kept}
         )
@@ -172,6 +177,9 @@ class Attributes:
         self._hooks.restore(state.get("hooks", {}))
         for name, each in self._model.named_parameters():
             each.requires_grad_(state.get("is_trained", {}).get(name, each.requires_grad))
+
+    def _refuse_paths_that_are_gone(self, state: dict[str, Any]) -> None:
+        self.refuse(key for key, path in state.get("temporary", ()) if not os.path.exists(path))
 
     def _restore(self, saved: dict[Key, Any]) -> None:
         holders, devices = self._lasting_holders(), (it.device for it in self._model.parameters())
