@@ -7,7 +7,14 @@ import pytest
 
 from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
 from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
-from tests.gate.test_state_outside_checkpoints import AVERAGE, LIGHTNING, RECIPES, STEPS, TRAINER, train
+from tests.gate.test_state_outside_checkpoints import (
+    AVERAGE,
+    LIGHTNING,
+    RECIPES,
+    STEPS,
+    TRAINER,
+    train,
+)
 from tests.installed import needs
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
@@ -222,7 +229,9 @@ def in_step(model):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other number")
 @pytest.mark.parametrize("recipe", RECIPES)
-def test_a_number_that_belongs_to_one_attempt_does_not_come_back(tmp_path: Path, recipe: str) -> None:
+def test_a_number_that_belongs_to_one_attempt_does_not_come_back(
+    tmp_path: Path, recipe: str
+) -> None:
     habit = """
 process = random.SystemRandom().getrandbits(60)
 def in_step(model):

@@ -349,8 +349,12 @@ def test_data_that_goes_on_from_epoch_to_epoch_is_refused(tmp_path: Path, recipe
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a logger's insides")
 @pytest.mark.parametrize("recipe", RECIPES)
-def test_a_stop_keeps_what_a_library_s_object_changes_in_itself(tmp_path: Path, recipe: str) -> None:
-    habit = "import queue\nseen = queue.Queue()\ndef in_step(model): return seen.put(1) or seen.qsize()"
+def test_a_stop_keeps_what_a_library_s_object_changes_in_itself(
+    tmp_path: Path, recipe: str
+) -> None:
+    habit = (
+        "import queue\nseen = queue.Queue()\ndef in_step(model): return seen.put(1) or seen.qsize()"
+    )
     assert_no_stop_matters(tmp_path, recipe, habit)
 
 

@@ -12,13 +12,14 @@ An attempt that resumes within an epoch repeats that epoch's first hooks. So the
 twice: as they were before those hooks, and as they are.
 """
 
-import os
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import torch
+from torch.utils.hooks import RemovableHandle
 
 from hocket.gate.holders import Holder, is_handle, is_iterator, is_of_torch
 from hocket.gate.hooks import Hooks
@@ -179,7 +180,7 @@ class Attributes:
             each.requires_grad_(state.get("is_trained", {}).get(name, each.requires_grad))
 
     def _refuse_paths_that_are_gone(self, state: dict[str, Any]) -> None:
-        self.refuse(key for key, path in state.get("temporary", ()) if not os.path.exists(path))
+        self.refuse(key for key, path in state.get("temporary", ()) if not Path(path).exists())
 
     def _restore(self, saved: dict[Key, Any]) -> None:
         holders, devices = self._lasting_holders(), (it.device for it in self._model.parameters())
@@ -256,6 +257,7 @@ class Attributes:
     def _flags_of_set_up(
         self, values: dict[Key, Any], changed: set[Key], lost: list[Key]
     ) -> list[Key]:
+        lost = [key for key in lost if type(values[key]) is not RemovableHandle]  # see `Hooks`
         set_up = {key[0] for key in lost if is_handle(values[key]) or self._is_loaded(key)}
         flags = [key for key in changed if type(values.get(key)) is bool and key[1] != "training"]
         return [key for key in flags if key[0] in set_up]

@@ -18,14 +18,22 @@ import sys
 from abc import ABC
 from argparse import Namespace
 from collections import deque
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, lru_cache, partial
 from itertools import pairwise
 from pathlib import Path
 from threading import Thread
-from types import CellType, CodeType, FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
+from types import (
+    CellType,
+    CodeType,
+    FunctionType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any, Generic
 
 import torch
@@ -183,9 +191,13 @@ class Survey:
                 self._meet(f"{name}.{part}", vars(value).get(part), True)
         elif generators.is_generator(value):
             self._keep(name, Holder(value, is_data))
-        elif _is_object(value) and _is_holder(kind, is_data):
+        elif _is_object(value):
+            self._meet_object(name, value, is_data)
+
+    def _meet_object(self, name: str, value: Any, is_data: bool) -> None:
+        if _is_holder(kind := type(value), is_data):
             self._keep(name, Holder(value, is_data or _is_data(kind)))
-        elif _is_object(value) and not (is_handle(value) or is_iterator(value)):
+        elif not (is_handle(value) or is_iterator(value)):
             self._others.append((name, value))
 
     def _read_class(self, kind: type) -> None:
@@ -233,8 +245,7 @@ def is_own(kind: type, is_wholly: bool = True) -> bool:
     )
 
 
-@lru_cache(1024)
-def is_record(kind: type) -> bool:
+def _is_record(kind: type) -> bool:
     """Whether all that is in its objects is the script's."""
     return is_own(kind) or kind in (SimpleNamespace, Namespace)
 
@@ -349,8 +360,7 @@ def _assigned_in(code: CodeType) -> frozenset[str]:
     return names.union(*(_assigned_in(it) for it in code.co_consts if isinstance(it, CodeType)))
 
 
-@lru_cache(1024)
-def _slots_of(kind: type) -> list[str]:
+def _find_slots(kind: type) -> list[str]:
     members = [pair for each in kind.__mro__ for pair in vars(each).items()] * is_own(kind)
     return [name for name, member in members if type(member) is MemberDescriptorType]
 
@@ -374,3 +384,7 @@ def _is_method(thing: Any, name: str, value: Any) -> bool:
     """Which is as good as no attribute. Under DDP, Lightning leaves `forward` so."""
     is_bound = type(value) is MethodType and value.__self__ is thing
     return is_bound and value.__func__ is getattr(type(thing), name, None)
+
+
+is_record: Callable[[type], bool] = lru_cache(1024)(_is_record)  # since each row of data is asked
+_slots_of: Callable[[type], list[str]] = lru_cache(1024)(_find_slots)

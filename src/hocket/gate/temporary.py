@@ -1,6 +1,5 @@
 """The paths in a saved value that `tempfile` has made, which may not outlast their attempt."""
 
-import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
@@ -12,7 +11,7 @@ _MOST_CHECKED = 100
 
 def temporary_paths(packed: tuple[str, Any]) -> list[str]:
     """Those that are there now."""
-    root = os.path.join(tempfile.gettempdir(), "")
+    root = f"{tempfile.gettempdir()}/"
     paths = [text for text in _texts_in(packed) if text.startswith(root)]
     return [each for each in paths[:_MOST_CHECKED] if _is_private(Path(each), Path(root))]
 
