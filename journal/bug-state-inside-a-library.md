@@ -28,7 +28,7 @@ passes looks at the fields of the objects in large containers, at a sample if th
   library's global setting. The second needs the flag restored, the third needs it reset, and refusing, which was tried, hit the first.
   A setting made at a fixed step needs no flag at all.
 - *Large data.* A row that fills an empty field looks like a cache, and is let pass. Beyond 4,096 rows or 16 million numbers a sample is
-  compared. That is a choice of cost: to compare all of it could take longer than the epoch.
+  compared, as it is of a container or an array in such a row. That is a choice of cost: to compare all of it could take longer than the epoch.
 
 **The tests.** `tests/gate/test_state_outside_checkpoints.py`. Its `test_a_stop_keeps_what_a_library_s_object_changes_in_itself` is expected to
 fail, as is `test_what_a_flag_stands_for_is_not_lost_in_silence` in `test_scripts_that_set_up_late.py`.

@@ -57,6 +57,8 @@ def in_step(model):
 class Row:
     kept = None
 rows, done, waiting = [Row() for _ in range(300)], iter([]), (at for at in range(9))
+for row in rows:
+    row.others = rows
 def in_step(model):
     rows[0].kept = rows[0].kept or object()
     return bool(done and waiting)

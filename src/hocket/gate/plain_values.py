@@ -10,7 +10,7 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Set
 from datetime import datetime, timedelta
 from importlib import import_module
-from itertools import count
+from itertools import count, islice
 from pathlib import Path
 from typing import Any
 
@@ -102,19 +102,19 @@ class Marker:
         if id(value) in self._held:
             return _Same(value)
         if is_record(kind):
-            return _Same(value), self._mark_fields(value, most)
+            return _Same(value), self._mark_fields(value)
         return _place_of(value) if is_iterator(value) else _Same(value)
 
-    def _mark_fields(self, record: Any, most: int) -> Any:
-        """Only its own, since records may be linked without end."""
-        around = (id(record),) * (DEEPEST - 1)
-        fields = fields_of(record).items()
-        marks = {
-            name: _Same(it) if is_record(type(it)) else self.mark(it, most, around)
-            for name, it in fields
-            if it is not None
-        }
+    def _mark_fields(self, record: Any) -> Any:
+        marks = {name: self._glance(it) for name, it in fields_of(record).items() if it is not None}
         return _SameWhereFilled(marks) if self._may_be_data else marks
+
+    def _glance(self, field: Any) -> Any:
+        """No more, since records may be linked, and all of them may share something large."""
+        if issubclass(type(field), (dict, list, tuple, set, deque)):
+            items = field.values() if isinstance(field, dict) else field
+            return len(field), [_place_of(each, 0) for each in islice(items, _FEWEST_ITEMS)]
+        return _Same(field) if is_record(type(field)) else self.mark(field, _NUMBERS_AN_ITEM)
 
     def _mark_parts(self, parts: list[Any], most: int, around: tuple[int, ...]) -> Any:
         if set(map(type, parts)).issubset(_SCALARS):
