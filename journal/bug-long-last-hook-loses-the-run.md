@@ -10,7 +10,7 @@ with all that a stop saves and a note that they are due (`before_end`). An attem
 `on_train_start` as any attempt does, restores that state, and ends in the usual way.
 
 **What it cost.** Such a run writes one more checkpoint at its end. The stop is still shown as `killed`. What could not be saved is
-refused by name, as after any stop, and that includes an object that the last epoch's start made. The same follows any other failure
+refused by name, as after any stop, and that includes an object that the last epoch's start made, or a hook that a step added. The same follows any other failure
 in those hooks, where the next attempt used to train again.
 
 **The test.** `test_a_run_that_is_killed_in_its_last_hook_is_not_trained_again` in `tests/gate/test_scripts_that_set_up_late.py`.
