@@ -27,3 +27,5 @@ agent must go. The old agents made a slow relay worse, as above. Starved nodes a
 
 `tests/agent/test_connection.py`: `test_it_settles_on_one_replica_when_all_are_slow`, and
 `tests/scheduler/agents/test_fences.py`: `test_the_most_patient_agent_leaves_a_paused_replica_before_it_could_be_fenced`.
+
+**Why the rig starved** was found later: see [its page](bug-rigs-share-one-session.md).
