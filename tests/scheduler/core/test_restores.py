@@ -140,6 +140,16 @@ def test_a_restore_spares_a_job_whose_other_task_has_finished_since_the_backup(
     assert site.state_of(job) == "succeeded"
 
 
+def test_a_server_that_was_fenced_meanwhile_still_tells_of_a_release(site: Driver) -> None:
+    job = site.submit(ONE)
+    site.do(commands.Restored(RESTORED_S))
+    site.fence(0)
+    register(site, 0, released=(TaskStatus(job, 1000 * (RESTORED_S - 60) + 1),))
+    for server in 1, 2, 3:
+        register(site, server)
+    assert site.refusal(commands.Release(job, "admin")) == "conflict"
+
+
 def test_a_forgotten_job_counts_against_its_tenant_s_quota(site: Driver) -> None:
     site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
     site.now_s = RESTORED_S + 60

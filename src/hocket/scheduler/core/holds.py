@@ -67,7 +67,9 @@ def note_released(state: State, number: int, status: Status) -> None:
 
     The state does not know of those runs if the same backup has been restored a second time.
     """
-    state.ledger.untold_attempt = max(state.ledger.untold_attempt, status.untold_attempt)
+    ledger = state.ledger
+    if state.servers[number].restored or status.untold_attempt < 1000 * ledger.restored_s:
+        ledger.untold_attempt = max(ledger.untold_attempt, status.untold_attempt)
     for task in status.released:
         job = state.jobs.get(task.job)
         if job and not job.is_finished and task.attempt > job.attempt:
