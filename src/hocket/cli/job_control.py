@@ -13,7 +13,7 @@ from typer import Option
 
 from hocket.cli.jobs import JOBS_A_PAGE, exit_as, time_taken
 from hocket.cli.options import ByName, ByState, ByTenant, ByUser, JobIds, SiteFolder, duration_s
-from hocket.cli.output import AsJson, note, print_json, say
+from hocket.cli.output import AsJson, after_a_change, note, print_json, tell_of
 from hocket.client import Client
 from hocket.client.several import for_each
 from hocket.model import routes
@@ -76,10 +76,11 @@ def cancel(
     with Client.for_site(site) as client:
         chosen = _to_cancel(client, query) if query else jobs or []
         for answer in for_each(chosen, partial(client.cancel, state=state)):
-            if as_json:
-                print_json(answer)
-            else:
-                typer.echo(_after_cancelling(answer, state))
+            with after_a_change():
+                if as_json:
+                    print_json(answer)
+                else:
+                    typer.echo(_after_cancelling(answer, state))
 
 
 def hold(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -121,10 +122,7 @@ def _for_each(
 ) -> None:
     with Client.for_site(site) as client:
         for done in for_each(jobs, partial(change, client)):
-            if as_json:
-                print_json(done)
-            else:
-                say(done.message)
+            tell_of(done, as_json)
 
 
 def _filters(

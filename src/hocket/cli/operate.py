@@ -9,7 +9,7 @@ import typer
 from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder, duration_s, host_names, link_name
-from hocket.cli.output import AsJson, print_json, say
+from hocket.cli.output import AsJson, tell_of
 from hocket.client import Client
 from hocket.model import api, routes, words
 from hocket.model.routes import Route, Takes
@@ -77,7 +77,7 @@ def add_server(
     """Add a server. It takes jobs once its agent has registered."""
     new = api.NewServer(name, rack, link_gbps, pool)
     with Client.for_site(site) as client:
-        _report(client.call(routes.ADD_SERVER, new), as_json)
+        tell_of(client.call(routes.ADD_SERVER, new), as_json)
 
 
 @server.command("remove")
@@ -139,7 +139,7 @@ def timing(
 ) -> None:
     """Switch the taking of turns on or off, for one job or for the cluster."""
     with Client.for_site(site) as client:
-        _report(client.set_timing(switch == "on", job), as_json)
+        tell_of(client.set_timing(switch == "on", job), as_json)
 
 
 def stops(
@@ -161,7 +161,7 @@ def stops(
     """Let the planner move jobs that were submitted as stoppable, or forbid it."""
     with Client.for_site(site) as client:
         settings = api.StopSettings(switch == "on", min_run, max_save_limit, max_grace)
-        _report(client.call(routes.STOPS, settings), as_json)
+        tell_of(client.call(routes.STOPS, settings), as_json)
 
 
 def max_delay(
@@ -171,13 +171,13 @@ def max_delay(
 ) -> None:
     """Bound how long packing may delay the first job in the queue. 0s is plain backfill."""
     with Client.for_site(site) as client:
-        _report(client.call(routes.MAX_DELAY, api.MaxDelay(delay)), as_json)
+        tell_of(client.call(routes.MAX_DELAY, api.MaxDelay(delay)), as_json)
 
 
 def trust_keys(site: SiteFolder = None, as_json: AsJson = False) -> None:
     """After a restore, stop holding new jobs whose keys may have made a job that it forgot."""
     with Client.for_site(site) as client:
-        _report(client.call(routes.TRUST_KEYS, api.Input()), as_json)
+        tell_of(client.call(routes.TRUST_KEYS, api.Input()), as_json)
 
 
 def quota(
@@ -211,7 +211,7 @@ def fair_share(
 ) -> None:
     """Let the tenants and users who have used least go first, or go by age alone."""
     with Client.for_site(site) as client:
-        _report(client.set_fair_share(switch == "on", half_life, max_wait), as_json)
+        tell_of(client.set_fair_share(switch == "on", half_life, max_wait), as_json)
 
 
 def set_shares(
@@ -224,7 +224,7 @@ def set_shares(
     if not (shares.isdecimal() or shares == "none"):
         raise typer.BadParameter(f"{shares!r} is neither a number of shares nor none")
     with Client.for_site(site) as client:
-        _report(client.set_shares(tenant, None if shares == "none" else int(shares)), as_json)
+        tell_of(client.set_shares(tenant, None if shares == "none" else int(shares)), as_json)
 
 
 def priority_limit(
@@ -254,7 +254,7 @@ def handover(
 ) -> None:
     """Have another replica lead, as before the leader is restarted."""
     with Client.for_site(site) as client:
-        _report(client.call(routes.HANDOVER, api.Handover(replica)), as_json)
+        tell_of(client.call(routes.HANDOVER, api.Handover(replica)), as_json)
 
 
 def _directions(link: str, one_way: bool) -> list[str]:
@@ -275,11 +275,4 @@ def _change(
     [(kind, names)] = targets.items()
     with Client.for_site(site) as client:
         for name in names:
-            _report(client.call(route, given, **{kind: name}), as_json)
-
-
-def _report(done: api.Done, as_json: bool) -> None:
-    if as_json:
-        print_json(done)
-    else:
-        say(done.message)
+            tell_of(client.call(route, given, **{kind: name}), as_json)

@@ -5,14 +5,18 @@ Names, reasons and problems are other people's text, so all that is printed here
 """
 
 import json
+import os
 import re
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from typing import Annotated
 
 import msgspec
 import typer
 
+from hocket.model.api import Done
+from hocket.model.errors import complain
 from hocket.model.words import printable
 
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
@@ -73,6 +77,26 @@ def say(message: str, err: bool = False) -> None:
 
 def note(message: str) -> None:
     say(message, err=True)
+
+
+@contextmanager
+def after_a_change() -> Iterator[None]:
+    """For telling of a change. A failure to print is then no refusal, and stops nothing."""
+    try:
+        yield
+    except OSError as error:
+        with suppress(OSError), open(os.devnull, "wb") as nowhere:  # noqa: PTH123
+            os.dup2(nowhere.fileno(), sys.stdout.fileno())
+        if not isinstance(error, BrokenPipeError):
+            complain(f"hocket: it is done, but its answers cannot be printed ({error})")
+
+
+def tell_of(done: Done, as_json: bool) -> None:
+    with after_a_change():
+        if as_json:
+            print_json(done)
+        else:
+            say(done.message)
 
 
 def _safe(text: str) -> str:

@@ -7,7 +7,7 @@ import msgspec
 from typer import Argument, Option
 
 from hocket.cli.options import SiteFolder
-from hocket.cli.output import AsJson, print_json, print_table, say
+from hocket.cli.output import AsJson, print_json, print_table, tell_of
 from hocket.client import Client
 from hocket.model import routes
 from hocket.model.api import PoolSettings
@@ -69,7 +69,4 @@ def pool(
         raise HocketError(in_words(error)) from None
     with Client.for_site(site) as client:
         done = client.call(routes.SET_POOL, settings, pool=name)
-    if as_json:
-        print_json(done)
-    else:
-        say(done.message)
+    tell_of(done, as_json)

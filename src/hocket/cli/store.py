@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import typer
 
 from hocket.cli.options import SiteFolder
-from hocket.cli.output import AsJson, print_json, print_table
+from hocket.cli.output import AsJson, after_a_change, print_json, print_table
 from hocket.model.errors import HocketError
 from hocket.site.config import find_site
 
@@ -46,7 +46,8 @@ def status(site: SiteFolder = None, as_json: AsJson = False) -> None:
 def create(site: SiteFolder = None) -> None:
     """Make a new site's empty store, once every replica is running."""
     _run(site, lambda operator: operator.create())
-    typer.echo("The store is running.")
+    with after_a_change():
+        typer.echo("The store is running.")
 
 
 @store.command()
@@ -55,7 +56,8 @@ def backup(file: Path, site: SiteFolder = None) -> None:
     if not file.parent.is_dir():
         raise HocketError(f"there is no folder {file.parent}; make it first")
     _run(site, lambda operator: operator.back_up(file))
-    typer.echo(f"Saved and checked {file}. It holds users' commands and environments.")
+    with after_a_change():
+        typer.echo(f"Saved and checked {file}. It holds users' commands and environments.")
 
 
 @store.command()
@@ -71,7 +73,8 @@ def restore(
     absent = _run(site, lambda operator: operator.absent(), replica)
     _confirm("Jobs submitted since the backup will be forgotten.", absent, yes)
     _run(site, lambda operator: operator.restore(file, absent), replica)
-    typer.echo(f"The store is restored. {HELD}")
+    with after_a_change():
+        typer.echo(f"The store is restored. {HELD}")
 
 
 @store.command()
@@ -80,7 +83,10 @@ def vouch(yes: Yes = False, site: SiteFolder = None) -> None:
     _run(site, lambda operator: operator.check_vouching())
     _confirm(VOUCHING, frozenset(), yes)
     _run(site, lambda operator: operator.vouch())
-    typer.echo("The store is running, and no job is held. Missing replicas rejoin when they start.")
+    with after_a_change():
+        typer.echo(
+            "The store is running, and no job is held. Missing replicas rejoin when they start."
+        )
 
 
 @store.command()
@@ -89,7 +95,8 @@ def recover(yes: Yes = False, site: SiteFolder = None) -> None:
     absent = _run(site, lambda operator: operator.absent())
     _confirm("The last few acknowledged jobs may be lost.", absent, yes)
     _run(site, lambda operator: operator.recover(absent))
-    typer.echo(f"The store is running. {HELD}")
+    with after_a_change():
+        typer.echo(f"The store is running. {HELD}")
 
 
 @store.command()
