@@ -149,7 +149,7 @@ def _play(scene: Scene, name: str) -> Episode:
 
 if __name__ == "__main__":
     # Linux may share the processors by session, and every node, shim and job has its own. In one
-    # session all the rigs would get the share of one job, and their relays would cut off the agents.
+    # session all the rigs would get one job's share, and their relays would cut off the agents.
     os.setsid()
     try:
         _run(msgspec.json.decode(sys.argv[2], type=Campaign), Path(sys.argv[1]))

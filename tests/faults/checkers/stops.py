@@ -49,8 +49,13 @@ def saves_are_real(history: History) -> Iterator[str]:
         signalled = [each for each in gang if each.signalled_s is not None]
         is_training = made.order and made.order.training
         savers = gang if is_training else signalled  # some trainers leave unsignalled
-        if stop.outcome == "saved" and not (savers and all(p.has_saved for p in savers)):
+        has_saved = savers and all(each.has_saved for each in savers)
+        if stop.outcome == "saved" and not has_saved:
             yield f"job {made.job}, attempt {attempt}, is shown as saved, and did not save"
+        is_known = made.order and made.order.names_checkpoint
+        left_well = has_saved or (made.order and made.order.save_fault)
+        if stop.outcome == "unconfirmed" and (is_known or not left_well):
+            yield f"job {made.job}, attempt {attempt}, is wrongly shown as unconfirmed"
         whole = made.order and len(gang) == made.order.servers * made.order.processes
         clean = all(each.has_saved and each.exited and not each.exited.code for each in gang)
         if stop.outcome == "failed" and whole and clean and not is_training:  # see `trainings`
