@@ -7,8 +7,8 @@ was given their GPUs. An independent tester of the clients found it.
 step's locks on GPUs go with its `srun`, while the step lives for two minutes more.
 
 **The fix.** A kill of one of the job's own steps reaches all its descendants. A step names the GPUs that its `srun` has locked
-(`StepSpec.claims`, which is new), and a shim first kills any earlier step that has one of them. A process whose parent had died
-before is no longer known as the step's, and runs on with the job, as docs/steps.md says.
+(`StepSpec.claims`, which is new), and a shim first kills any earlier step that has one of them. For a process whose parent had died
+before, see [the next fix](bug-dead-launchers-workers-keep-gpus.md).
 
 **The test.** `test_srun_kills_the_workers_that_a_launcher_put_in_sessions_of_their_own` and
 `test_a_step_whose_srun_was_killed_shares_no_gpu_with_the_next` in `tests/slurm/test_as_slurm.py`.

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import sysconfig
+from collections import Counter
 from pathlib import Path
 from unittest.mock import patch
 
@@ -15,6 +16,7 @@ from hocket.client import Client, OutcomeUnknown
 from hocket.client.steps import StepSpec
 from hocket.model.api import JobQuery
 from hocket.model.errors import HocketError
+from hocket.model.spec import JobSpec
 from hocket.slurm import main
 from hocket.slurm.environment import exported
 from tests.slurm.test_scripts import output, printed, shell, submit
@@ -232,6 +234,40 @@ def test_a_step_whose_srun_was_killed_shares_no_gpu_with_the_next(client: Client
     assert output(client, job)[-1] == "free"
 
 
+def test_nor_do_the_workers_of_a_launcher_that_died(client: Client) -> None:
+    Path("task").write_text(f"setsid {WORKER} >/dev/null 2>&1 & {ONCE_IT_WORKS}; kill -9 $$")
+    job = submit("""
+        #SBATCH -n1 --gpus-per-node=1
+        setsid sleep 600 & own=$!
+        srun --gpus-per-node=1 sh task 2>/dev/null
+        srun --gpus-per-node=1 flock --timeout 20 gpu echo free 2>/dev/null
+        kill $own && echo spared
+        """)
+    assert output(client, job)[-2:] == ["free", "spared"]
+
+
+@pytest.mark.usefixtures("commands")
+def test_steps_of_a_shell_that_have_gpus_of_their_own_have_ports_of_their_own(
+    client: Client,
+) -> None:
+    Path("task").write_text("echo $MASTER_PORT >>ports; until [ -e go ]; do sleep 0.1; done")
+    Path("both").write_text(
+        "for _ in 1 2; do srun -n2 --gpus=2 sh task </dev/null & done\n"
+        "until [ $(cat ports | wc -l) = 4 ]; do sleep 0.1; done; touch go; wait"
+    )
+    assert shell("hocket shell -n4 -- sh both </dev/null").returncode == 0
+    assert sorted(Counter(Path("ports").read_text().split()).values()) == [2, 2]
+
+
+@pytest.mark.usefixtures("commands")
+@pytest.mark.parametrize("change", ["cancel", "cancel --json", "update --priority -1"])
+def test_a_change_goes_on_though_its_answers_cannot_be_printed(client: Client, change: str) -> None:
+    jobs = [client.submit(JobSpec(("true",), hold=True)).job for _ in range(3)]
+    done = shell(f"hocket {change} {' '.join(jobs)} >/dev/full")
+    assert all(it.state == "cancelled" or it.priority == -1 for it in map(client.status, jobs))
+    assert done.returncode == 0 and done.stderr.count("No space left") == 1
+
+
 @pytest.mark.usefixtures("commands")
 @pytest.mark.parametrize(
     "line", ["hocket submit true", "hocket submit --follow echo done", "sbatch --wrap true"]
@@ -336,3 +372,15 @@ def test_a_step_that_fits_on_no_one_node_is_spread_once_it_can_be(
         touch served; wait
         """)
     assert output(client, job) == [" ".join("2" * tasks)]
+
+
+@pytest.mark.parametrize("gpus", ["--gpus-per-task=1", "--gpus=3"])
+def test_a_step_that_is_spread_unevenly_holds_no_spare_gpu(client: Client, gpus: str) -> None:
+    job = submit(f"""
+        #SBATCH -N2 --gpus-per-node=2
+        srun -N2 -n3 {gpus} sh -c 'touch serving; until [ -e served ]; do sleep 0.1; done' &
+        until [ -e serving ]; do sleep 0.1; done
+        timeout 20 srun -N1 -n1 --gpus=1 printenv SLURM_GPUS_ON_NODE
+        touch served; wait
+        """)
+    assert output(client, job) == ["1"]

@@ -14,6 +14,7 @@ from hocket.slurm.options import Options, number
 from hocket.slurm.shape import (
     GPU_OPTIONS,
     Shape,
+    gpus_on_each,
     gpus_per_task,
     in_full,
     in_short,
@@ -54,10 +55,10 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     shares = Shares(shared, _wholes(len(hosts), len(devices)))
     if (packed := _packed(options, len(devices), has_input)) and len(packed.tasks) < nodes:
         shapes = sorted([shape, packed], key=lambda it: it.gpus * len(it.tasks))
-        taken = shares.wait_for(candidates, *(_needs(options, it, has_input) for it in shapes))
+        taken = shares.wait_for(candidates, *(_needs(asked, it, has_input) for it in shapes))
         shape, nodes = shape if len(taken) == nodes else packed, len(taken)
     else:
-        taken = _take(options, _needs(options, shape, has_input), candidates, shares, len(devices))
+        taken = _take(options, _needs(asked, shape, has_input), candidates, shares, len(devices))
     shared.write(b".")  # so its size counts the steps
     common = _variables(options, shape, [hosts[node] for node in taken], shared.tell() - 1)
     tasks: list[Task] = []
@@ -78,8 +79,9 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
                 variables |= _for_torchrun(hosts, node, is_first=not tasks)
             tasks.append(Task(len(tasks), node, hosts[node], common | variables, claims))
     if "RANK" in given_by_hocket():
+        port = _port(tasks[0].node_rank, min(taken[tasks[0].node_rank], default=0))
         for task in tasks:
-            task.variables.update(_as_a_job(task, tasks[0], shape))
+            task.variables.update(_as_a_job(task, tasks[0], shape, port))
     return tasks
 
 
@@ -121,7 +123,7 @@ def _inherited(options: Options, nodes: int, job_nodes: int) -> Options:
 def _packed(options: Options, width: int, has_input: bool) -> Shape | None:
     """A step that counts its tasks and GPUs but not its nodes, on the fewest that hold it.
 
-    It goes there rather than wait for other steps, which may be waiting for it, or hold spare GPUs.
+    It goes there rather than wait for other steps, which may be waiting for it, or spread unevenly.
     """
     if "ntasks" not in options or options.keys() & {"nodes", "nodelist"}:
         return None
@@ -145,13 +147,16 @@ def _needs(options: Options, shape: Shape, has_input: bool) -> list[Share]:
     """On each of the step's nodes. A step that counts its GPUs is held back by those alone."""
     if has_input and shape.tasks[0] > MOST_STEPS:
         raise HocketError(f"only {MOST_STEPS} tasks on a node can have input; add `</dev/null`")
-    gpus, cpus = shape.gpus, 0
+    gpus, cpus = gpus_on_each(options, shape), 0
     if "overlap" in options:
-        gpus = 0
-    elif not gpus and options.keys() & {"exclusive", "exact"}:
+        gpus = [0] * len(gpus)
+    elif not shape.gpus and options.keys() & {"exclusive", "exact"}:
         usual = {"cpus-per-task": os.environ.get("SLURM_CPUS_PER_TASK") or "1"}
         cpus = number(usual | options, "cpus-per-task") or 1
-    return [Share(gpus, cpus * tasks, tasks if has_input else 1, tasks) for tasks in shape.tasks]
+    return [
+        Share(own, cpus * tasks, tasks if has_input else 1, tasks)
+        for own, tasks in zip(gpus, shape.tasks, strict=True)
+    ]
 
 
 def _take(
@@ -181,11 +186,18 @@ def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]
     return defaults | {TORCHRUN_VARIABLE: ",".join(dict.fromkeys([*given, *defaults]))}
 
 
-def _as_a_job(task: Task, first: Task, shape: Shape) -> dict[str, str]:
+def _port(node: int, place: int) -> str:
+    """A job has a port for each of its slots, and a step meets at that of its first GPU."""
+    slots = [int(each) for each in os.environ["HOCKET_SLOTS"].split(",")]
+    port = str(int(os.environ["HOCKET_PORTS"].split(",")[node]) + slots[place] - min(slots))
+    if node == place == 0:  # there the job has a port that no later one gets while it lives
+        return os.environ.get("MASTER_PORT", port)
+    return port
+
+
+def _as_a_job(task: Task, first: Task, shape: Shape, port: str) -> dict[str, str]:
     """Torchrun's variables for a task of a shell, which would otherwise get those of the shell."""
-    own, port = task.variables, os.environ["HOCKET_PORTS"].split(",")[first.node_rank]
-    if first.node_rank == 0:  # there the job has a port that no later one gets while it lives
-        port = os.environ.get("MASTER_PORT", port)
+    own = task.variables
     variables = {
         "RANK": task.rank,
         "LOCAL_RANK": own["SLURM_LOCALID"],

@@ -49,6 +49,18 @@ def gpus_per_task(options: Options) -> int:
     return _gpus(options, "gpus-per-task")[1]
 
 
+def gpus_on_each(options: Options, shape: Shape) -> list[int]:
+    """What a step needs on each of its nodes. The first needs `shape.gpus`, and others may less."""
+    gres, gpus_per_node, gpus, per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)
+    if gres or gpus_per_node:
+        return [shape.gpus] * len(shape.tasks)
+    each, spare = divmod(gpus, len(shape.tasks))
+    return [
+        max(each + (node < spare), per_task * tasks, min(1, shape.gpus))
+        for node, tasks in enumerate(shape.tasks)
+    ]
+
+
 def most_nodes(options: Options) -> int:
     """Over how many nodes the GPUs of --gpus can be spread."""
     gres, gpus_per_node, gpus, per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)

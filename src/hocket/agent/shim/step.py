@@ -30,6 +30,8 @@ PAGE_BYTES = 64 * 1024
 EVENT_BYTES = 64  # what an event counts for, besides its data
 SIGNAL_KEYS_KEPT = 256
 
+_NAMES_OF_A_TASK = "SLURM_STEP_ID", "SLURM_PROCID"
+
 
 class Step:
     def __init__(self, lock: threading.RLock, is_own: bool, abandoned_after_s: float) -> None:
@@ -41,7 +43,8 @@ class Step:
         self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
         self.processes: list[StepProcess] = []
         self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
-        self.strays: list[Process] = []  # its descendants at a hang-up, which may outlive it
+        self.strays: list[Process] = []  # its descendants that may outlive it
+        self._searches = 0  # for more of those, under way
         self._changed = threading.Condition(lock)
         self._events: deque[tuple[int, Json]] = deque()  # each with its size
         self._first = self._held_bytes = self._copying = 0
@@ -55,6 +58,10 @@ class Step:
         return [process for process in self.processes if process.code is None]
 
     @property
+    def may_have_strays(self) -> bool:
+        return bool(self.strays or self._searches)
+
+    @property
     def is_complete(self) -> bool:
         return not self._copying
 
@@ -64,7 +71,11 @@ class Step:
         return self._ended_in_shutdown or (bool(self.running) and is_shutting_down())
 
     def add_process(
-        self, fork: Callable[[Stdio], int], spec: Json, owner: tuple[int, int] | None
+        self,
+        fork: Callable[[Stdio], int],
+        spec: Json,
+        owner: tuple[int, int] | None,
+        variables: Json,
     ) -> None:
         """Starts its next process. Raises OSError if none was made."""
         with ExitStack() as on_failure:
@@ -75,7 +86,8 @@ class Step:
                 theirs, streams, writer = open_pipes(on_failure, has_input)
             for descriptor in theirs if owner else ():  # so that it can open /dev/stdout
                 os.fchown(descriptor, *owner or ())
-            process = StepProcess(len(self.processes), fork(theirs))
+            marks = frozenset(f"{name}={variables.get(name)}" for name in _NAMES_OF_A_TASK)
+            process = StepProcess(len(self.processes), fork(theirs), marks)
             on_failure.pop_all()
         with self._changed:
             self.processes.append(process)
@@ -90,6 +102,8 @@ class Step:
                 self._ended_in_shutdown = is_shutting_down()
                 process.code, process.reaped_s = code if code >= 0 else 128 - code, time.monotonic()
                 process.ended_s = time.time()
+                if self.claims:
+                    self._searches += in_thread(self._note_orphans, process)
                 self._changed.notify_all()
 
     def read(self, first: int) -> Json:
@@ -187,9 +201,19 @@ class Step:
         if strays:
             in_thread(_kill_trees, strays)
 
+    def _note_orphans(self, parent: StepProcess) -> None:
+        """What it has left are now the shim's children, and only their variables show whose."""
+        children = filter(None, map(read_process, children_of(os.getpid())))
+        found = [each for each in children if parent.marks.issubset(each.variables())]
+        with self._changed:
+            self.strays += found
+            self._searches -= 1
+
     def _note_strays_and_hang_up(self) -> None:
         """A launcher that dies of the signal leaves workers that are no longer known as its."""
-        self.strays = [each for leader in self._leaders() for each in _below(leader, MOST_DEPTH)]
+        found = [each for leader in self._leaders() for each in _below(leader, MOST_DEPTH)]
+        with self._changed:
+            self.strays += found
         self._send_hang_up()
 
     def _send_hang_up(self) -> None:
@@ -244,10 +268,15 @@ class Step:
         self._input = None
 
 
-def in_thread(work: Callable[..., None], *arguments: object) -> None:
-    """For work in /proc, whose readers a process can keep waiting. The kill must not wait."""
+def in_thread(work: Callable[..., None], *arguments: object) -> bool:
+    """For work in /proc, whose readers a process can keep waiting. The kill must not wait.
+
+    Returns whether there was a thread to be had.
+    """
     with suppress(RuntimeError):
         threading.Thread(target=work, args=arguments, daemon=True).start()
+        return True
+    return False
 
 
 def _kill_trees(processes: list[Process]) -> None:

@@ -238,7 +238,7 @@ class Steps:
         """Of earlier sruns. One that has been overtaken is gone itself, and its request is old."""
         holder, claims = _claims(spec)
         with self.lock:
-            alive = (step for step in self._steps.values() if step.running or step.strays)
+            alive = (step for step in self._steps.values() if step.running or step.may_have_strays)
             others = [step for step in alive if step.claims & claims and step.holder != holder]
         if any(step.holder > holder for step in others):
             raise Refusal("conflict", "a later step has its GPUs")
@@ -267,7 +267,7 @@ class Steps:
         try:
             for variables in takewhile(lambda _: not must_end(), processes):
                 fork = partial(fork_step, self._orders, spec, variables)
-                step.add_process(fork, spec, owner_of(self._orders))
+                step.add_process(fork, spec, owner_of(self._orders), variables)
         except Exception as error:  # such as no room for a process, a pipe or a thread
             why = f"its processes could not be started ({str(error)[:200]})"
         with self.lock:
@@ -290,7 +290,7 @@ class Steps:
             if self._is_abandoned(name, step, now_s):
                 why = f"nothing was heard from its client for {step.abandoned_after_s:g} s"
                 self._end(name, why)
-        elif step.is_complete and not step.strays and name != SHELL:
+        elif step.is_complete and not step.may_have_strays and name != SHELL:
             del self._steps[name]
         elif now_s > step.hung_up_s + STEP_HANG_UP_S:
             step.signal(signal.SIGKILL)
