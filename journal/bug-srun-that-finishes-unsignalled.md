@@ -1,4 +1,4 @@
-# A script whose srun finishes unsignalled during a stop is ended (open)
+# A script whose srun finishes unsignalled during a stop is ended
 
 **How it showed.** An independent tester ran a stoppable `srun train && publish` whose tasks had no handler, and finished just
 after the time limit. The job failed, though the same script without `srun` succeeds, as [stops](../docs/stops.md#time-limits)
@@ -10,10 +10,10 @@ It is older than [the wait of a script's other servers](bug-late-script-loses-it
 From then on `Save.has_begun` is true, so the script is ended once `srun` has left. Each server knows only whether it
 signalled its own tasks. The scheduler learns that none did when the script is already gone.
 
-**Why it is open.** The scheduler cannot call such a job succeeded, since the rest of its script never ran: nothing was
-published. The shim would have to let the script go on, and may do that only on every server's word that it has signalled
-nothing, for each of the script's steps. No message carries that word, and without it a script could publish half a model. That
-change has not been tried. As it is, the fault costs a run, and shows no unfinished work as done.
+**The fix.** Each shim tells `srun`, with a step's end, whether its processes exited with 0 before anything on that server was signalled. `srun` passes
+that on to the first shim before it leaves. If it holds for every step that was open, and the script has no trainer of its own, the script is let go.
+`StepEvents.unsignalled` and `News.unsignalled` are new. Without them, as from an older shim, the script is ended as before. So it is if a task failed,
+or if another shell reads the output of `srun`, since that one is kept from seeing its end. That costs a run.
 
-**The test.** `test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds` in `tests/slurm/test_outcomes.py` is expected
-to fail.
+**The tests,** in `tests/slurm/test_outcomes.py`: `test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds` and
+`test_but_not_if_the_task_on_another_server_was_signalled`.

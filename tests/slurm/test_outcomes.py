@@ -79,7 +79,6 @@ def test_a_script_that_is_stopped_before_its_srun_goes_no_further_and_runs_again
     assert [stop.outcome for stop in client.status(job).stops] == ["unstarted"]
 
 
-@pytest.mark.xfail(strict=True, reason="a script that is held for its srun is never let go")
 @pytest.mark.parametrize("limit", ["", "--time-limit 10s"], ids=["stop", "time limit"])
 def test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds(
     client: Client, limit: str
@@ -97,6 +96,19 @@ def test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds(
     Path("go").touch()
     ended = client.wait(job, DEADLINE_S)
     assert (ended.state, ended.attempt, Path("published").exists()) == ("succeeded", 1, True)
+
+
+def test_but_not_if_the_task_on_another_server_was_signalled(client: Client) -> None:
+    """The first server's has no handler, and leaves on the other's word."""
+    task = "[ $SLURM_PROCID = 0 ] || trap 'touch leave; exit 0' TERM; touch up$SLURM_PROCID"
+    Path("task.sh").write_text(f"{task}; until [ -e leave ]; do sleep 0.05; done; touch trained")
+    script = "\n#SBATCH -N2\nsrun sh task.sh && echo $HOCKET_ATTEMPT >> published"
+    job = submit(script, "--stoppable --checkpoint run --save-limit 10s job.sh")
+    eventually(lambda: Path("up0").exists() and Path("up1").exists())
+    eventually(lambda: client.status(job).state == "running")
+    client.requeue(job)
+    output(client, job)
+    assert Path("published").read_text() == "2\n"
 
 
 def test_a_script_that_requeues_itself_during_a_stop_runs_again(client: Client) -> None:
