@@ -9,6 +9,7 @@ from hocket.model.planning import Standing
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.watchdog import Watchdog
 from tests.scheduler.core.driver import OK, Driver
 
 PAIR = JobSpec(("train",), 16)
@@ -183,3 +184,21 @@ def test_a_launch_says_how_many_attempts_never_ran(site: Driver) -> None:
     withdraw_once_a_shim_waits(site, job := site.submit(PAIR))
     site.place(job, 2, 3)
     assert [(it.attempt, it.withdrawn) for it in desired(site.state, 2).launches] == [(2, 1)]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_gang_on_standby_needs_no_dead_server_in_order_to_stop(
+    site: Driver, is_cancelled: bool
+) -> None:
+    spec = JobSpec(("train",), 16, stoppable=True, checkpoint="/run", time_limit_s=60.0)
+    site.place(job := site.submit(spec), 0, 1)
+    fall_silent(site)
+    site.wait(10)
+    site.do(commands.Drain(1, "dead"))
+    site.do(commands.Cancel(job, "alice") if is_cancelled else commands.MoveJobs(1))
+    site.report(0, job, Exit("unstarted"))
+    watchdog = Watchdog()
+    for second in range(17):
+        site.do(*watchdog.overdue(site.state, (), site.now_s + second))
+    assert site.state_of(job) == ("cancelled" if is_cancelled else "queued")
+    assert not site.state.servers[1].tasks and site.state.jobs[job].time_left_s == 60

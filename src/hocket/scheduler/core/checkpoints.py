@@ -182,7 +182,8 @@ def conclude(state: State, job: Job) -> Job:
     elif state.changes.before_format_4 or job.stop_cause != "checkpoint" or outcome == "finished":
         return job  # at its time limit, what earlier attempts used decides what follows
     elif job.counted_s is None:
-        ran_s = max(0.0, job.stopped_uptime_s - job.launched_uptime_s)
+        had_begun = job.started_tasks == len(job.placement.servers)
+        ran_s = max(0.0, job.stopped_uptime_s - job.launched_uptime_s) * had_begun
     limit_used_s = job.limit_used_s + ran_s - min(job.spec.save_limit_s, ran_s / 2)
     return replace(job, limit_used_s=limit_used_s)
 

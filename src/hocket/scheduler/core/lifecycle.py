@@ -130,6 +130,8 @@ def task_lost(state: State, number: int, task: Task, end: Exit) -> None:
 def abort_gang(state: State, command: AbortGang) -> None:
     job = state.jobs.get(command.job)
     obstacle = format_1.launch_obstacle if state.changes.of_format_1 else launch_obstacle
+    if job and job.state == "stopping" and state.changes.before_format_4:
+        return
     if job and job.attempt == command.attempt and (reason := obstacle(state, job)):
         if standby.is_on_standby(state, job):
             _withdraw(state, job, reason)
@@ -149,9 +151,10 @@ def launch_obstacle(state: State, job: Job) -> str | None:
     """Why a starting job should be given up, if it should.
 
     Once any task may have begun, that could fail the job. So it then waits for an agent that is
-    away or has only just come back, as a running job does.
+    away or has only just come back, as a running job does. Until then it need not, even to stop.
     """
-    for number in job.placement.servers if job.state == "starting" else ():
+    is_unbegun = job.state == "stopping" and standby.is_on_standby(state, job)
+    for number in job.placement.servers if job.state == "starting" or is_unbegun else ():
         server = state.servers[number]
         if server.replica is not None and not server.problem:
             continue

@@ -10,6 +10,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from hocket.model import words
+from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
@@ -103,9 +104,11 @@ def note_growth(state: State) -> bool:
     """After a repair, has the `agenda` count queued jobs' slots again, from the front."""
     if not state.changes.has_grown or state.changes.before_format_3:
         return False
-    for job in reversed(state.by_state["queued"].values()):
-        if job.spare_slots:
-            state.follow_up(job)
+    jobs = [job for job in state.by_state["queued"].values() if job.spare_slots]
+    if not state.changes.before_format_4:  # a snapshot does not keep the order of that index
+        jobs.sort(key=lambda job: (job.queued_uptime_s, id_order(job.id)))
+    for job in reversed(jobs):
+        state.follow_up(job)
     return True
 
 

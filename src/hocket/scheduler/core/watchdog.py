@@ -4,6 +4,7 @@ None of them frees a slot on which a task may have begun.
 """
 
 from collections.abc import Collection, Iterator
+from itertools import chain
 
 from hocket.scheduler.core.commands import AbortGang, Command, Detached, PartialRelease, RestartHung
 from hocket.scheduler.core.hangs import is_due_for_restart
@@ -62,6 +63,6 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
     for job in map(state.jobs.__getitem__, sorted(state.hung)):
         if is_due_for_restart(state, job):
             yield RestartHung(job.id, job.attempt)
-    for job in state.by_state["starting"].values():
+    for job in chain(state.by_state["starting"].values(), state.by_state["stopping"].values()):
         if launch_obstacle(state, job):
             yield AbortGang(job.id, job.attempt, awaits_exits=True)
