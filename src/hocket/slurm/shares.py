@@ -65,20 +65,35 @@ class Shares:
 
     def _take_on(self, node: int, need: Share) -> list[int] | None:
         """Returns the GPUs. A need for more than the node has is met by all of it."""
-        node_bytes = len(need) * MOST_OF_A_KIND
-        start, found = 1 + node * node_bytes, []
+        found, held = [], []
         for kind, (wanted, whole) in enumerate(zip(need, self._wholes[node], strict=True)):
-            first, units = start + kind * MOST_OF_A_KIND, range(min(whole, MOST_OF_A_KIND))
-            free = (unit for unit in units if self._lock(first + unit))
+            units = range(min(whole, MOST_OF_A_KIND))
+            free = (unit for unit in units if self._lock(self._bytes(node, kind, unit)))
             found.append([*itertools.islice(free, wanted)])
+            held += [byte for unit in found[-1] for byte in self._bytes(node, kind, unit)]
             if len(found[-1]) < min(wanted, len(units)):
-                fcntl.lockf(self._file, fcntl.LOCK_UN, node_bytes, start)
+                self._unlock(held)
                 return None
         return found[0]
 
-    def _lock(self, byte: int) -> bool:
-        try:
-            fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
-        except (BlockingIOError, PermissionError):
-            return False
+    def _bytes(self, node: int, kind: int, unit: int) -> list[int]:
+        """A GPU has a second, for the sruns of format 1 that a script began before an upgrade.
+
+        That lies among the first node's bytes for GPUs, beyond those that it has.
+        """
+        own = 1 + (node * len(Share._fields) + kind) * MOST_OF_A_KIND + unit
+        former = 1 + node * self._wholes[node].gpus + unit
+        return [own, former] if node and kind == 0 and former <= MOST_OF_A_KIND else [own]
+
+    def _lock(self, wanted: list[int]) -> bool:
+        for count, byte in enumerate(wanted):
+            try:
+                fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+            except (BlockingIOError, PermissionError):
+                self._unlock(wanted[:count])
+                return False
         return True
+
+    def _unlock(self, held: list[int]) -> None:
+        for byte in held:
+            fcntl.lockf(self._file, fcntl.LOCK_UN, 1, byte)
