@@ -281,7 +281,7 @@ class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
     ready: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_TASKS)] = ()  # of those on standby
     meeting: Meeting | None = None  # of a live task, until it is registered; a backup may lack it
     holdings: Annotated[tuple[Holding, ...], Meta(max_length=MAX_TASKS)] = ()  # likewise
-    # Likewise: tasks of several servers that ended well, though a backup may have them running.
+    # Likewise: tasks of gangs that ended well or to save, though a backup may have them running.
     finished: Annotated[tuple[TaskStatus, ...], Meta(max_length=MAX_FINISHED)] = ()
 
 

@@ -233,3 +233,12 @@ def test_a_forgotten_gang_gives_up_on_the_tasks_that_it_lacks(state: AgentState)
         state, desired(1, replace(GANG, awaits_peers=True)), TaskStarted(ONE), desired(2, to="void")
     )
     assert GiveUpOnPeers(ONE) in feed(state, replace(desired(3, to="boot.1"), spared=("1",)))
+
+
+def test_a_new_registration_tells_of_a_gang_s_task_that_left_to_save(state: AgentState) -> None:
+    end, stopped = Exit("exited", 0, save="in_time"), replace(GANG, stop=True, save=True)
+    feed(state, desired(1, GANG), TaskStarted(ONE), desired(2, stopped))
+    feed(state, TaskGone(ONE, end), desired(3))
+    [said] = feed(state, desired(4, to="void"))
+    assert isinstance(said, Status)
+    assert said.finished == (TaskStatus("1", 1, end),)

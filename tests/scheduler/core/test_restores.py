@@ -5,7 +5,7 @@ from typing import Any
 import pytest
 
 from hocket.model.api import NewServer
-from hocket.model.messages import Holding, Meeting, Status, TaskStatus
+from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
 from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core import commands, snapshot
@@ -188,10 +188,46 @@ def test_a_quota_is_of_use_again_once_the_last_server_is_heard_or_fenced(site: D
     assert site.state_of(job) == "starting"
 
 
-@pytest.mark.xfail(strict=True, reason="a task that nobody remembers looks like one that was lost")
 def test_a_restore_spares_that_job_even_if_the_agent_has_forgotten_the_exit(site: Driver) -> None:
     job = site.run(JobSpec(("train",), 16), 0, 1)
     site.do(commands.Restored(RESTORED_S))
     register(site, 1)
     register(site, 0, TaskStatus(job, 1))
     assert site.state_of(job) == "running"
+
+
+SAVED = Exit("exited", 0, save="in_time", checkpoint_changed=True)
+STOPPABLE = JobSpec(("train",), 16, stoppable=True, checkpoint="/ckpt")
+
+
+def test_but_it_has_not_succeeded_since_that_task_may_have_failed(site: Driver) -> None:
+    job = site.run(JobSpec(("train",), 24), 0, 1, 2)
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, TaskStatus(job, 1))
+    register(site, 1)
+    register(site, 2)
+    assert [launch.stop for launch in desired(site.state, 0).launches] == [False]
+    assert contents(loaded(snapshot.encode(site.state))) == contents(site.state)
+    site.report(0, job, OK, boot="again")
+    assert site.state_of(job) == "failed"
+    assert "came back without it" in site.state.jobs[job].reason
+
+
+@pytest.mark.parametrize("is_remembered", [True, False])
+def test_a_save_goes_on_though_one_task_had_left_for_it(site: Driver, is_remembered: bool) -> None:
+    job = site.run(STOPPABLE, 0, 1)
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, TaskStatus(job, 1))
+    register(site, 1, finished=(TaskStatus(job, 1, SAVED),) * is_remembered)
+    [launch] = desired(site.state, 0).launches
+    assert launch.save or not launch.stop
+    site.report(0, job, SAVED, boot="again")
+    assert site.state_of(job) == "held"
+    assert site.state.jobs[job].stops[-1].outcome == ("saved" if is_remembered else "lost")
+
+
+def test_a_task_that_is_lost_after_the_restore_still_stops_its_job(site: Driver) -> None:
+    job = site.run(JobSpec(("train",), 16), 0, 1)
+    restore(site, job, job)
+    site.report(1, boot="rebooted", replaces="again")
+    assert site.state_of(job) == "stopping"

@@ -142,7 +142,7 @@ class AgentState:
                 self._untold_attempt = max(self._untold_attempt, self._released.pop(0).attempt)
 
     def note_finished(self, tasks: Iterable[TaskStatus]) -> None:
-        """Remembers tasks of gangs that ended well, since a backup may have them running."""
+        """Remembers tasks of gangs that ended well or to save: a backup may have them running."""
         self._finished += tasks
 
     def _forget_finished(self, name: TaskId) -> None:
@@ -261,11 +261,13 @@ class AgentState:
         for name, task in list(self._tasks.items()):
             if task.exit and name not in launches:
                 del self._tasks[name]
-                has_finished = task.meeting and task.exit.is_success and not task.stopping
-                if has_finished:
+                has_finished = task.exit.is_success and not task.stopping
+                has_saved = task.exit.save and task.exit.cause != "lost"
+                is_kept = task.meeting and (has_finished or has_saved)
+                if is_kept:
                     self.note_finished([TaskStatus(name.job, name.attempt, task.exit)])
                 self._ramp_up.forget(name, task.stopping or task.called_off)
-                yield ForgetTask(name, task.exit if has_finished else None)
+                yield ForgetTask(name, task.exit if is_kept else None)
             elif not task.exit and not task.starting:
                 yield from self._steer(name, task, launches.get(name), name.job in desired.spared)
             elif not (task.exit or task.called_off) and name in launches and launches[name].stop:

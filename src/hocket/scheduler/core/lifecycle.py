@@ -37,6 +37,7 @@ from hocket.scheduler.core.state import State
 from hocket.scheduler.core.transitions import Event, ending, may_stop, move, stop, stop_to_save
 from hocket.scheduler.core.verdicts import verdict_on
 
+_NOT_FOUND = Exit("lost", detail="its agent came back without it")
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
 
 
@@ -91,7 +92,8 @@ def task_held(state: State, number: int, job_id: str) -> None:
         state.put_job(checkpoints.count_tasks(state, job, held=1))
 
 
-def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.0) -> None:
+def task_gone(state: State, number: int, task: Task, end: Exit | None, loss: float = 0.0) -> None:
+    """There is no `end` if a restore has forgotten it: see `task_not_found`."""
     put_task(state, number, task, None)
     job = state.jobs[task.job]
     if job.partly_released:
@@ -101,22 +103,46 @@ def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.
     job = replace(job, loss=loss or job.loss)
     if job.spec.runs_once and task.node_rank == 0:  # the others are told to end
         state.changes.servers.update(job.placement.servers)
+    job = _judge(state, job, task, end) if end else job
+    if job.gone_tasks < len(job.placement.servers):
+        state.put_job(job)
+        return
+    if job.forgotten_task is not None:
+        job = _judge(state, job, replace(task, node_rank=job.forgotten_task), _NOT_FOUND)
+    _end_attempt(state, job)
+
+
+def _judge(state: State, job: Job, task: Task, end: Exit) -> Job:
     if state.changes.of_format_1:
         job, verdict = format_1.judge(state, job, task, end), format_1.verdict_on(end)
     else:
         verdict = verdict_on(job, end)
         job = exits.judge(state, exits.note_lost_output(state, job, task, end), task, end, verdict)
     if checkpoints.is_under_way(job):
-        job = checkpoints.task_left(state, job, number, end, verdict)
-    elif job.spec.requeue_at_limit:
-        job = checkpoints.task_left_early(job, end, verdict)
-    if job.gone_tasks < len(job.placement.servers):
-        state.put_job(job)
-    else:
-        _end_attempt(state, job)
+        number = job.placement.servers[task.node_rank]
+        return checkpoints.task_left(state, job, number, end, verdict)
+    return checkpoints.task_left_early(job, end, verdict) if job.spec.requeue_at_limit else job
 
 
-def task_lost(state: State, number: int, task: Task, end: Exit) -> None:
+def task_not_found(state: State, number: int, task: Task, was_unheard: bool) -> None:
+    """Its server's new agent knows nothing of it.
+
+    So it is if the task ended between a backup and its restore, and the others may then be saving
+    or finishing. They are left alone, and it counts as lost only once they have all gone.
+    """
+    job = state.jobs[task.job]
+    may_go_on = job.state == "running" and len(job.peers) > 1 and not job.spec.runs_once
+    if not (was_unheard and may_go_on) or state.changes.before_format_4:
+        task_lost(state, number, task, _NOT_FOUND)
+        return
+    name = state.server_name(number)
+    event = f"cannot succeed, since a restore forgot how task {task.node_rank} on {name} ended"
+    is_first = job.forgotten_task is None
+    state.put_job(replace(job, forgotten_task=task.node_rank), event if is_first else None)
+    task_lost(state, number, task, None)
+
+
+def task_lost(state: State, number: int, task: Task, end: Exit | None) -> None:
     """Its server has been rebooted or fenced, which harms no job that was still on standby."""
     if task.standby:
         _withdraw(state, state.jobs[task.job], f"{state.server_name(number)} went down")
@@ -230,7 +256,7 @@ def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:
 def _end_attempt(state: State, job: Job) -> None:
     _charge(state, job)
     job = replace(job, command_finished=False, left_steps=False, awaits_cause=False)
-    job = replace(job, early_outcome="finished", lost_peers=())
+    job = replace(job, early_outcome="finished", lost_peers=(), forgotten_task=None)
     if job.suspect is not None:  # only now is it known that no other server had died first
         bad_servers.blame(state, job, job.suspect)
         job = replace(job, suspect=None)

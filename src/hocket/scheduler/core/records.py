@@ -82,6 +82,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     started_tasks: int = 0
     gone_tasks: int = 0  # proven to have no process left
     lost_peers: tuple[int, ...] = ()  # the node ranks of those that went with their servers
+    forgotten_task: int | None = None  # the node rank of one whose exit a restore forgot
     command_finished: bool = False  # it runs once, and has ended well by its own will
     left_steps: bool = False  # but had not seen all its steps end
     stalled_tasks: int = 0  # that have stopped looping
