@@ -51,6 +51,8 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
     recent = _of_the_last_hour(state)
     if len(recent) >= most_an_hour and not _is_counted(state, number):
         return f"the limit of {most_an_hour} an hour has been reached"
+    if server.unheard and not state.changes.before_format_4:
+        return "it has not been heard since the restore, and may have been moved or removed"
     return None
 
 

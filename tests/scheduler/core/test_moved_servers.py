@@ -1,0 +1,63 @@
+"""A restore forgets that a server was removed, and added again under its name with a new number."""
+
+from hocket.model.api import NewServer
+from hocket.model.messages import TaskStatus
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
+from hocket.scheduler.core.presence import desired
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.core.test_power_orders import order
+from tests.scheduler.core.test_restores import ONE, RESTORED_S, register
+
+
+def restore(site: Driver, *on_server_1: TaskStatus) -> commands.AddServer:
+    """Server 0 is not heard. Returns the command that adds it again."""
+    site.do(commands.Restored(RESTORED_S))
+    site.now_s = RESTORED_S + 60
+    register(site, 1, *on_server_1)
+    register(site, 2)
+    register(site, 3)
+    return commands.AddServer(NewServer(site.state.server_name(0), rack=1))
+
+
+def test_a_name_that_has_not_been_heard_since_is_not_switched_off(site: Driver) -> None:
+    job = site.run(ONE, 0)
+    restore(site)
+    assert "since the restore" in order(site, 0)
+    register(site, 0, TaskStatus(job, 1))
+    site.do(commands.Detached(0, (0,)))
+    assert not order(site, 0)
+
+
+def test_it_can_be_added_again_once_its_agent_calls(site: Driver) -> None:
+    job, waiting = site.run(ONE, 0), site.submit(ONE)
+    add = restore(site)
+    assert site.refusal(add) == "conflict"
+    site.do(commands.Unlisted((4,)))
+    assert site.refusal(add) is None
+    assert site.state.servers[0].removed and site.state_of(job) == "failed"
+    assert site.refusal(commands.Release(waiting, "admin")) == "conflict"
+    register(site, 4, TaskStatus("999", 1))
+    assert desired(site.state, 4).spared == ("999",)
+    assert site.refusal(commands.Release(waiting, "admin")) is None
+
+
+def test_but_not_in_the_place_of_a_server_that_has_been_heard(site: Driver) -> None:
+    add = restore(site)
+    register(site, 0)
+    site.do(commands.Unlisted((4,)), commands.Detached(0, (0,)))
+    assert site.refusal(add) == "conflict"
+
+
+def test_nor_while_a_job_that_meets_there_runs_on(site: Driver) -> None:
+    job = site.run(JobSpec(("train",), 16), 0, 1)
+    add = restore(site, TaskStatus(job, 1))
+    site.do(commands.Unlisted((4,)))
+    assert site.refusal(add) == "conflict" and site.state_of(job) == "running"
+
+
+def test_a_job_that_has_ended_everywhere_else_is_no_obstacle(site: Driver) -> None:
+    job = site.run(JobSpec(("train",), 16), 0, 1)
+    add = restore(site)
+    site.do(commands.Unlisted((4,)))
+    assert site.refusal(add) is None and site.state_of(job) == "failed"
