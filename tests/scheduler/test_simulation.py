@@ -254,7 +254,7 @@ def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
     honest = lifecycle.task_gone
 
     def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.0) -> None:
-        if end is not presence._NOT_FOUND:
+        if end is not lifecycle._NOT_FOUND:
             honest(state, number, task, end, loss)
 
     patch.setattr(lifecycle, "task_gone", task_gone)
