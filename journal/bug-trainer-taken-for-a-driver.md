@@ -14,4 +14,9 @@ unsaved at its limit. An independent tester confirmed that, and the same for one
 `test_such_a_trainer_is_told_though_a_library_catches_the_interrupt` is expected to fail. The cost is real too: a driver that ends with
 `except KeyboardInterrupt: sys.exit(130)`, or has the word in a comment, loses its trainer's save, and the stop is shown as failed.
 
+To read more text would only move the line. Take two parents that call a library, which waits for a busier child inside `try`, and on
+`KeyboardInterrupt` calls a function of the parent's. One's function saves the model. The other's only logs, since its child is the trainer. They
+have the same handlers, stacks and system calls until the signal comes. The first must get it, and the second must not, since `subprocess.run` would
+kill its child. With TERM or USR1 a handler shows who means to save.
+
 Test: `test_such_a_trainer_is_told_though_its_busier_worker_has_a_handler` in `tests/agent/shim/test_wrappers.py`.

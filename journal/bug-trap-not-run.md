@@ -9,7 +9,7 @@ The shim judged a trap by its text, because from outside a trap's commands look 
 Bash exports `running_trap` and `pending_traps`, for its loadable builtins. A tracer now reads them at each of the shell's system
 calls, and kills it at the first after the trap (`agent/shim/trap_watch.py`). It cannot be outrun, and sees a builtin's failure too.
 What the shell starts before the trap is killed instead of the shell, since a loop may be just about to fork when its signal comes.
-Every trap that has an `exit` anywhere is run so. One that has none is still not run: `kill 0` or `wait` in it may never end.
+Every trap that has an `exit` anywhere is run so. One that has none is run only [beside a trap on `EXIT`](bug-traps-around-a-stopped-trainer.md): `kill 0` or `wait` in it may never end.
 
 | where | what the tests' scripts did |
 | --- | --- |
@@ -28,5 +28,9 @@ Still open: a shell that is not watched loses a trap that may not exit, and says
 script's variables, which turns `rm -r $scratch/*` into something else. To show such a stop as failed was tried, and failed sound saves
 whose trap only cleans up. Where such a trap is itself the save it must be run, and can fall through. A trainer first gets a tenth of the
 save limit to appear.
+
+Nor would it help to read the text and to trace dash's system calls together. Take `trap '[ "$to" ] && cp run $to && exit' TERM; train; cp run out`,
+once with `to=out` and once with it empty. The text is the same, and so are the calls until `cp run out` has ended. The first `cp` is the trap's, and
+the second is the next command. Only the shell's variables tell them apart, and dash does not show where it keeps them.
 
 Tests: `tests/agent/shim/test_trap_watch.py`, where `test_such_a_trap_runs_in_any_shell` is expected to fail.

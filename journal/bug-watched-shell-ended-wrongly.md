@@ -13,9 +13,9 @@ An independent tester of [that fix](bug-trap-not-run.md) stopped some sixty real
 If that was the last command, bash 5.1 would act on the signal within its `EXIT` trap. So the tracer clears its note of it there.
 
 The cost: the watchpoint is x86's. On other processors a shell with an `EXIT` trap is not watched, so its text decides, as before the
-tracer. On an x86 machine that refuses the watchpoint, the second and third rows are still so. A trap that is the save, and is not
+tracer. So it is on an x86 machine that refuses the watchpoint. A trap that is the save, and is not
 watched, first leaves a trainer a tenth of the save limit to appear.
 
-An assignment that holds the trainer, as `out=$(train)`, is the present command. It is still made, and an `EXIT` trap sees it.
+An assignment that holds the trainer, as `out=$(train)`, is the present command. It was still made, [until a later fix](bug-traps-around-a-stopped-trainer.md).
 
 Tests, in `tests/agent/shim/test_trap_watch.py`: `test_the_trap_on_exit_runs_after_a_trap_that_has_returned` and the three after it.

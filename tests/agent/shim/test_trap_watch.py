@@ -4,7 +4,9 @@ import shlex
 import shutil
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import psutil
 import pytest
@@ -12,7 +14,16 @@ from msgspec.structs import replace
 
 from tests.agent.rig import Scheduler
 from tests.agent.shim.test_saving import tell_to_save
-from tests.agent.shim.test_wrappers import TRAIN, has_saved, job_in, python, stop
+from tests.agent.shim.test_wrappers import (
+    LOUD,
+    STAYS,
+    TRAIN,
+    driver,
+    has_saved,
+    job_in,
+    python,
+    stop,
+)
 from tests.waiting import eventually
 
 # It tries, since a seccomp filter or a sandbox may refuse what no setting shows.
@@ -226,23 +237,57 @@ def test_a_trap_that_waits_for_a_bystander_does_not_spoil_a_save(
     assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=3))
 
 
-@pytest.mark.xfail(strict=True, reason="the trainer's own command is completed, with its code of 0")
+@traces
+def test_a_trap_may_wait_for_a_bystander_that_completes_the_save(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """Until it wakes, it acts as the last test's."""
+    uploads = "mkfifo go; (read <go; sleep 2; touch saves/index) &"
+    script = f"trap 'echo >go; wait || exit' TERM; {uploads} {TRAIN}; touch published"
+    assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "saves/index").exists()
+
+
+def cancel(scheduler: Scheduler, folder: Path, script: str, **options: Any) -> None:
+    scheduler.desire(job := job_in(folder, script, grace_s=3600, **options))
+    eventually(lambda: "ready" in scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True))
+    scheduler.exit_of("1")
+    assert not (folder / "published").exists()
+
+
+@traces
+@pytest.mark.parametrize("end", [stop, cancel])
 @pytest.mark.parametrize(
     ("is_done", "script"),
     [
-        ("$? = 0", f"{TRAIN}; echo done"),
-        pytest.param("-v out", f"trap exit TERM; out=$(LOG=2 {TRAIN}); echo done", marks=watches),
+        ("$? = 0", "TRAIN; echo done"),
+        ("$? = 0", "set -e; TRAIN | cat; echo done"),
+        ("$? = 0", "TRAIN & wait $!"),
+        ("$? = 0", "trap '' TERM; TRAIN; echo done"),
+        ("-v out", "out=$(LOG=2 TRAIN); echo done"),
+        *(
+            pytest.param(*each, marks=watches)
+            for each in [
+                ("$? = 0", "trap exit TERM; TRAIN; echo done"),
+                ("$? = 0", "trap 'true || exit' TERM; TRAIN; echo done"),
+                ("$? = 0", "trap 'last; exit' TERM; TRAIN; echo done"),
+                ("-v out", "trap exit TERM; out=$(LOG=2 TRAIN); echo done"),
+                ("-v out", "trap 'sleep 0 || exit' TERM; out=$(LOG=2 TRAIN | cat); echo done"),
+                ("! -v stopped", "trap 'stopped=1' TERM; TRAIN; echo done"),
+                ("! -e stopped", "trap 'touch stopped; kill $!' TERM; TRAIN & wait"),
+            ]
+        ),
     ],
-    ids=["its exit code", "its output"],
 )
 def test_the_trap_on_exit_does_not_take_a_stopped_trainer_for_a_finished_one(
-    scheduler: Scheduler, tmp_path: Path, is_done: str, script: str
+    scheduler: Scheduler, tmp_path: Path, end: Callable[..., object], is_done: str, script: str
 ) -> None:
-    stop(scheduler, tmp_path, f"trap '[ {is_done} ] && touch published' EXIT; {script}")
+    last = f"last() {{ [ {is_done} ] && touch published; {COPY}; }}; trap last EXIT"
+    end(scheduler, tmp_path, f"{last}; {script.replace('TRAIN', TRAIN)}")
+    assert (tmp_path / "kept/weights").exists()
 
 
 @watches
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an assignment makes no system call")
 def test_nor_does_it_where_watchpoints_are_refused(tmp_path: Path) -> None:
     traps = "trap '[ $ok ] && touch published' EXIT; trap 'true || exit' TERM"
     script = f"{traps}; sh -c 'echo; exec cat' && ok=1 && exit"
@@ -256,14 +301,99 @@ shell.send_signal(15 if is_watched else trap_watch.UNTRAPPED); shell.communicate
     assert not (tmp_path / "published").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="a plain warning reaches the script and its trainer at once")
-def test_the_trap_on_exit_waits_for_the_save_after_a_plain_warning_too(
+@has_dash
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only bash shows where its `$?` is")
+def test_nor_does_it_in_any_shell(scheduler: Scheduler, tmp_path: Path) -> None:
+    traps = "trap '[ $? = 0 ] && touch published' EXIT; trap exit TERM"
+    stop(scheduler, tmp_path, shlex.join(["dash", "-c", f"{traps}; {TRAIN}; echo done"]))
+
+
+@traces
+def test_a_script_whose_trap_is_the_save_keeps_its_own_exit_code(
     scheduler: Scheduler, tmp_path: Path
 ) -> None:
-    slowly = "'any(time.sleep(0.01) or Path(\"left\").exists() for _ in range(2000))'"
-    script = f"trap '{COPY}; touch left' EXIT; {TRAIN} {slowly}; touch published"
-    scheduler.desire(job := job_in(tmp_path, script, grace_s=3600))
+    traps = "trap 'exit $?' EXIT; trap 'touch saves && exit 0' TERM"
+    script = f"{traps}; echo ready; while :; do sleep 0.01; done"
+    assert stop(scheduler, tmp_path, script, checkpoint=None, save_limit_s=20).save == "in_time"
+
+
+@pytest.mark.parametrize("last", ["kill 0", "kill -TERM 0", "wait", "wait; echo", "wait -n"])
+def test_a_trap_that_might_never_end_is_not_run_for_the_sake_of_the_one_on_exit(
+    scheduler: Scheduler, tmp_path: Path, last: str
+) -> None:
+    traps = f"f() {{ touch ran; {last}; }}; trap f TERM; trap '{COPY}' EXIT"
+    assert has_saved(stop(scheduler, tmp_path, f"{traps}; sleep 600 & {TRAIN}; : >published"))
+    assert (tmp_path / "kept").exists() and not (tmp_path / "ran").exists()
+
+
+SLOWLY = f"""{TRAIN} 'any(time.sleep(0.01) or Path("left").exists() for _ in range(150))'"""
+
+
+@traces
+@pytest.mark.parametrize(
+    "script",
+    [
+        SLOWLY,
+        f"{SLOWLY} & wait",
+        f"timeout 1h {SLOWLY}",
+        driver(SLOWLY),
+        f"{python(STAYS)} & until [ -e up ]; do sleep 0.01; done; {SLOWLY}",
+        f"(trap 'sleep 0.5; mv own saves' EXIT; {SLOWLY} '; open(\"own\", \"w\")'; :)",
+        pytest.param(f"trap exit TERM; {SLOWLY} & wait", marks=watches),
+        pytest.param(f"trap exit TERM; out=$(LOG=2 {LOUD})", marks=watches),
+    ],
+    ids=["plain", "background", "timeout", "driver", "service", "nested", "trapped", "loud"],
+)
+def test_the_trap_on_exit_waits_for_the_save_after_a_plain_warning_too(
+    scheduler: Scheduler, tmp_path: Path, script: str
+) -> None:
+    last = f"trap '{COPY}; touch left; kill -9 $!' EXIT"
+    cancel(scheduler, tmp_path, f"{last}; {script}; touch published")
+    assert (tmp_path / "kept/weights").exists()
+    assert (tmp_path / "kept/own").exists() == ("own" in script.split())
+
+
+@traces
+def test_a_script_that_waits_for_its_trainer_is_killed_when_its_grace_is_over(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    scheduler.desire(job := job_in(tmp_path, f"trap : EXIT; {TRAIN} 'time.sleep(600)'; :"))
     eventually(lambda: scheduler.log("1"))
     scheduler.desire(replace(job, stop=True))
     scheduler.exit_of("1")
-    assert (tmp_path / "kept/weights").exists()
+
+
+@traces
+@pytest.mark.parametrize("end", [stop, cancel])
+def test_the_trap_on_exit_does_not_take_a_trainer_that_is_starting_for_a_finished_one(
+    scheduler: Scheduler, tmp_path: Path, end: Callable[..., object]
+) -> None:
+    last = "trap '[ $? = 0 ] && touch published; touch left' EXIT"
+    end(scheduler, tmp_path, f"{last}; sh -c 'echo ready; exec sleep 600'; :", save_limit_s=20)
+    assert (tmp_path / "left").exists()
+
+
+def test_a_script_may_save_after_a_trap_that_its_text_does_not_show(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    traps = "trap : EXIT; t=tr; ${t}ap told=1 TERM"
+    script = f"{traps}; echo ready; until [ $told ]; do sleep 0.01; done; touch saves"
+    assert has_saved(stop(scheduler, tmp_path, script, save_limit_s=20))
+
+
+@watches
+def test_a_trap_breaks_into_a_substitution_whose_read_was_restarted(tmp_path: Path) -> None:
+    """As it is if SIGCHLD is taken first, which a signal with a higher number forces."""
+    traps = "trap '[ -v out ] && touch published; touch left' EXIT; trap exit XCPU"
+    script = f"{traps}; out=$(echo $BASHPID >&2; exec sleep 600); :"
+    shim = f"""import os, time; from subprocess import PIPE, Popen
+from hocket.agent.shim import process_tree, trap_watch
+def until(pid, state):
+    while process_tree.read_process(pid).state != state: time.sleep(0.01)
+trainer = int((shell := Popen(["bash", "-c", {script!r}], stderr=PIPE)).stderr.readline())
+until(shell.pid, "S"); shell.send_signal(19); until(shell.pid, "T")
+os.kill(trainer, 9); until(trainer, "Z")
+assert trap_watch.watch_trap(process_tree.read_process(shell.pid), 24, trap_watch.Wrapping(1))
+os.kill(shell.pid, 24); os.kill(shell.pid, 18); shell.wait()"""
+    subprocess.run([sys.executable, "-c", shim], cwd=tmp_path, check=True)
+    assert (tmp_path / "left").exists() and not (tmp_path / "published").exists()

@@ -11,15 +11,19 @@ nothing without a system call. So a tracer stops the shell at each call, and rea
     otherwise                  the trap has returned, so the shell is killed before the call is made
 
 A shell may have a trap on EXIT, which must still run, and must not see what a later `done=1` sets.
-So on x86 a watchpoint also stops the shell as its trap returns, and it gets `UNTRAPPED` there.
-Until its EXIT trap runs it may then only tidy up, and can open or start nothing. Elsewhere such a
-shell is not watched.
+So a watchpoint also stops the shell as its trap returns, and it gets `UNTRAPPED` there. Until its
+EXIT trap runs it may then only tidy up, and can open or start nothing. Where no watchpoint can be
+set, as off x86, such a shell is watched only if it is to get `UNTRAPPED` at once.
+
+The traps of a wrapper must not take its trainer for finished. So it stays still until that has
+left, its traps break into a `$(...)` as they do under `eval`, and none begins with a `$?` of 0.
 
 The tracer is a fork of the shim, whose own waits would take its stops. The kernel kills the shell
 if the tracer ends. Standard library only, for the shim.
 """
 
 import ctypes
+import errno
 import os
 import select
 import signal
@@ -27,6 +31,7 @@ import struct
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from hocket.agent.shim.process_tree import Process
 from hocket.agent.timeouts import TRAP_WATCH_S
@@ -43,7 +48,7 @@ _ENTRY_POINT, _DYNAMIC_SYMBOLS = 9, 11  # AT_ENTRY and SHT_DYNSYM
 _MOST_PROGRAM_BYTES = 1 << 24
 _EXIT_TRAP = 1  # bash notes one more than the signal's number
 _IS_X86 = os.uname().machine == "x86_64"
-_CALL, _WATCHED, _WATCHING = 120, 848, 904  # in its `struct user`: orig_rax, DR0 and DR7
+_RESULT, _CALL, _WATCHED, _WATCHING = 80, 120, 848, 904  # in `struct user`: rax, orig_rax, DR0, DR7
 _WRITES_OF_AN_INT = 0xD0001
 _READ = 0
 _TIDYING_CALLS = {
@@ -54,11 +59,50 @@ _TIDYING_CALLS = {
 
 _ptrace = ctypes.CDLL(None).ptrace
 _ptrace.argtypes = [ctypes.c_long] * 4
+_ptrace.restype = ctypes.c_long
 
 
-def watch_trap(shell: Process, number: int) -> bool:
+class Wrapping(NamedTuple):
+    """Of a shell that is not judged by its exit code, as one whose trap is the save is."""
+
+    code: int  # for `$?`
+    await_trainers: Callable[[], None] = lambda: None  # which the tracer calls
+    must_not_trap: int | None = None  # it is not watched if it has a trap on this signal
+
+
+class _Variables:
+    """A shell's integers. Its memory is opened first and once, so never a later program's."""
+
+    def __init__(self, pid: int) -> None:
+        self._memory = os.open(f"/proc/{pid}/mem", os.O_RDWR)
+        self.addresses = _addresses(pid)
+        self._yet_to_begin = set(range(_EXIT_TRAP, signal.NSIG + 1))  # not DEBUG and its like
+
+    def read(self, name: bytes, index: int = 0) -> int:
+        data = os.pread(self._memory, 4, self.addresses[name] + 4 * index)
+        return int(struct.unpack("=i", data)[0])
+
+    def write(self, name: bytes, value: int) -> None:
+        os.pwrite(self._memory, struct.pack("=i", value), self.addresses[name])
+
+    def replace_zero(self, name: bytes, value: int) -> None:
+        if name in self.addresses and not self.read(name):
+            self.write(name, value)
+
+    def has_trap(self, number: int) -> bool:
+        return any(self.read(b"trap_list", 2 * number + half) for half in (0, 1))
+
+    def running_trap(self, code: int) -> int:
+        """One that is seen for the first time gets this code, in place of a `$?` of 0."""
+        if (running := self.read(b"running_trap")) in self._yet_to_begin:
+            self._yet_to_begin.remove(running)
+            self.replace_zero(b"last_command_exit_value", code)
+        return running
+
+
+def watch_trap(shell: Process, number: int, wrapping: Wrapping | None = None) -> bool:
     """Call it before the shell gets that signal. False if this shell cannot be watched."""
-    if shell.program != "bash" or (shell.catches(UNTRAPPED) and not _IS_X86):
+    if shell.program != "bash":
         return False
     with suppress(OSError):
         answer, say = os.pipe2(os.O_CLOEXEC)
@@ -66,7 +110,7 @@ def watch_trap(shell: Process, number: int) -> bool:
             with os.fdopen(say, "wb"):
                 if (tracer := os.fork()) == 0:
                     try:
-                        _trace(shell, number, say)
+                        _trace(shell, number, wrapping, say)
                     finally:
                         os._exit(0)
             (poll := select.poll()).register(answers, select.POLLIN)
@@ -76,61 +120,81 @@ def watch_trap(shell: Process, number: int) -> bool:
     return False
 
 
-def _trace(shell: Process, number: int, say: int) -> None:
+def _trace(shell: Process, number: int, wrapping: Wrapping | None, say: int) -> None:
+    """Until the options are set, to return leaves the shell as it was."""
     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     os.closerange(0, say)
     os.closerange(say + 1, os.sysconf("SC_OPEN_MAX"))
-    pid, addresses = shell.pid, _addresses(shell.pid)
-    memory = os.open(f"/proc/{pid}/mem", os.O_RDONLY)
-
-    def reader(address: int) -> Callable[[], int]:
-        return lambda: int(struct.unpack("=i", os.pread(memory, 4, address))[0])
-
-    running = reader(addresses[b"running_trap"])
-    due = reader(addresses[b"pending_traps"] + 4 * number)
-    if running() or not shell.now() or _ptrace(_SEIZE, pid, 0, _OPTIONS):
+    pid, variables = shell.pid, _Variables(shell.pid)
+    if wrapping and wrapping.must_not_trap and variables.has_trap(wrapping.must_not_trap):
+        return
+    if b"pending_traps" not in variables.addresses or not shell.now() or _ptrace(_SEIZE, pid, 0, 0):
         return
     _ptrace(_INTERRUPT, pid, 0, 0)
+    os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    if variables.read(b"running_trap"):
+        return
+    has_watchpoint = _watch_writes(pid, variables.addresses[b"running_trap"])
+    if not has_watchpoint and shell.catches(UNTRAPPED) and number != UNTRAPPED:
+        return
+    _ptrace(_SET_OPTIONS, pid, 0, _OPTIONS)
     os.write(say, b"!")
-    _follow(pid, running, due, addresses)
+    if wrapping:
+        wrapping.await_trainers()
+        variables.replace_zero(b"executing_builtin", 1)
+    if _follow(pid, number, variables, wrapping.code if wrapping else 0):
+        _watch_writes(pid, 0)
+        _ptrace(_DETACH, pid, 0, 0)
 
 
-def _follow(
-    shell: int, running: Callable[[], int], due: Callable[[], int], addresses: dict[bytes, int]
-) -> None:
-    """Returns when the shell is to be killed, has left, or has been let go."""
-    trap, was_due, has_returned, is_first = 0, False, False, True
+def _follow(shell: int, number: int, variables: _Variables, code: int) -> bool:
+    """True once the shell may be let go, and False once it is to be killed."""
+    trap, was_due, has_returned = 0, False, False
     while True:
-        pid, status = os.waitpid(-1, 0)
+        status = _next_status(shell)
         event, cause = status >> 16, os.WSTOPSIG(status)
         is_at_a_write = not event and cause == signal.SIGTRAP
         is_ours = is_at_a_write or cause == _AT_A_CALL
-        if is_first:
-            is_first = False
-            _watch_writes(shell, addresses[b"running_trap"])
-        if pid != shell:
-            if os.WIFSTOPPED(status):
-                os.kill(pid, signal.SIGKILL)
-        elif not os.WIFSTOPPED(status) or (event == _EXEC_EVENT and not trap):
-            return
-        elif event == _EXEC_EVENT or (is_ours and running() == _EXIT_TRAP):
-            _let_go(shell, addresses[b"terminating_signal"] if has_returned else None)
-            return
-        elif event == _STOP_EVENT and cause != signal.SIGTRAP:
-            _ptrace(_LISTEN, pid, 0, 0)  # which leaves it paused
-        elif has_returned:
-            if cause == _AT_A_CALL and not _may_call_on_its_way_out(shell):
-                return
-            _ptrace(_SYSCALL, pid, 0, 0 if event or is_ours else cause)
-        else:
-            trap, is_due = running(), bool(due())
+        if not os.WIFSTOPPED(status) or event == _EXEC_EVENT:
+            return bool(trap)
+        running = variables.running_trap(code)
+        if is_ours and running == _EXIT_TRAP:
+            if has_returned:  # or at its script's end it would act on `UNTRAPPED` within this trap
+                variables.write(b"terminating_signal", 0)
+            return True
+        if event == _STOP_EVENT and cause != signal.SIGTRAP:
+            _ptrace(_LISTEN, shell, 0, 0)  # which leaves it paused
+            continue
+        if not has_returned:
+            trap, is_due = running, bool(variables.read(b"pending_traps", number))
             was_due |= is_due
+            if code and is_due and not trap and cause == _AT_A_CALL:
+                _interrupt_last_read(shell)
             if has_returned := was_due and not (trap or is_due):
                 if cause == _AT_A_CALL or not _IS_X86:  # so there is no watchpoint
-                    return
+                    return False
                 os.kill(shell, UNTRAPPED)
-            _ptrace(_SET_OPTIONS, pid, 0, _OPTIONS | (0 if trap else _TRACE_FORKS))
-            _ptrace(_SYSCALL, pid, 0, 0 if event or is_ours else cause)
+            _ptrace(_SET_OPTIONS, shell, 0, _OPTIONS | (0 if trap else _TRACE_FORKS))
+        elif cause == _AT_A_CALL and not _may_call_on_its_way_out(shell):
+            return False
+        _ptrace(_SYSCALL, shell, 0, 0 if event or is_ours else cause)
+
+
+def _next_status(shell: int) -> int:
+    """Any other process that is traced was started outside a trap, and is killed."""
+    while True:
+        pid, status = os.waitpid(-1, 0)
+        if pid == shell:
+            return status
+        if os.WIFSTOPPED(status):
+            os.kill(pid, signal.SIGKILL)
+
+
+def _interrupt_last_read(shell: int) -> None:
+    """Or a `$(...)` would be complete before the trap, if the signal had come between two reads."""
+    is_a_read = _IS_X86 and _ptrace(_PEEK, shell, _CALL, 0) == _READ
+    if is_a_read and _ptrace(_PEEK, shell, _RESULT, 0) == 0:
+        _ptrace(_POKE, shell, _RESULT, -errno.EINTR)
 
 
 def _may_call_on_its_way_out(shell: int) -> bool:
@@ -139,19 +203,12 @@ def _may_call_on_its_way_out(shell: int) -> bool:
     return call == _READ or call in _TIDYING_CALLS
 
 
-def _let_go(shell: int, note_of_signal: int | None) -> None:
-    """A shell at its script's end would act on `UNTRAPPED` only within its EXIT trap."""
-    _watch_writes(shell, 0)
-    if note_of_signal:
-        os.pwrite(os.open(f"/proc/{shell}/mem", os.O_WRONLY), bytes(4), note_of_signal)
-    _ptrace(_DETACH, shell, 0, 0)
-
-
-def _watch_writes(shell: int, address: int) -> None:
-    """Has it stop with SIGTRAP after each write there, or with 0 no longer."""
-    if _IS_X86:
+def _watch_writes(shell: int, address: int) -> bool:
+    """Has it stop with SIGTRAP after each write there, or with 0 no longer. False if refused."""
+    return _IS_X86 and not (
         _ptrace(_POKE, shell, _WATCHED, address)
-        _ptrace(_POKE, shell, _WATCHING, _WRITES_OF_AN_INT if address else 0)
+        or _ptrace(_POKE, shell, _WATCHING, _WRITES_OF_AN_INT if address else 0)
+    )
 
 
 def _addresses(pid: int) -> dict[bytes, int]:
