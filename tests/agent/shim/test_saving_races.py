@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import psutil
 import pytest
@@ -196,3 +197,25 @@ def test_a_trap_that_may_return_unwatched_first_leaves_its_trainer_time_to_start
     script = start(text, "dash")
     save = advance(Save(signal.SIGTERM, [script.pid], has_checkpoint_path=False), script)
     assert save.is_found and not save.has_begun
+
+
+def test_an_outer_scripts_onlooker_is_ended_before_the_trainer_vanishes(
+    start: Start, tmp_path: Path
+) -> None:
+    """It blocks SIGTERM, as bash does to fork, and so shows whether that has come."""
+    blocks = """import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [15]); os.execvp("bash", sys.argv[1:])"""
+    os.mkfifo(idle := tmp_path / "idle")
+    (text := tmp_path / "onlooker").write_text(f"echo $$; read <>{idle}")
+    inner = shlex.join(["sh", "-c", f"read go; {TRAINER}; :"])
+    onlooker = shlex.join([sys.executable, "-c", blocks, "bash", str(text)])
+    script = start(f"echo; {onlooker} & {inner}; wait")
+    status = Path(f"/proc/{int(read_line(script))}/status")
+    press_enter(script)
+    read_line(script)
+    save = Save(signal.SIGTERM, [script.pid], False)
+    eventually(lambda: advance(save, script).has_begun)
+    press_enter(script)
+    eventually(lambda: advance(save, script).is_over)
+    save.wind_up(is_patient=True)
+    assert int(status.read_text().split("ShdPnd:")[1].split()[0], 16) >> (signal.SIGTERM - 1) & 1

@@ -34,7 +34,7 @@ import termios
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from hocket.agent.shim.process_tree import Branch, Process
 from hocket.agent.shim.readers import Readers
@@ -124,7 +124,8 @@ class Wrappers:
                 self._let_leave(branch, is_first)
             elif is_overdue or not _has_pipeline(branch[-1]):
                 self._ending.append(branch[-1])
-                self._end_onlookers(branch[-1])
+                for wrapper in takewhile(self._has_no_trap, reversed(branch)):
+                    self._end_onlookers(wrapper)
                 branch[-1].send(self._last_signal(branch))
                 branch[-1].send(signal.SIGCONT)
         for pid in (self._held.keys() & above) - ended:
@@ -164,19 +165,21 @@ class Wrappers:
         *outer, terminal = branch
         if is_first and any(child in self for child in terminal.children()):
             for wrapper in outer:  # whose onlookers would go on in the two seconds that it takes
-                if wrapper in self:
-                    self._end_onlookers(wrapper)
+                self._end_onlookers(wrapper)
             terminal.send(signal.SIGTERM)
         terminal.send(signal.SIGCONT)
 
+    def _has_no_trap(self, process: Process) -> bool:
+        return not (process.role == "shell" and process.catches(self._number))
+
     def _end_onlookers(self, wrapper: Process) -> None:
-        """A subshell may be waiting for the trainer to vanish, which it does with its wrapper.
+        """A subshell may be waiting for the trainer to vanish, as it does with its first wrapper.
 
         It is spared if the wrapper has a trap, which might wait for it.
         """
-        if (now := wrapper.now()) and now.dies_of(self._number):
+        if wrapper in self and (now := wrapper.now()) and not now.catches(self._number):
             for child in now.children():
-                is_plain = child.role == "shell" and child.dies_of(self._number)
+                is_plain = child.role == "shell" and not child.catches(self._number)
                 if is_plain and child not in self.readers and child not in self:
                     child.send(self._number)
 
