@@ -384,3 +384,45 @@ def test_a_step_that_is_spread_unevenly_holds_no_spare_gpu(client: Client, gpus:
         touch served; wait
         """)
     assert output(client, job) == ["1"]
+
+
+def test_a_script_does_not_go_on_after_a_task_on_another_server_has_requeued_it(
+    client: Client,
+) -> None:
+    Path("task").write_text('[ "$SLURM_RESTART_COUNT" ] || scontrol requeue $SLURM_JOB_ID')
+    job = submit(
+        """
+        #SBATCH -N2
+        srun -N1 -n1 -r1 sh task 2>/dev/null && echo published ${SLURM_RESTART_COUNT:-half}
+        """,
+        "--grace 1s job.sh",
+    )
+    assert [line for line in output(client, job) if "published" in line] == ["published 1"]
+
+
+def test_a_task_on_another_server_cannot_take_gpus_for_a_step_of_its_own(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2 --gpus-per-node=2
+        srun -N1 -n1 -r1 --gpus=1 srun -N1 -n1 -r1 --gpus=1 echo shared 2>said || echo refused
+        srun -N1 -n1 -r1 --gpus=1 srun -N1 -n1 -r1 --gpus=1 --overlap echo asked for
+        """)
+    assert output(client, job) == ["refused", "asked for"]
+    assert "--overlap" in Path("said").read_text()
+
+
+def test_gpus_for_each_task_count_the_tasks_however_few_go_on_a_node(client: Client) -> None:
+    job = submit("""
+        #SBATCH --gpus=2 --gpus-per-task=1 --ntasks-per-node=1
+        srun printenv SLURM_NNODES
+        """)
+    assert output(client, job) == ["2", "2"]
+
+
+def test_a_task_has_its_script_s_locale_and_no_variable_is_lost_in_silence(client: Client) -> None:
+    job = submit("""
+        #SBATCH -n1
+        unset LC_ALL LC_CTYPE
+        LANG=C LATIN=$(printf 'caf\\351') srun sh -c 'echo ${LC_CTYPE-unset}' 2>said
+        """)
+    assert output(client, job) == ["unset"]
+    assert "LATIN" in Path("said").read_text()

@@ -2,16 +2,19 @@
 
 import os
 import re
+from contextlib import suppress
+from pathlib import Path
 
 from hocket.agent.shim.launcher import UMASK_VARIABLE
 from hocket.model.batch import TORCHRUN_VARIABLE
-from hocket.model.errors import HocketError
+from hocket.model.errors import HocketError, complain
 
 # These find the site and the user's credentials, for a job that runs `scontrol` or `sbatch`.
 _ALWAYS = "HOCKET_SITE", "HOCKET_USER"
 # These describe the caller's own job or server.
 _NEVER = re.compile(r"(HOCKET|SLURM|SLURMD)_.*|CUDA_VISIBLE_DEVICES|HOSTNAME|_")
 NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
+_PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 _ITEM = re.compile(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
 
 
@@ -22,12 +25,26 @@ def exported(export: str) -> dict[str, str]:
     given = given_by_hocket()
     variables = {
         name: value
-        for name, value in os.environ.items()
+        for name, value in _as_given().items()
         if name in (*_ALWAYS, *items)
         or (everything and not _NEVER.fullmatch(name) and name not in given)
-        if not NOT_TEXT.search(name + value)
     }
+    for name in [name for name, value in variables.items() if NOT_TEXT.search(name + value)]:
+        complain(f"hocket: the variable {name!a} is not passed on, since it is not UTF-8")
+        del variables[name]
     return variables | dict(item.split("=", 1) for item in items if "=" in item)
+
+
+def _as_given() -> dict[str, str]:
+    """The caller's variables. In the locale C, Python has changed one of its own copy."""
+    variables = dict(os.environ)
+    if variables.get("LC_CTYPE") in _PYTHON_S_LOCALES:
+        with suppress(OSError):
+            given = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+            del variables["LC_CTYPE"]
+            pairs = (each.partition("=") for each in given)
+            variables |= {name: value for name, _, value in pairs if name == "LC_CTYPE"}
+    return variables
 
 
 def given_by_hocket() -> list[str]:

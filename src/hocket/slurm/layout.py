@@ -52,6 +52,9 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     each = gpus_per_task(asked)
     if each * shape.tasks[0] > shape.gpus:
         raise HocketError(f"{shape.tasks[0]} tasks of {each} GPUs need more than {shape.gpus}")
+    is_on_first = os.environ["HOCKET_SERVERS"].startswith(os.environ["HOCKET_SERVER"] + ",")
+    if len(hosts) > 1 and shape.gpus and not (is_on_first or "overlap" in options):
+        raise HocketError("only on the job's first node can a step get its own GPUs; add --overlap")
     shares = Shares(shared, _wholes(len(hosts), len(devices)))
     if (packed := _packed(options, len(devices), has_input)) and len(packed.tasks) < nodes:
         shapes = sorted([shape, packed], key=lambda it: it.gpus * len(it.tasks))

@@ -22,7 +22,7 @@ def shape_of(options: Options, width: int, usual_nodes: int = 1) -> Shape:
     """`width` is the GPUs that a node has. `usual_nodes` holds if the options imply no number."""
     tasks, tasks_per_node = number(options, "ntasks"), number(options, "ntasks-per-node")
     gres, gpus_per_node, gpus, gpus_per_task = (_gpus(options, name)[1] for name in GPU_OPTIONS)
-    if gpus and gpus_per_task and not (tasks or tasks_per_node):
+    if gpus and gpus_per_task and not (tasks or (tasks_per_node and "nodes" in options)):
         tasks = ceil(gpus / gpus_per_task)
     if "nodes" in options:
         nodes = number({"nodes": options["nodes"].partition("-")[0]}, "nodes") or 1

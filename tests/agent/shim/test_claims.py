@@ -78,3 +78,16 @@ def test_of_two_steps_that_wait_to_be_forked_only_one_gets_the_gpus() -> None:
     assert first.result(DEADLINE_S) == {}
     with pytest.raises(steps.Refusal, match="retry_later"):
         second.result(DEADLINE_S)
+
+
+def test_srun_is_not_told_of_a_good_end_once_a_task_has_asked_for_a_requeue(tmp_path: Path) -> None:
+    """On a server that is not the script's, and before the shim's main thread has seen either."""
+    whose = {"job": "1", "key": "k", "user": "alice"}
+    batch = {"may_requeue": True, "folder": str(tmp_path)}
+    own = steps.Steps(cast(Orders, whose | {"processes": [], "batch": batch}))
+    own._steps["a"] = Step(own.lock, True, DEADLINE_S)
+    read = whose | {"verb": "read", "step": "a", "body": {}}
+    assert own.answer(read, is_own=True)["complete"]
+    (tmp_path / "requeue").write_text("!")
+    with pytest.raises(steps.Refusal, match=steps.ENDING):
+        own.answer(read, is_own=True)

@@ -14,6 +14,7 @@ import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
+from hocket.agent.shim.process_tree import MOST_DEPTH, Process
 from hocket.agent.shim.ulimits import ulimit_commands
 
 PREFIX = "HOCKET_ENV_"
@@ -56,6 +57,13 @@ def through_launcher(
     script += _RUN
     line = [*launcher, "/bin/sh", "-c", script, "hocket", str(Path("/", workdir)), *command]
     return line, held
+
+
+def past_launcher(process: Process, depth: int = MOST_DEPTH) -> list[Process]:
+    """The command's own process. A launcher that forks stays above it, with its command line."""
+    is_launcher = depth and any(_RUN in it or f'"${{{PREFIX}' in it for it in process.arguments())
+    children = process.children() if is_launcher else ()
+    return [each for child in children for each in past_launcher(child, depth - 1)] or [process]
 
 
 def apply_umask(variables: Mapping[str, str]) -> None:

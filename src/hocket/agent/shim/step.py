@@ -18,6 +18,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 
+from hocket.agent.shim.launcher import past_launcher
 from hocket.agent.shim.orders import Json
 from hocket.agent.shim.process_tree import MOST_DEPTH, Process, children_of, read_process
 from hocket.agent.shim.signals import is_shutting_down
@@ -30,7 +31,9 @@ PAGE_BYTES = 64 * 1024
 EVENT_BYTES = 64  # what an event counts for, besides its data
 SIGNAL_KEYS_KEPT = 256
 
-_NAMES_OF_A_TASK = "SLURM_STEP_ID", "SLURM_PROCID"
+MARK_VARIABLE = "HOCKET_STEP_PROCESS"  # which tells whose an orphan was
+
+_KILL_LAUNCHERS = signal.SIGUSR1, signal.SIGUSR2  # and are not meant to end a step
 
 
 class Step:
@@ -76,7 +79,7 @@ class Step:
         fork: Callable[[Stdio], int],
         spec: Json,
         owner: tuple[int, int] | None,
-        variables: Json,
+        mark: str,
     ) -> None:
         """Starts its next process. Raises OSError if none was made."""
         with ExitStack() as on_failure:
@@ -87,8 +90,7 @@ class Step:
                 theirs, streams, writer = open_pipes(on_failure, has_input)
             for descriptor in theirs if owner else ():  # so that it can open /dev/stdout
                 os.fchown(descriptor, *owner or ())
-            marks = frozenset(f"{name}={variables.get(name)}" for name in _NAMES_OF_A_TASK)
-            process = StepProcess(len(self.processes), fork(theirs), marks)
+            process = StepProcess(len(self.processes), fork(theirs), mark)
             on_failure.pop_all()
         with self._changed:
             self.processes.append(process)
@@ -156,12 +158,17 @@ class Step:
 
     def signal(self, number: int, only: int | None = None, key: str | None = None) -> None:
         """Signals the groups of those not yet reaped, whose ids cannot have been used again."""
+        inside = self._inside_launchers() if number in _KILL_LAUNCHERS else {}
         with self._changed:
             if key and key in self._signal_keys:
                 return
             self._signal_keys += [key] if key else []
             for process in self.running:
-                if only in (None, process.number):
+                if only not in (None, process.number):
+                    continue
+                for each in inside.get(process.pid, ()):
+                    each.send(number)
+                if process.pid not in inside:
                     leads_group = os.getpgid(process.pid) == process.pid
                     with suppress(ProcessLookupError, PermissionError):
                         os.kill(-process.pid if leads_group else process.pid, number)
@@ -207,7 +214,7 @@ class Step:
     def _note_orphans(self, parent: StepProcess) -> None:
         """What it has left are now the shim's children, and only their variables show whose."""
         children = filter(None, map(read_process, children_of(os.getpid())))
-        found = [each for each in children if parent.marks.issubset(each.variables())]
+        found = [each for each in children if f"{MARK_VARIABLE}={parent.mark}" in each.variables()]
         with self._changed:
             self.strays += found
             self._searches -= 1
@@ -228,6 +235,19 @@ class Step:
         found = [(process, read_process(process.pid)) for process in self.running]
         with self._changed:
             return [leader for process, leader in found if leader and process.code is None]
+
+    def _inside_launchers(self) -> dict[int, list[Process]]:
+        """By the id of each that is the site's launcher, the rest of its command's group."""
+        return {
+            leader.pid: [
+                each
+                for command in commands
+                for each in (command, *_below(command, MOST_DEPTH))
+                if each.group == command.group
+            ]
+            for leader in self._leaders()
+            if (commands := past_launcher(leader)) != [leader]
+        }
 
     def _in_other_groups(self) -> list[Process]:
         found = []

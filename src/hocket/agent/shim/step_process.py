@@ -24,7 +24,7 @@ Opened = tuple[Stdio, dict[int, str], int | None]  # the process's ends, then ou
 class StepProcess:
     number: int
     pid: int
-    marks: frozenset[str]  # variables that its descendants have, and no other's
+    mark: str  # in the variables of its descendants, if it has GPUs
     code: int | None = None  # once it has been reaped, after which its id may be another's
     reaped_s: float = 0.0
     ended_s: float = 0.0  # the same moment by the wall clock, to compare with other servers'

@@ -20,13 +20,14 @@ from itertools import takewhile
 from queue import SimpleQueue
 from typing import NamedTuple
 
+from hocket.agent.shim.batch_folder import asks_for_requeue
 from hocket.agent.shim.launch_table import contact_s
 from hocket.agent.shim.orders import Json, Orders, owner_of
 from hocket.agent.shim.outcome import SUCCESS, ExitRecord
 from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.signals import BEGIN, is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
-from hocket.agent.shim.step import Step, in_thread
+from hocket.agent.shim.step import MARK_VARIABLE, Step, in_thread
 from hocket.agent.shim.step_news import StepNews
 from hocket.agent.timeouts import (
     ABANDONED_AFTER_S,
@@ -114,7 +115,9 @@ class Steps:
             if verb == "end":
                 self._end(name, "its client ended it")
         answer = {} if verb == "end" else _pass_to(step, verb, body)
-        is_void = step.is_lost or step in self._disavowed
+        # The script's own shim sees a request to requeue before the script sees its srun end.
+        is_requeued = not orders["processes"] and asks_for_requeue(orders["batch"])
+        is_void = step.is_lost or step in self._disavowed or is_requeued
         if is_own and is_void and (verb == "end" or answer.get("complete")):
             if not answer.get("events"):  # its output is given first
                 raise Refusal("conflict", SHUT_DOWN if step.is_lost else ENDING)
@@ -268,8 +271,10 @@ class Steps:
         why = ENDING
         try:
             for variables in takewhile(lambda _: not must_end(), processes):
-                fork = partial(fork_step, self._orders, spec, variables)
-                step.add_process(fork, spec, owner_of(self._orders), variables)
+                mark = f"{name}.{len(step.processes)}"
+                marked = variables | {MARK_VARIABLE: mark} if step.claims else variables
+                fork = partial(fork_step, self._orders, spec, marked)
+                step.add_process(fork, spec, owner_of(self._orders), mark)
         except Exception as error:  # such as no room for a process, a pipe or a thread
             why = f"its processes could not be started ({str(error)[:200]})"
         with self.lock:
