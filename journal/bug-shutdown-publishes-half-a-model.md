@@ -27,7 +27,7 @@ At a blocked port that is 5 s. While another server is silent, a script whose tr
 a paused shim holds up its wrappers at their next signal. The words `guard` and `go on` are new, and `gone` says whether the task had finished. Older shims agree to both.
 
 **Not covered:** an agent that may not use ptrace; a trainer that leaves within a second of setting its handler, before the shim has looked; and
-whatever goes on without waiting for the trainer's exit, as in `train | (cat; publish)`. Those still need the unit.
+whatever goes on without waiting for the trainer's exit, as in `train | (cat; publish)`. Those still need the unit; the last has an expected failure in `test_guard.py`.
 
 Tests: `test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_word` and
 `test_nor_does_a_shutdown_that_signals_the_trainers_itself` in `tests/end_to_end/test_interruptions.py`,

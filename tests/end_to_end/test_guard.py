@@ -100,3 +100,16 @@ def test_a_blocked_port_only_delays_it(tmp_path: Path) -> None:
         eventually(lambda: is_traced(job.script(0)))
         (tmp_path / "go").touch()
         assert published(job) == ("succeeded", 1, 2 * str(STEPS))
+
+
+@pytest.mark.xfail(strict=True, reason="only what waits for a trainer's exit is guarded")
+def test_a_bare_shutdown_lets_no_reader_of_a_trainers_output_go_on(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    script = f'[ "$NODE_RANK" = 0 ] || exec {TRAIN}; {TRAIN} | (cat; touch published)'
+    job = guarded(lab, client, tmp_path, script)
+    with paused(job.agents[0], shim := job.shim(1)):
+        for process in shim, job.script(1):
+            process.terminate()
+        eventually(lambda: has_acted(job.agents[0]))
+    assert (job.end().state, job.has_published) == ("failed", False)
