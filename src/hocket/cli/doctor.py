@@ -102,8 +102,13 @@ def _namespaces() -> Iterator[Finding]:
 
 
 def _credentials(site: Site) -> Iterator[Finding]:
+    from hocket.site.authenticator import read_revoked
     from hocket.site.authority import expires_s
 
+    try:
+        read_revoked(site)
+    except (HocketError, OSError) as error:
+        yield Finding("problem", f"a replica cannot obey its revocations, because of {error}")
     secrets = [*site.credentials_folder.glob("*"), *site.folder.glob("authority/*")]
     if exposed := [file for file in secrets if file.stat().st_mode & 0o077]:
         what = f"other accounts can read {len(exposed)} secrets, such as {exposed[0]}"

@@ -14,6 +14,7 @@ import math
 import os
 import time
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta
@@ -83,7 +84,21 @@ class Authenticator:
 
 
 def read_revoked(site: Site) -> dict[str, int]:
-    return read_toml(site.revoked_file, _Revoked) if site.revoked_file.exists() else {}
+    return revoked_in(site.revoked_file)
+
+
+def revoked_in(path: Path) -> dict[str, int]:
+    return read_toml(path, _Revoked) if path.exists() else {}
+
+
+def write_revoked(path: Path, revoked_ms: Mapping[str, int]) -> None:
+    draft = path.with_suffix(".new")
+    with draft.open("w") as file:
+        file.write("# Credentials that were issued up to these times (Unix, in ms) are void.\n")
+        file.writelines(f'"{name}" = {at_ms}\n' for name, at_ms in sorted(revoked_ms.items()))
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
 
 
 def revoke(
@@ -100,13 +115,7 @@ def revoke(
         for identity in identities:
             name, latest_ms = str(identity), (issued_ms or {}).get(identity, 0)
             revoked[name] = max(now_ms, first_valid_ms(revoked, name), latest_ms)
-        draft = site.revoked_file.with_suffix(".new")
-        with draft.open("w") as file:
-            file.write("# Credentials that were issued up to these times (Unix, in ms) are void.\n")
-            file.writelines(f'"{name}" = {at_ms}\n' for name, at_ms in sorted(revoked.items()))
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(site.revoked_file)
+        write_revoked(site.revoked_file, revoked)
         os.fsync(folder)
     finally:
         os.close(folder)

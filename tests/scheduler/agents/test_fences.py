@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import cast
 from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
@@ -17,10 +18,12 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler import timeouts
 from hocket.scheduler.agents import sessions
 from hocket.scheduler.agents.fencing import Fencing
+from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.api import site as site_routes
 from hocket.scheduler.core import commands
-from hocket.scheduler.core.records import DEAD_REPLICA, PowerOrder
+from hocket.scheduler.core.records import DEAD_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.watchdog import PATIENCE_S
+from hocket.scheduler.replication.peers import Greeting, Peers, RackFindings
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.identity import Identity
 from hocket.site.power import PowerFailed
@@ -207,3 +210,20 @@ def test_the_most_patient_agent_leaves_a_paused_replica_before_it_could_be_fence
     leaves_s = PING_EVERY_S + LONGEST_ANSWER_S + LAST_LOOK_S + LONGEST_RETRY_S
     marked_s = timeouts.PEER_SILENT_S - timeouts.HEARTBEAT_S + PATIENCE_S[commands.Detached]
     assert leaves_s < marked_s + timeouts.RECONNECTING_S
+
+
+def test_a_replica_that_lacks_the_others_power_command_fences_nothing() -> None:
+    async def scene() -> None:
+        mine = Peers(0, 3, lambda *_: None)
+        theirs = Peers(1, 3, lambda to, said: mine.greeted(1, cast(Greeting, said)))
+        theirs.greeted(0, Greeting(0, (), (), {}))
+        async with asyncio.TaskGroup() as tasks:
+            fencing = Fencing(None, mine, Silences(), AsyncMock(), tasks)
+            theirs.greet(0, {}, RackFindings(), True)
+            await fencing.check_not_on("gpu1", Server())
+            theirs.switches_off = True
+            theirs.greet(0, {}, RackFindings(), True)
+            with pytest.raises(commands.Refused, match="of replica 1"):
+                await fencing.check_not_on("gpu1", Server())
+
+    asyncio.run(scene())

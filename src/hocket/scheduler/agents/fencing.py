@@ -69,6 +69,12 @@ class Fencing:
         it fails, as when the server's controller has lost power too, the operator's word stands.
         """
         if (power := self._power) is None:
+            peers = self._peers
+            for other in filter(peers.reaches, peers.others):
+                if peers.greetings[other].switches_off:
+                    why = f"replica {peers.me} cannot ask whether it is on"
+                    advice = f"give it the fencing.toml of replica {other}, and restart it"
+                    raise Refused("conflict", f"{name} is not fenced, since {why}; {advice}")
             return
         silence, asked_s, is_on = self._inquiries.get(name, (None, 0.0, None))
         is_fresh = now_s() - asked_s < power.timeout_s + POWER_ANSWER_KEPT_S

@@ -2,15 +2,17 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from contextlib import AsyncExitStack, suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from itertools import islice
+from pathlib import Path
 
 from hocket.scheduler.core.commands import Refused, Revoke
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import AskRevoked, PeerMessage, Questions, Revoked
-from hocket.site.authenticator import REREAD_S, Authenticator
+from hocket.site.authenticator import REREAD_S, Authenticator, revoked_in, write_revoked
 from hocket.site.config import Site
+from hocket.site.files import BadFile
 from hocket.site.tls import store_context
 from hocket.store.gateway import Gateway
 from hocket.store.managed.peers import Supervisors
@@ -74,6 +76,35 @@ async def learn_from_most(
                     " and ".join(map(str, unheard)),
                 )
             await asyncio.sleep(REREAD_S / 4)
+
+
+@asynccontextmanager
+async def keep_on_disk(authenticator: Authenticator, data_folder: Path) -> AsyncIterator[None]:
+    """Keeps the revocations of servers, since one by a successor's registration is in no file."""
+    path, kept = data_folder / "revoked-servers.toml", {}
+    try:
+        authenticator.learn(kept := revoked_in(path))
+    except (BadFile, OSError) as error:
+        log.error("Relying on the log for the revocations of servers, because of %s", error)
+
+    def write(revoked_ms: dict[str, int]) -> None:
+        data_folder.mkdir(parents=True, exist_ok=True)
+        write_revoked(path, revoked_ms)
+
+    async def keep(kept: dict[str, int]) -> None:
+        while True:
+            news = authenticator.revoked_beyond(kept).items()
+            if of_servers := {name: ms for name, ms in news if name.startswith("server-")}:
+                with suppress(OSError):  # it tries again, and the log has them meanwhile
+                    await asyncio.to_thread(write, kept | of_servers)
+                    kept = kept | of_servers
+            await asyncio.sleep(REREAD_S)
+
+    keeping = asyncio.create_task(keep(kept))
+    try:
+        yield
+    finally:
+        keeping.cancel()
 
 
 class Revocations:

@@ -29,6 +29,7 @@ class Greeting(Struct, frozen=True, tag=True):
     clock_errors_ms: dict[int, float]  # the worst few of its agents'
     racks: RackFindings = RackFindings()
     ready: bool = False  # it is up with the log, and so knows the jobs that reports are about
+    switches_off: bool = False  # it has a power command
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -118,6 +119,7 @@ class Peers:
         self.replicas = replicas
         self.others = [number for number in range(replicas) if number != me]
         self.send = send
+        self.switches_off = False  # this one has a power command
         self.greetings: dict[int, Greeting] = {}
         self._heard_s: dict[int, float] = {}
 
@@ -130,7 +132,9 @@ class Peers:
     ) -> None:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
-        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks, ready))
+        self.broadcast(
+            Greeting(position, hears, reaches, clock_errors_ms, racks, ready, self.switches_off)
+        )
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
