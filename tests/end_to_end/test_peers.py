@@ -415,6 +415,19 @@ def test_a_time_limit_lets_no_script_go_on_though_its_shim_is_silent(
     assert (job.end().state, job.has_published) == ("failed", False)
 
 
+def test_a_wait_for_the_scheduler_takes_nothing_from_a_save_at_the_time_limit(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    """That wait would be a minute."""
+    job = Pair(lab, client, tmp_path, TRAIN, stoppable=True, time_limit_s=8.0, save_limit_s=600.0)
+    eventually(lambda: client.status(job.id).state != "starting")
+    with paused(*job.agents):
+        began_s = time.monotonic()
+        eventually(lambda: job.saves == 2)
+        assert time.monotonic() - began_s < 45
+    job.end()
+
+
 def test_a_failure_beside_one_trainer_lets_no_script_go_on_and_gets_the_blame(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:

@@ -6,6 +6,7 @@ import pytest
 
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core import commands
 from hocket.scheduler.core.records import Job
 from tests.scheduler.core.driver import OK, Driver
 
@@ -65,3 +66,17 @@ def test_nor_is_one_that_the_scheduler_then_told_to_end(site: Driver) -> None:
 def test_a_job_that_was_ended_on_a_word_with_no_cause_has_not_succeeded() -> None:
     ends = OK, Exit("exited", 0, cut_short="told", ended_by=0)
     assert {job.state for job in after_each_order(JobSpec(("train",), 16), ends, 1)} == {"failed"}
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+def test_the_first_to_fail_gets_the_blame_though_its_agent_was_away(servers: int) -> None:
+    site = Driver()
+    job = site.run(JobSpec(("train",), 8 * servers), *range(servers))
+    site.do(commands.Detached(0, tuple(range(1, servers))))
+    site.report(0, job, Exit("exited", 9, rank=0, failed_s=2.0))
+    site.report(1, job, Exit("exited", 5, rank=8, failed_s=1.0))
+    for server in range(2, servers):
+        site.report(server, job, Exit("exited", 9, rank=16, failed_s=3.0))
+    ended = site.state.jobs[job]
+    assert (ended.state, ended.exit_code, ended.failed) == ("failed", 5, (8, 1.0))
+    assert "silent" not in ended.reason

@@ -1,8 +1,9 @@
 """Whether the checkpoint that a job named has been written. Standard library only, for the shim.
 
 A file counts if it is newer than the newest that was there when the stop began, so no two clocks
-must agree. If finding that one takes too long, the server's own clock stands in for it, so that
-the signal is not kept waiting. Logs do not count, since a job writes those without saving.
+must agree. If finding that one takes too long, the signal is not kept waiting. The file system's
+clock is then read afterwards, from a file made for the purpose, and counted back. Logs do not
+count, since a job writes those without saving.
 """
 
 import re
@@ -21,7 +22,13 @@ echo "newest: $({})"
 """
 _NEWEST = _FILES.format("""{ echo 0; files "$@" -printf '%C@\\n'; } | sort -n | tail -n 1""")
 _NEWER = _FILES.format("""files "$@" {when} -printf 1 -quit""")
-_ANSWER = re.compile(r"^newest: ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
+# The file is named as a log, so that another server does not take it for a save.
+_NOW = """PATH=/usr/bin:/bin; export LC_ALL=C; exec 2>/dev/null
+[ -d "$0" ] && folder=$0 || folder=$(dirname -- "$0")
+file=$(mktemp -p "$folder" .hocket-XXXXXXXX.log) || exit
+echo "now: $(find "$file" -printf '%C@' -delete)"
+"""
+_ANSWER = re.compile(r"^(?:newest|now): ([0-9]{1,12}(\.[0-9]{1,9})?)", re.MULTILINE)
 
 
 class CheckpointPath:
@@ -29,15 +36,26 @@ class CheckpointPath:
         """Make it before any process of the job is signalled."""
         self._job = job
         self._has_changed = False
-        now = f"{time.time():.6f}"
-        self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S)) or now
+        self._began_s = time.monotonic()
+        self._since = self._look(_NEWEST, min(limit_s, CHECKPOINT_SCAN_S))
+        self._origin_s: float | None = None  # of the monotonic clock, by the file system's
 
     def has_changed(self, limit_s: float, until_s: float | None = None) -> bool:
-        """What was written after `until_s`, by this server's clock, does not count."""
-        not_later = "" if until_s is None else f" ! -newerct @{until_s:.6f}"
-        script = _NEWER.replace("{when}", f"-newerct @{self._since}{not_later}")
-        self._has_changed = self._has_changed or bool(self._look(script, limit_s))
+        """What was written after `until_s`, by the monotonic clock, does not count."""
+        end_s = time.monotonic() + limit_s
+        needs_clock = self._since is None or until_s is not None
+        if needs_clock and self._origin_s is None and (now := self._look(_NOW, limit_s)):
+            self._origin_s = float(now) - time.monotonic()
+        if self._has_changed or (needs_clock and self._origin_s is None):
+            return self._has_changed
+        when = f"-newerct @{self._since or self._date_of(self._began_s)}"
+        when += "" if until_s is None else f" ! -newerct @{self._date_of(until_s)}"
+        script = _NEWER.replace("{when}", when)
+        self._has_changed = bool(self._look(script, end_s - time.monotonic()))
         return self._has_changed
+
+    def _date_of(self, at_s: float) -> str:
+        return f"{(self._origin_s or 0.0) + at_s:.6f}"
 
     def _look(self, script: str, limit_s: float) -> str | None:
         job = self._job

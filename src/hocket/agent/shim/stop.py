@@ -4,7 +4,7 @@
    a trainer may leave as soon as any server's is signalled. So every shim first holds its wrappers,
    and rings for its agent. The scheduler orders the signal once all have, or are gone. The job
    trains on meanwhile, for however long that takes. At its time limit a shim holds unasked, which
-   makes the scheduler tell the others. It then waits only briefly, since the limit needs nobody.
+   makes the scheduler tell the others. It asks them itself too, since the limit needs nobody.
    Without the scheduler's order, as after a cancellation, it asks its `peers` itself.
 2. **Save.** The trainers are signalled, and have the save limit to leave.
 3. **Wind up.** Services and wrappers are ended, and the checkpoint is looked at.
@@ -71,13 +71,14 @@ class Stop:
         self._children.save = save
         self._steps.signal_outsiders(number)
         if self._orders["has_peers"]:
-            self._hold(limit_at_s, say_held)
-            self._await_peers()
+            if not self._hold(limit_at_s, say_held):
+                self._await_peers()
+            self._steps.peers.recall_messenger()
             if _has_only_its_grace():
                 self._waiting.end_within(self._orders["grace_s"])
+        checkpoint = self._look_at_checkpoint()
         self._waiting.end_within(self._limit_s)
         self.signalled_at = log_end(Path(self._orders["log_folder"]))
-        checkpoint = self._look_at_checkpoint()
         is_over = self._await_trainers(checkpoint)
         self._steps.signal_outsiders(signal.SIGKILL)
         if self._has_ended_first():
@@ -103,20 +104,31 @@ class Stop:
     def survivors_above(self, branches: list[Branch]) -> dict[Process, int]:
         return dict(self._save.wrappers.survivors(branches))
 
-    def _hold(self, limit_at_s: float, say_held: Callable[[], None]) -> None:
-        """A server whose trainers have yet to start keeps the others waiting for half the limit."""
-        until_s = math.inf
+    def _hold(self, limit_at_s: float, say_held: Callable[[], None]) -> bool:
+        """A server whose trainers have yet to start keeps the others waiting for half the limit.
+
+        Returns whether the others have agreed. At the time limit they are asked as soon as this one
+        is held, since any wait is then taken from the save.
+        """
+        peers, until_s, has_asked = self._steps.peers, math.inf, False
         while orders_so_far() <= {HOLD} and (now_s := time.monotonic()) < until_s:
             if now_s >= limit_at_s and until_s == math.inf:
                 self._waiting.end_within(self._limit_s)
                 until_s = now_s + min(self._limit_s / 4, HOLD_AT_LIMIT_S)
             self._look_at_checkpoint()  # first, so that all which a chosen trainer writes counts
             if not self._advance(may_signal=False) or self._save.is_over:
-                return
+                break
             is_held = self._save.is_held and self._children.guard.is_lifted
             if is_held or now_s > self._began_s + self._limit_s / 2:
                 say_held()
+            if is_held and peers and now_s >= limit_at_s:
+                if not has_asked:
+                    peers.ask("hold")
+                    has_asked = True
+                if peers.have_agreed():
+                    return True
             self._waiting.pause(for_peers=True)
+        return False
 
     def _await_peers(self) -> None:
         """Without their word, only trainers that have no wrappers are signalled."""
@@ -157,8 +169,8 @@ class Stop:
                 if left_s > 0 and checkpoint.has_changed(left_s):
                     return True
                 if left_s <= 0 and not has_looked_long:
-                    has_looked_long, until_s = True, time.time() + doubt_ends_s - time.monotonic()
-                    if checkpoint.has_changed(self._waiting.left_s() / 2, until_s):
+                    has_looked_long = True
+                    if checkpoint.has_changed(self._waiting.left_s() / 2, doubt_ends_s):
                         return True
             self._waiting.pause()
         return False

@@ -84,9 +84,9 @@ def stop_running(
         return stop(state, replace(job, exit_code=None, failed=None), "failure", failure)
     if end.cause == "exited" and (silent := _silent_peer(state, job)) is not None:
         reason = f"{state.server_name(silent)} went silent, and then {failure}"
-        return stop(
-            state, backoff.avoiding(replace(job, exit_code=end.code), silent), "failure", reason
-        )
+        crashed_s = None if end.rank is None or state.changes.before_format_4 else end.failed_s
+        job = replace(job, exit_code=end.code, crashed_s=crashed_s)
+        return stop(state, backoff.avoiding(job, silent), "failure", reason)
     job = replace(job, exit_code=end.code, failed=_failed(end), suspect=number)
     return stop(state, backoff.avoiding(job, number), "failure", failure)
 
@@ -95,6 +95,9 @@ def blame_anew(
     state: State, job: Job, number: int, end: Exit, verdict: Verdict, failure: str
 ) -> Job:
     """For a job that is failing already, if this task's end is the better reason."""
+    if job.crashed_s is not None and verdict != "lost":
+        return _blame_after_a_silence(state, job, job.crashed_s, end, failure)
+    job = replace(job, crashed_s=None)
     if verdict == "lost" and _blames_a_healthy_peer(state, job, number):
         job = backoff.avoiding(replace(job, avoid=job.avoid[:-1]), number)
         job = replace(job, exit_code=None, failed=None)
@@ -103,6 +106,15 @@ def blame_anew(
         # A task is reported once all its processes are gone, so its peers' crashes may come first.
         return stop(state, replace(job, exit_code=end.code, failed=failed), "failure", failure)
     return job
+
+
+def _blame_after_a_silence(state: State, job: Job, crashed_s: float, end: Exit, why: str) -> Job:
+    """An earlier failure is the better reason. It is the job's own only if no server is lost."""
+    if (failed := _failed(end)) and end.failed_s < crashed_s:
+        job = replace(job, exit_code=end.code, crashed_s=end.failed_s, first_failed=failed)
+        job = stop(state, job, "failure", why)
+    is_last = job.gone_tasks == len(job.placement.servers)
+    return replace(job, failed=job.first_failed) if is_last else job
 
 
 def _failed(end: Exit) -> tuple[int, float] | None:

@@ -145,6 +145,8 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
         placed_uptime_s=ledger.uptime_s,
         late_launch_s=0.0,
         counted_s=None,
+        crashed_s=None,
+        first_failed=None,
         started_tasks=0,
         gone_tasks=0,
         stalled_tasks=0,
