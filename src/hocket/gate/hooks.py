@@ -1,12 +1,14 @@
 """The hooks that a run has added to its model, or removed from it.
 
 A hook cannot be saved. Many are added by whichever step finds them missing, so the next attempt
-takes one step before it compares, and refuses before any checkpoint has that step.
+takes one step before it compares, and refuses before any checkpoint has that step. Those of a
+training that had ended are awaited in the model's next training.
 """
 
 from collections import Counter
 from functools import partial
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from hocket.gate.holders import is_installed, is_of_library
 
@@ -14,22 +16,24 @@ Change = tuple[str, str, str, str]  # the part's name, added or removed, the kin
 
 _OF_PARTS = "_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks"
 _OF_PARAMETERS = "_backward_hooks", "_post_accumulate_grad_hooks"
+_AWAITED: WeakKeyDictionary[Any, Counter[Change]] = WeakKeyDictionary()  # of each model
 
 
 class Hooks:
     def __init__(self, model: Any) -> None:
         self._model, self._first = model, _hooks_of(model)
-        self._awaited: Counter[Change] = Counter()
+        self._awaited = _AWAITED.setdefault(model, Counter())
 
     def state(self) -> dict[Change, int]:
         return dict(self._changes() | self._awaited)
 
     def restore(self, state: dict[Change, int]) -> None:
-        self._awaited = Counter(state)
+        self._awaited |= Counter(state)
 
     def take_missing(self) -> list[str]:
         """The names of the parts whose hooks this attempt has not changed as the last had."""
-        awaited, self._awaited = self._awaited, Counter()
+        awaited = self._awaited.copy()
+        self._awaited.clear()
         return [f"{part}.hooks" for part, *_ in awaited - self._changes()] if awaited else []
 
     def _changes(self) -> Counter[Change]:

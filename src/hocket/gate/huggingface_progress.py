@@ -1,8 +1,8 @@
 """What one process of a Hugging Face run has changed, which the Trainer's checkpoint lacks.
 
-That is its `attributes`, which a stop writes into the checkpoint's folder. In the epoch in which
-it resumes the Trainer calls `on_epoch_begin` again. That call is given what the first one found,
-and what it does to anything in the checkpoint is undone.
+That is its `attributes`, which a stop and the last save write into the checkpoint's folder. In the
+epoch in which it resumes the Trainer calls `on_epoch_begin` again. That call is given what the
+first one found. What it or `on_train_begin` does to anything in the checkpoint is undone.
 """
 
 from collections.abc import Callable, Collection
@@ -18,19 +18,26 @@ from hocket.gate.holders import Holder, Survey, is_of_library, with_inner
 
 
 class Progress:
-    def __init__(self, trainer: Any, loader: Any, folder: Any, trusted: Collection[str]) -> None:
-        """`folder` is the checkpoint from which it resumes, if any."""
+    def __init__(
+        self, trainer: Any, loader: Any, folder: Any, trusted: Collection[str], has_ended: bool
+    ) -> None:
+        """`folder` is the checkpoint from which it resumes, if any.
+
+        A finished training that is given more steps starts as the script has set it up.
+        """
         self._trainer, self._folder, self._trusted = trainer, folder, trusted
         self._loader = getattr(loader, "base_dataloader", loader)
         self._saved: dict[str, Any] = {}  # until it has been restored
         self._noted: dict[str, Any] = {}
         self._is_first_epoch = True
         if folder and (file := self._file_in(Path(folder))).exists():
-            self._saved = torch.load(file, weights_only=True)
+            saved = torch.load(file, weights_only=True)
+            self._saved = saved if has_ended or not saved.get("is_last") else {}
             refuse_if_lost([self._saved], trusted)
 
     def begin_epoch(self, hooks: Callable[[], Any]) -> Any:
         if self._is_first_epoch:
+            self._undo("on_train_begin")
             self._attributes, self._is_first_epoch = self._watch(), False
         saved = self._saved
         if saved.get("is_epoch_over"):
@@ -45,14 +52,13 @@ class Progress:
         result = hooks()
         self._attributes.after_hooks()
         self._attributes.refuse_unless_made(saved)
-        if (
-            self._saved
-            and self.has_own("on_epoch_begin")
-            and not self._trainer.is_deepspeed_enabled
-        ):
+        self._undo("on_epoch_begin")
+        return result
+
+    def _undo(self, event: str) -> None:
+        if self._saved and self.has_own(event) and not self._trainer.is_deepspeed_enabled:
             self._trainer._load_from_checkpoint(self._folder)
             self._trainer._load_optimizer_and_scheduler(self._folder)
-        return result
 
     def load(self, usual: Callable[[], Any]) -> Any:
         batches = self._load(usual)
@@ -87,9 +93,12 @@ class Progress:
             self._load(lambda: None)
         self._attributes.after_last_batch()
 
-    def restore_ended(self) -> None:
+    def restore_ended(self, finalize: Any, *arguments: object, **more: object) -> Any:
         """For the rest of the script, which this attempt runs without any training."""
+        self._undo("on_train_begin")
         self._watch().restore(self._saved)
+        self._trainer._load_rng_state(self._folder)
+        return finalize(*arguments, **more)
 
     def has_own(self, event: str) -> bool:
         callbacks = self._trainer.callback_handler.callbacks
@@ -99,6 +108,7 @@ class Progress:
         self._noted = self._attributes.state(is_epoch_over)
         self._noted |= {
             "is_epoch_over": is_epoch_over,
+            "is_last": self._trainer.control.should_training_stop,
             "draws_before_hooks": self._draws_before_hooks,
         }
 

@@ -133,7 +133,10 @@ class Progress:
         return state | {"loaders": self._earlier_loaders if self._is_read_ahead() else loaders}
 
     def state_before_end(self) -> Any:
-        return self._results() | self.attributes()
+        return self._results() | self._last_attributes()
+
+    def state_at_end(self) -> Any:
+        return self._last_attributes() | {"draws_at_end": get_draws(self._generators())}
 
     def resume_end(self, saved: Any) -> None:
         """For an attempt that has only `on_train_end` left, and so repeats no epoch's hooks."""
@@ -156,7 +159,7 @@ class Progress:
         }
         return tree_map_only(torch.Tensor, lambda tensor: tensor.detach().cpu(), state)
 
-    def attributes(self) -> Any:
+    def _last_attributes(self) -> Any:
         return {} if self._is_first_epoch else self._attributes.state(is_epoch_over=True)
 
     def _restore(self, saved: Any) -> None:
@@ -207,12 +210,7 @@ class Progress:
         return bool(getattr(self._fit_loop._data_fetcher, "batches", None))
 
     def _generators(self) -> list[Any]:
-        holders = [each for loader in self._loaders() for each in (loader, *_samplers(loader))]
-        own = [getattr(holder, "generator", None) for holder in holders]
-        found = [torch.default_generator, *(g for g in own if isinstance(g, torch.Generator))]
-        if (device := self._trainer.strategy.root_device).type == "cuda":
-            found.append(torch.cuda.default_generators[device.index])
-        return found
+        return _generators(self._trainer)
 
     def _metrics(self) -> dict[str, Any]:
         modules = self._trainer.lightning_module.named_modules()
@@ -229,6 +227,23 @@ class Progress:
 
 def attributes_of(trainer: Any, trusted: Collection[str]) -> Attributes:
     return Attributes(trainer.lightning_module, partial(_holders, trainer), trusted)
+
+
+def restore_ended(trainer: Any, saved: Any, trusted: Collection[str]) -> None:
+    """For the rest of the script, which this attempt runs without any training."""
+    attributes_of(trainer, trusted).restore(saved)
+    if draws := saved.get("draws_at_end"):
+        set_draws(_generators(trainer), draws)
+
+
+def _generators(trainer: Any) -> list[Any]:
+    loaders = getattr(trainer.fit_loop._combined_loader, "flattened", ())
+    holders = [each for loader in loaders for each in (loader, *_samplers(loader))]
+    own = [getattr(holder, "generator", None) for holder in holders]
+    found = [torch.default_generator, *(g for g in own if isinstance(g, torch.Generator))]
+    if (device := trainer.strategy.root_device).type == "cuda":
+        found.append(torch.cuda.default_generators[device.index])
+    return found
 
 
 def _holders(trainer: Any) -> dict[str, Holder]:
