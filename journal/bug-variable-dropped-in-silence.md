@@ -4,7 +4,7 @@
 
 **The cause.** A job's variables are text, and others were left out.
 
-**The fix.** `srun` and `sbatch` now name each one that they leave out. It is still not passed on. To refuse the whole command
-would let one odd variable of a login stop every submission.
+**The fix.** `srun` refuses such a variable by name, and so does `sbatch` if `--export` lists it. Otherwise `sbatch` names it and
+leaves it out, or one odd variable of a login would stop every submission.
 
 **The test.** `test_a_task_has_its_script_s_locale_and_no_variable_is_lost_in_silence` in `tests/slurm/test_as_slurm.py`.

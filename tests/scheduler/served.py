@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import http.client
 import secrets
+import select
 import socket
 import ssl
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -27,6 +29,8 @@ from hocket.model.messages import (
     TO_AGENT,
     Desired,
     FromAgent,
+    Ping,
+    Pong,
     Status,
     TaskStatus,
     ToAgent,
@@ -48,6 +52,8 @@ from tests.waiting import DEADLINE_S, eventually
 CLUSTER = Cluster.regular(2, 2)
 
 Kind = TypeVar("Kind", bound=ToAgent)
+
+OWN_PING_S = -1.0
 
 
 class MemoryStore:
@@ -214,10 +220,21 @@ class FakeAgent:
         self.send(Status(self._incarnation, self._replaces, "127.0.0.1", 9000, tasks))
 
     def expect(self, kind: type[Kind], wanted: Callable[[Kind], object] = lambda _: True) -> Kind:
+        deadline_s = time.monotonic() + DEADLINE_S
         while True:
+            assert time.monotonic() < deadline_s, f"no such {kind.__name__} came"
             while self._unread:
-                if isinstance(message := self._unread.popleft(), kind) and wanted(message):
+                message = self._unread.popleft()
+                is_own = isinstance(message, Pong) and message.sent_s == OWN_PING_S
+                if isinstance(message, kind) and not is_own and wanted(message):
                     return message
+            if kind is not Pong and not self._has_data_within(1.0):
+                self.send(Ping(OWN_PING_S))  # or the replica hangs up while its planner loads
+                continue
             data = self._connection.recv(1 << 16)
             assert data, "the replica hung up"
             self._unread.extend(self._reader.feed(data))
+
+    def _has_data_within(self, wait_s: float) -> bool:
+        (poll := select.poll()).register(self._connection, select.POLLIN)
+        return bool(self._connection.pending() or poll.poll(1000 * wait_s))

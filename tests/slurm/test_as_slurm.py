@@ -422,7 +422,8 @@ def test_a_task_has_its_script_s_locale_and_no_variable_is_lost_in_silence(clien
     job = submit("""
         #SBATCH -n1
         unset LC_ALL LC_CTYPE
-        LANG=C LATIN=$(printf 'caf\\351') srun sh -c 'echo ${LC_CTYPE-unset}' 2>said
+        LANG=C srun sh -c 'echo ${LC_CTYPE-unset}'
+        LATIN=$(printf 'caf\\351') srun echo ran 2>said || echo refused
         """)
-    assert output(client, job) == ["unset"]
+    assert output(client, job) == ["unset", "refused"]
     assert "LATIN" in Path("said").read_text()

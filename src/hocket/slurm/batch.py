@@ -142,7 +142,7 @@ def job_fields(
         "restarts": RESTARTS * ("requeue" in options),
         "workdir": str(Path(options.get("chdir", "")).absolute()),
         "output": options.get("output", usual_output),
-        "env": exported(options.get("export", "ALL")) | _variables(options, shape, pool),
+        "env": exported(options.get("export", "ALL"), True) | _variables(options, shape, pool),
     }
     if dependency := options.get("dependency"):
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)

@@ -18,8 +18,11 @@ _PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 _ITEM = re.compile(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
 
 
-def exported(export: str) -> dict[str, str]:
-    """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA."""
+def exported(export: str, is_a_login: bool = False) -> dict[str, str]:
+    """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA.
+
+    A login may have any odd variable, so one that cannot be passed on is only named.
+    """
     items = _items(export)
     everything = any(item.upper() == "ALL" for item in items)
     given = given_by_hocket()
@@ -30,6 +33,8 @@ def exported(export: str) -> dict[str, str]:
         or (everything and not _NEVER.fullmatch(name) and name not in given)
     }
     for name in [name for name, value in variables.items() if NOT_TEXT.search(name + value)]:
+        if name in items or not is_a_login:
+            raise HocketError(f"the variable {name!a} cannot be passed on, since it is not UTF-8")
         complain(f"hocket: the variable {name!a} is not passed on, since it is not UTF-8")
         del variables[name]
     return variables | dict(item.split("=", 1) for item in items if "=" in item)

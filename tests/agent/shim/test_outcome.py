@@ -178,3 +178,12 @@ def test_a_shutdown_that_cuts_a_save_at_the_limit_short_is_reported(scheduler: S
     scheduler.desire(launch("1", script, stoppable=True, time_limit_s=0.1, grace_s=0.1))
     end = scheduler.exit_of("1")
     assert (end.cause, end.save) == ("lost", "too_late")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replica may be the wrong one")
+@pytest.mark.usefixtures("agent")
+def test_a_failure_is_dated_by_a_clock_that_all_servers_share(scheduler: Scheduler) -> None:
+    scheduler.clock_ahead_s = 3600.0
+    eventually(lambda: scheduler.ping and abs(scheduler.ping.clock_error_ms or 0) > 1e6)
+    scheduler.desire(launch("1", "exit 5"))
+    assert scheduler.exit_of("1").failed_s > time.time() + 1800
