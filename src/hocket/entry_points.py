@@ -3,6 +3,7 @@
 Hocket's dependencies come in extras, so a command may lack one. It then says which extra has it.
 """
 
+import os
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,9 +17,12 @@ COMMANDS_BY_EXTRA = {
     "all": {"demo", "up", "down", "import", "workload", "simulate", "compare", "score"},
 }
 
+_STDERR = 2
+
 
 def hocket() -> None:
     """Under another name, by way of a link, it is that command of Slurm's."""
+    _fill_closed_streams()
     if (name := sys.argv[0].rpartition("/")[2]) in SLURM_COMMANDS:
         with _needing("cli"):
             from hocket.slurm.main import run
@@ -36,6 +40,13 @@ def emulate() -> None:
         from hocket.lab.emulated.job import main
 
         main()
+
+
+def _fill_closed_streams() -> None:
+    """Or a connection would get the number of one, and be read as input or written as output."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= _STDERR:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
 
 
 @contextmanager

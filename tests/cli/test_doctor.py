@@ -7,6 +7,7 @@ import pytest
 
 from hocket.cli import doctor
 from hocket.cli.main import run
+from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
 from tests.scheduler.served import Served
 from tests.waiting import eventually
@@ -31,3 +32,12 @@ def test_it_finds_a_replica_that_does_not_serve(
         with monkeypatch.context() as patch:
             patch.setattr(Replica, "ready", False)
             assert levels() == ["problem"]
+
+
+def test_it_names_a_server_that_holds_everything_up_since_a_restore(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Served(tmp_path / "site", replicas=1) as served:
+        monkeypatch.setattr(State, "unheard_server", lambda _: "server 7, which the backup lacks")
+        problems = [it.what for it in doctor._cluster(served.site) if it.level == "problem"]
+    assert any("server 7" in each for each in problems)

@@ -427,3 +427,12 @@ def test_a_task_has_its_script_s_locale_and_no_variable_is_lost_in_silence(clien
         """)
     assert output(client, job) == ["unset", "refused"]
     assert "LATIN" in Path("said").read_text()
+
+
+@pytest.mark.usefixtures("commands")
+def test_a_closed_input_is_an_empty_one(client: Client) -> None:
+    job = submit("\n#SBATCH -n1\nsrun sh -c 'cat; echo ready' <&-\nsleep 600")
+    eventually(lambda: text_of(job))
+    assert text_of(job) == "ready\n"
+    done = shell(f"timeout 60 hocket exec {job} -- wc -c <&-")
+    assert (done.returncode, done.stdout) == (0, "0\n")

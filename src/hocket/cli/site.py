@@ -10,6 +10,7 @@ from typer import Argument, Option
 from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import note
 from hocket.client import Client
+from hocket.client.errors import Refused, Unavailable
 from hocket.client.timeouts import WITHIN_S
 from hocket.model import words
 from hocket.model.cluster import Routing
@@ -173,7 +174,8 @@ def _present_numbers(site: Site, names: list[str], or_by_the_file: bool = False)
         except KeyError as error:
             raise HocketError(f"there is no server {error}; give a removed one's number") from None
         except HocketError as error:
-            if not or_by_the_file:
+            has_answered = isinstance(error, Refused) and not isinstance(error, Unavailable)
+            if has_answered or not or_by_the_file:
                 raise HocketError(f"give servers' numbers, since {error}") from None
             numbers = [number for name in names for number in _numbers(site, "server", name)]
             note(f"No scheduler answers, so servers are numbered as in {site.cluster_file}.")

@@ -7,6 +7,7 @@ from functools import partial
 from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import snapshot
@@ -14,7 +15,8 @@ from hocket.scheduler.core.commands import Submit
 from hocket.scheduler.replication import compaction, leadership
 from hocket.scheduler.replication.log import Log, Manifest
 from hocket.scheduler.timeouts import DRAFT_STALLED_S
-from hocket.store.client import Put
+from hocket.store.client import Put, Range
+from hocket.store.layout import MANIFEST_KEY
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.served import MemoryStore
 from tests.scheduler.simulation.nodes import Node
@@ -145,6 +147,19 @@ def test_two_drafts_of_one_position_are_never_mixed() -> None:
     asyncio.run(story())
 
 
+def test_nor_does_a_member_that_is_behind_give_the_draft_that_was_replaced() -> None:
+    async def story() -> None:
+        behind, site = Log(MemoryStore()), Driver()
+        [chunk] = snapshot.encode(site.state)
+        assert await behind.begin_snapshot(Manifest(), 5)
+        assert await behind.put_chunk(5, 0, chunk)
+        assert await behind.load_snapshot(published := Manifest(5, 1)) is None
+        assert await behind.publish_snapshot(published)
+        assert await behind.load_snapshot(published)
+
+    asyncio.run(story())
+
+
 def test_a_deposed_writer_can_neither_add_to_its_draft_nor_harm_the_next() -> None:
     async def story() -> None:
         log, none = Log(MemoryStore()), Manifest()
@@ -168,11 +183,17 @@ def test_a_replica_does_other_work_between_the_chunks_that_it_loads(
     chunks = [zlib.compress(chunk) for chunk in snapshot.encode(Driver().state)]
     unread = iter(chunks)
 
-    async def peek(*ranges: object) -> Mock:
-        return Mock(ranges=[[Mock(value=next(unread))] for _ in ranges])
+    manifest = Manifest(position=1, chunks=len(chunks))
+
+    async def peek(*ranges: Range) -> Mock:
+        values = (
+            msgpack.encode(manifest) if each == Range(MANIFEST_KEY) else next(unread)
+            for each in ranges
+        )
+        return Mock(ranges=[[Mock(value=value)] for value in values])
 
     async def count_turns() -> int:
-        manifest, turns = Manifest(position=1, chunks=len(chunks)), 0
+        turns = 0
         loading = asyncio.create_task(Log(Mock(peek=peek)).load_snapshot(manifest))
         while not loading.done():
             await asyncio.sleep(0)

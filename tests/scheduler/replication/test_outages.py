@@ -1,7 +1,7 @@
 """A report that waited through an outage does not make a dead server look alive."""
 
 import asyncio
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec import Raw, msgpack
@@ -14,8 +14,9 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.agents.sessions import Sessions
 from hocket.scheduler.core import commands, standby
 from hocket.scheduler.core.commands import Command, Proposal
+from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.leadership import Leadership
-from hocket.scheduler.replication.peers import Forward
+from hocket.scheduler.replication.peers import Forward, Peers
 from tests.scheduler.core.driver import FOUR_SERVERS, WHOLE, Driver
 
 ALIVE = Status("boot", "boot", "host0", 9000)
@@ -91,3 +92,14 @@ def test_only_a_server_s_own_machine_disconnects_its_agent(
     sessions.receive(newcomer, Status("new", server.incarnation, address, 9000, launch_table="new"))
     assert (first.close.called, second.close.called) == (is_the_same, not is_the_same)
     assert proposals.propose.called == is_the_same and len(sessions) == 1
+
+
+def test_the_servers_of_a_replica_that_has_left_the_site_become_silent() -> None:
+    """The site had five replicas, and the first leader since was deposed before it said so."""
+    site = Driver()
+    site.do(commands.Reported(0, 4, ALIVE))
+    replica = Mock(state=site.state, peers=Peers(0, 3, Mock()))
+    with patch("hocket.scheduler.replica.now_s"), patch(f"{Peers.__module__}.now_s", lambda: 0.0):
+        replica._watchdog.overdue.return_value = []
+        Replica._sweep(replica)
+    assert 4 in replica._watchdog.overdue.call_args.args[1]

@@ -155,14 +155,18 @@ class Log:
         return open_manifest(found[0].value) if found else Manifest()
 
     async def load_snapshot(self, manifest: Manifest) -> State | None:
-        """None if a newer snapshot has replaced it meanwhile."""
+        """None if a newer snapshot has replaced it meanwhile, or the member does not have it yet.
+
+        Such a member may have the chunks of an earlier draft, under the same keys.
+        """
         loader, size_bytes = Loader(), 0
         keys = [chunk_key(manifest.position, number) for number in range(manifest.chunks)]
         for first in range(0, len(keys), CHUNKS_A_READ):
-            outcome = await self._store.peek(*map(Range, keys[first : first + CHUNKS_A_READ]))
-            if not all(outcome.ranges):
+            ranges = map(Range, (MANIFEST_KEY, *keys[first : first + CHUNKS_A_READ]))
+            its, *chunks = (await self._store.peek(*ranges)).ranges
+            if not (its and all(chunks)) or open_manifest(its[0].value) != manifest:
                 return None
-            for (chunk,) in outcome.ranges:
+            for (chunk,) in chunks:
                 loader.feed(data := open_chunk(chunk.key, chunk.value))
                 size_bytes += len(data)
                 await asyncio.sleep(0)  # so that requests are answered meanwhile

@@ -1,0 +1,10 @@
+# With its input closed, `hocket exec` read its own connection
+
+**How it showed.** `hocket exec ... <&-` hung, and printed bytes of TLS. `srun` failed. An independent tester of the clients found
+it.
+
+**The cause.** The connection got descriptor 0.
+
+**The fix.** A command first opens `/dev/null` for each standard stream that is closed.
+
+**The test.** `test_a_closed_input_is_an_empty_one` in `tests/slurm/test_as_slurm.py`.
