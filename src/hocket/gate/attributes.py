@@ -19,7 +19,6 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from torch.utils.hooks import RemovableHandle
 
 from hocket.gate.holders import Holder, is_handle, is_iterator, is_of_torch
 from hocket.gate.hooks import Hooks
@@ -257,7 +256,7 @@ class Attributes:
     def _flags_of_set_up(
         self, values: dict[Key, Any], changed: set[Key], lost: list[Key]
     ) -> list[Key]:
-        lost = [key for key in lost if type(values[key]) is not RemovableHandle]  # see `Hooks`
+        lost = [key for key in lost if not self._hooks.answers_for(values[key])]
         set_up = {key[0] for key in lost if is_handle(values[key]) or self._is_loaded(key)}
         flags = [key for key in changed if type(values.get(key)) is bool and key[1] != "training"]
         return [key for key in flags if key[0] in set_up]

@@ -10,6 +10,8 @@ from functools import partial
 from typing import Any
 from weakref import WeakKeyDictionary
 
+from torch.utils.hooks import RemovableHandle
+
 from hocket.gate.holders import is_installed, is_of_library
 
 Change = tuple[str, str, str, str]  # the part's name, added or removed, the kind, the function
@@ -35,6 +37,13 @@ class Hooks:
         awaited = self._awaited.copy()
         self._awaited.clear()
         return [f"{part}.hooks" for part, *_ in awaited - self._changes()] if awaited else []
+
+    def answers_for(self, value: Any) -> bool:
+        """Whether it is a hook's handle, unless that hook is in place where this does not look."""
+        if type(value) is not RemovableHandle:
+            return False
+        is_in_place = value.id in (value.hooks_dict_ref() or ())
+        return not is_in_place or any(value.id == number for *_, number in _hooks_of(self._model))
 
     def _changes(self) -> Counter[Change]:
         first, now = self._first, _hooks_of(self._model)
