@@ -17,7 +17,7 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_map_only
 
-from hocket.gate.attributes import Attributes, refuse_if_lost
+from hocket.gate.attributes import Attributes
 from hocket.gate.draws import (
     DataDraws,
     draw_from_each_global_generator,
@@ -133,7 +133,10 @@ class Progress:
         return state | {"loaders": self._earlier_loaders if self._is_read_ahead() else loaders}
 
     def state_before_end(self) -> Any:
-        return self._results() | self._last_attributes()
+        """None if an attempt that repeats no epoch's hooks and no step could not restore it."""
+        state = self._last_attributes()
+        is_whole = not any(map(state.get, ("lost", "due", "hooks", "temporary")))
+        return self._results() | state if is_whole else None
 
     def state_at_end(self) -> Any:
         return self._last_attributes() | {"draws_at_end": get_draws(self._generators())}
@@ -142,8 +145,6 @@ class Progress:
         """For an attempt that has only `on_train_end` left, and so repeats no epoch's hooks."""
         self._attributes, self._is_first_epoch = attributes_of(self._trainer, self._trusted), False
         if saved:
-            refuse_if_lost([saved], self._trusted)
-            self._attributes.refuse_unless_made(saved)
             self._restore(saved)
 
     def _results(self) -> Any:
