@@ -6,6 +6,6 @@ tools found it.
 **The cause.** Such a server is in none of the counts that `doctor` reads.
 
 **The fix.** The cluster's view names it (`unheard_server`, which is new), or any other that has not reported since the restore,
-and `doctor` calls that a problem.
+and `doctor` warns of it. That is a problem if any job is held.
 
 **The test.** `test_it_names_a_server_that_holds_everything_up_since_a_restore` in `tests/cli/test_doctor.py`.

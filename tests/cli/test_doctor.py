@@ -39,5 +39,5 @@ def test_it_names_a_server_that_holds_everything_up_since_a_restore(
 ) -> None:
     with Served(tmp_path / "site", replicas=1) as served:
         monkeypatch.setattr(State, "unheard_server", lambda _: "server 7, which the backup lacks")
-        problems = [it.what for it in doctor._cluster(served.site) if it.level == "problem"]
+        problems = [it.what for it in doctor._cluster(served.site) if it.level != "ok"]
     assert any("server 7" in each for each in problems)

@@ -436,3 +436,11 @@ def test_a_closed_input_is_an_empty_one(client: Client) -> None:
     assert text_of(job) == "ready\n"
     done = shell(f"timeout 60 hocket exec {job} -- wc -c <&-")
     assert (done.returncode, done.stdout) == (0, "0\n")
+
+
+def test_a_task_on_another_server_may_start_a_step_that_names_no_gpus(client: Client) -> None:
+    job = submit("""
+        #SBATCH -N2 -n2 --gpus-per-task=1
+        srun -N1 -n1 -r1 --overlap srun -N1 -n1 -r1 echo ran
+        """)
+    assert output(client, job) == ["ran"]

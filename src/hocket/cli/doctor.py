@@ -222,7 +222,10 @@ def _cluster(site: Site) -> Iterator[Finding]:
         if not replica.reachable:
             yield Finding("problem", f"{replica.name} is out of reach; start `hocket scheduler`")
     if view.unheard_server:
-        yield Finding("problem", f"releases, and jobs under quotas, wait for {view.unheard_server}")
+        yield Finding(
+            "problem" if view.jobs.get("held") else "warning",
+            f"after the restore, any release waits for {view.unheard_server}",
+        )
     yield from _servers(view.servers)
     yield from _pools(site, view.pools, servers)
     bad = {name: ms for name, ms in view.clock_errors_ms.items() if abs(ms) > MOST_CLOCK_ERROR_MS}

@@ -53,7 +53,8 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     if each * shape.tasks[0] > shape.gpus:
         raise HocketError(f"{shape.tasks[0]} tasks of {each} GPUs need more than {shape.gpus}")
     is_on_first = os.environ["HOCKET_SERVERS"].startswith(os.environ["HOCKET_SERVER"] + ",")
-    if len(hosts) > 1 and shape.gpus and not (is_on_first or "overlap" in options):
+    counts_gpus = shape.gpus and options.keys() & GPU_OPTIONS and "overlap" not in options
+    if len(hosts) > 1 and counts_gpus and not is_on_first:
         raise HocketError("only on the job's first node can a step get its own GPUs; add --overlap")
     shares = Shares(shared, _wholes(len(hosts), len(devices)))
     if (packed := _packed(options, len(devices), has_input)) and len(packed.tasks) < nodes:

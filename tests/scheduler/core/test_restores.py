@@ -175,6 +175,20 @@ def test_so_does_one_whose_server_has_yet_to_be_heard(site: Driver) -> None:
     assert site.state_of(job) == "queued"
 
 
+@pytest.mark.parametrize("calls_after_s", [None, 60, 10_000])
+def test_a_server_that_is_added_later_holds_up_no_quota(
+    site: Driver, calls_after_s: int | None
+) -> None:
+    """Unless its agent called soon after the restore, which has then forgotten it."""
+    site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
+    for server in range(4):
+        register(site, server)
+    site.wait(calls_after_s or 0)
+    site.do(commands.Unlisted((4,) if calls_after_s else ()))
+    site.do(commands.AddServer(NewServer("new", 0)))
+    assert site.state.quota_fact("default") == QuotaSet("default", 0 if calls_after_s == 60 else 8)
+
+
 def test_a_quota_is_of_use_again_once_the_last_server_is_heard_or_fenced(site: Driver) -> None:
     site.do(commands.SetQuota("default", 8), commands.Restored(RESTORED_S))
     assert site.state.changes.facts[-1] == QuotaSet("default", 0)

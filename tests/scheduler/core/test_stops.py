@@ -372,3 +372,13 @@ def test_so_does_one_that_did_not_save(site: Driver, outcome: str, end: Exit) ->
     stopped = site.state.jobs[job]
     assert (stopped.state, stopped.stops[-1].outcome, stopped.ran_s) == ("queued", outcome, 0.0)
     assert stopped.time_left_s == pytest.approx(3600 - 2000 + STOPPABLE.save_limit_s, abs=1)
+
+
+def test_but_not_the_time_for_which_its_server_was_dead(site: Driver) -> None:
+    job = site.run(replace(STOPPABLE, accelerators=8, time_limit_s=3600.0), 0)
+    site.wait(1000)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(30_000)
+    site.do(commands.Requeue(job, "alice"))
+    site.fence(0)
+    assert site.state.jobs[job].time_left_s == 3600 - 1000 + STOPPABLE.save_limit_s

@@ -152,7 +152,7 @@ async def why(call: Call[api.Input]) -> api.Why:
         ledger.quotas,
         counters.by_state,
         has_pools=len(cluster.pools) > 1,
-        unheard_server=replica.state.unheard_server(),
+        unheard_server=replica.state.unheard_server() if replica.state.quotas_in_doubt else None,
     )
     return replace(answer, words=tuple(explain(answer, now)))
 

@@ -127,8 +127,10 @@ def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) 
     """Adds a task's exit to the stop's record, whose outcome is that of the first worst task."""
     job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
     job = replace(job, had_trainers=job.had_trainers or end.save == "in_time")
-    if end.ran_s is not None and (job.counted_s is None or end.ran_s < job.counted_s):
-        job = replace(job, counted_s=end.ran_s)
+    ran_s = _until_silent(state, job, number) if end.cause == "lost" else None
+    ran_s = ran_s if end.ran_s is None else end.ran_s
+    if ran_s is not None and (job.counted_s is None or ran_s < job.counted_s):
+        job = replace(job, counted_s=ran_s)
     outcome = _outcome_of_task(end, verdict)
     if _WORSE.index(outcome) <= _WORSE.index(job.stops[-1].outcome):
         return job
@@ -136,6 +138,14 @@ def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) 
     fault = (end.fault if end.save else end.detail) if outcome in UNSAVED else ""
     where = fault and f"on {state.server_name(number)}, {fault}"
     return _amend(job, outcome=outcome, fault=where, output=end.output)
+
+
+def _until_silent(state: State, job: Job, number: int) -> float | None:
+    """How long a task is known to have run, if its server has gone silent since it was placed."""
+    since_s = state.servers[number].silent_since_s
+    if state.changes.before_format_4 or since_s <= job.placed_uptime_s:
+        return None
+    return max(0.0, since_s - job.launched_uptime_s)
 
 
 def task_left_early(job: Job, end: Exit, verdict: Verdict) -> Job:

@@ -128,6 +128,7 @@ def apply(state: State, entry: Entry) -> Changes:
             agenda.work(state)
     if resources.note_growth(state):
         agenda.work(state)
+    ledger.counts_quotas_anew = state.quotas_in_doubt  # a server that is added later runs nothing
     if had_doubt != state.quotas_in_doubt:
         changes.facts += map(state.quota_fact, sorted(ledger.quotas))
     checkpoints.tell_planner(state)

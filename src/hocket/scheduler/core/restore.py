@@ -25,12 +25,15 @@ from hocket.scheduler.core.presence import disowned
 from hocket.scheduler.core.records import FORGOTTEN_REPLICA, PowerOrder
 from hocket.scheduler.core.state import State
 
+FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken for a new server's
+
 
 def begin_again(state: State, command: Restored) -> None:
     ledger = state.ledger
     beyond = max(1000 * command.at_s, ledger.next_job)
     ledger.next_job = ledger.first_version = beyond
     ledger.restored_s, ledger.restored_uptime_s = command.at_s, ledger.uptime_s
+    ledger.counts_quotas_anew = not state.changes.before_format_4
     ledger.keys_in_doubt = not state.changes.of_format_1
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
     state.changes.notes.append("The store was restored, so every agent must register again.")
@@ -52,6 +55,8 @@ def begin_again(state: State, command: Restored) -> None:
 
 
 def note_unlisted(state: State, command: Unlisted) -> None:
+    is_soon = state.ledger.uptime_s < state.ledger.restored_uptime_s + FORGOTTEN_CALL_S
+    state.ledger.counts_quotas_anew |= is_soon and not state.changes.before_format_4
     called = {*state.ledger.unlisted, *command.servers}
     state.ledger.unlisted = tuple(
         number for number in sorted(called) if number >= len(state.servers)

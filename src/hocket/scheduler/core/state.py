@@ -229,7 +229,7 @@ class State:
     @property
     def quotas_in_doubt(self) -> bool:
         """A server that has not reported since a restore may be running any tenant's jobs."""
-        return bool(self.unheard or self.ledger.unlisted)
+        return self.ledger.counts_quotas_anew and bool(self.unheard or self.ledger.unlisted)
 
     def server_fact(self, number: int) -> ServerChanged:
         server = self.servers[number]

@@ -92,11 +92,7 @@ def objection(state: State, job: Job, placement: Placement) -> str | None:
 
 def _over_quota(state: State, job: Job) -> str | None:
     tenant = job.spec.tenant
-    if (
-        tenant in state.ledger.quotas
-        and state.quotas_in_doubt
-        and not state.changes.before_format_4
-    ):
+    if tenant in state.ledger.quotas and state.quotas_in_doubt:
         return f"the tenant {tenant} may hold its quota on {state.unheard_server()}"
     room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
     room -= state.held_by_orphans[tenant]
