@@ -152,3 +152,43 @@ def in_step(model):
 """
     with pytest.raises(ValueError, match=r"model\.a\.weight\.hooks"):
         train(tmp_path, recipe, habit, range(4, 5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an epoch's meter")
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_a_second_training_has_an_object_that_a_hook_of_the_first_made(
+    tmp_path: Path, recipe: str
+) -> None:
+    habit = """
+def set_up(model): model.noise = None
+def at_epoch_start(model):
+    if not is_warm: model.noise = torch.distributions.Normal(1.0, 1.0)
+def in_step(model): return model.noise.sample() if model.noise else 0.0
+"""
+    assert_same(tmp_path, recipe + BETWEEN + ONE_MORE[recipe], habit, IN_SECOND)
+
+
+@needs("transformers")
+@pytest.mark.parametrize(
+    "limit",
+    [
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is deleted")
+        ),
+        2,
+    ],
+)
+def test_the_last_checkpoint_outlasts_a_better_one(tmp_path: Path, limit: int) -> None:
+    habit = f"""
+options = dict(eval_strategy="epoch", save_strategy="epoch", metric_for_best_model="error")
+options |= dict(save_total_limit={limit}, greater_is_better=False)
+def measure(unused): return dict(error=trainer.state.epoch)
+real = step
+def step(): return model.training and real()
+def in_step(model):
+    global count
+    return (count := count + model.training)
+"""
+    recipe = TRAINER.replace("None, data,", "None, data, data, compute_metrics=measure,")
+    whole = train(tmp_path / "whole", recipe, habit, range(0))
+    assert train(tmp_path / "stopped", recipe, habit, AT_END)[0] == whole[0]
