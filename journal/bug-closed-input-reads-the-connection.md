@@ -1,6 +1,6 @@
 # With its input closed, `hocket exec` read its own connection
 
-**How it showed.** `hocket exec ... <&-` hung, and printed bytes of TLS. `srun` failed. An independent tester of the clients found
+**How it showed.** `hocket exec ... <&-` hung, and printed bytes of TLS. `srun` failed. With its output closed, `hocket cancel --json` ended in a traceback. An independent tester of the clients found
 it.
 
 **The cause.** The connection got descriptor 0.

@@ -17,7 +17,7 @@ COMMANDS_BY_EXTRA = {
     "all": {"demo", "up", "down", "import", "workload", "simulate", "compare", "score"},
 }
 
-_STDERR = 2
+_STREAMS = "stdin", "stdout", "stderr"
 
 
 def hocket() -> None:
@@ -44,8 +44,10 @@ def emulate() -> None:
 
 def _fill_closed_streams() -> None:
     """Or a connection would get the number of one, and be read as input or written as output."""
-    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= _STDERR:
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) < len(_STREAMS):
         os.set_inheritable(descriptor, True)
+        stream = os.fdopen(descriptor, "w" if descriptor else "r", closefd=False)
+        setattr(sys, _STREAMS[descriptor], stream)
     os.close(descriptor)
 
 

@@ -436,6 +436,7 @@ def test_a_closed_input_is_an_empty_one(client: Client) -> None:
     assert text_of(job) == "ready\n"
     done = shell(f"timeout 60 hocket exec {job} -- wc -c <&-")
     assert (done.returncode, done.stdout) == (0, "0\n")
+    assert shell(f"hocket cancel {job} --json >&-").returncode == 0
 
 
 def test_a_task_on_another_server_may_start_a_step_that_names_no_gpus(client: Client) -> None:

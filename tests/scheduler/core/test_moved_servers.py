@@ -1,8 +1,9 @@
 """A restore forgets that a server was removed, and added again under its name with a new number."""
 
+import pytest
+
 from hocket.model.api import NewServer
 from hocket.model.messages import TaskStatus
-from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
 from hocket.scheduler.core.presence import desired
 from tests.scheduler.core.driver import Driver
@@ -29,6 +30,7 @@ def test_a_name_that_has_not_been_heard_since_is_not_switched_off(site: Driver) 
     assert not order(site, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the caller may be another machine")
 def test_it_can_be_added_again_once_its_agent_calls(site: Driver) -> None:
     job, waiting = site.run(ONE, 0), site.submit(ONE)
     add = restore(site)
@@ -42,22 +44,9 @@ def test_it_can_be_added_again_once_its_agent_calls(site: Driver) -> None:
     assert site.refusal(commands.Release(waiting, "admin")) is None
 
 
-def test_but_not_in_the_place_of_a_server_that_has_been_heard(site: Driver) -> None:
+def test_a_repeated_add_removes_no_server_that_is_only_away(site: Driver) -> None:
+    """The agent that calls is another machine's, which was added since the backup."""
+    job = site.run(ONE, 0)
     add = restore(site)
-    register(site, 0)
-    site.do(commands.Unlisted((4,)), commands.Detached(0, (0,)))
-    assert site.refusal(add) == "conflict"
-
-
-def test_nor_while_a_job_that_meets_there_runs_on(site: Driver) -> None:
-    job = site.run(JobSpec(("train",), 16), 0, 1)
-    add = restore(site, TaskStatus(job, 1))
     site.do(commands.Unlisted((4,)))
     assert site.refusal(add) == "conflict" and site.state_of(job) == "running"
-
-
-def test_a_job_that_has_ended_everywhere_else_is_no_obstacle(site: Driver) -> None:
-    job = site.run(JobSpec(("train",), 16), 0, 1)
-    add = restore(site)
-    site.do(commands.Unlisted((4,)))
-    assert site.refusal(add) is None and site.state_of(job) == "failed"

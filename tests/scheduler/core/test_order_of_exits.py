@@ -80,3 +80,14 @@ def test_the_first_to_fail_gets_the_blame_though_its_agent_was_away(servers: int
     ended = site.state.jobs[job]
     assert (ended.state, ended.exit_code, ended.failed) == ("failed", 5, (8, 1.0))
     assert "silent" not in ended.reason
+
+
+def test_a_dead_server_keeps_the_blame_whichever_of_its_peers_crashed_first() -> None:
+    site = Driver()
+    job = site.run(JobSpec(("train",), 24), 0, 1, 2)
+    site.do(commands.Detached(0, (2,)))
+    site.report(0, job, Exit("exited", 9, rank=0, failed_s=2.0))
+    site.report(1, job, Exit("exited", 5, rank=8, failed_s=1.0))
+    site.fence(2)
+    ended = site.state.jobs[job]
+    assert ended.reason.startswith("server2 went silent") and not ended.failed

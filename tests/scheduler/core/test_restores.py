@@ -245,3 +245,15 @@ def test_a_task_that_is_lost_after_the_restore_still_stops_its_job(site: Driver)
     restore(site, job, job)
     site.report(1, boot="rebooted", replaces="again")
     assert site.state_of(job) == "stopping"
+
+
+def test_a_job_that_waited_out_its_limit_for_a_forgotten_task_keeps_its_restart(
+    site: Driver,
+) -> None:
+    job = site.run(JobSpec(("train",), 16, time_limit_s=60.0, restarts=1), 0, 1)
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 1)
+    register(site, 0, TaskStatus(job, 1))
+    site.wait(70)
+    site.report(0, job, Exit("time_limit"), boot="again")
+    assert site.state_of(job) == "held"

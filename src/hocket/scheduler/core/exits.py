@@ -12,6 +12,8 @@ from hocket.scheduler.core.verdicts import Verdict
 
 SHORT_LOGS_KEPT = 64
 
+_AND_THEN = " went silent, and then "
+
 # After these a task's exit code is beside the point.
 _AGAINST_ITS_WILL: tuple[Verdict, ...] = ("lost", "refused", "stopped")
 
@@ -83,7 +85,7 @@ def stop_running(
         job = backoff.avoiding(job, number) if verdict == "lost" else job
         return stop(state, replace(job, exit_code=None, failed=None), "failure", failure)
     if end.cause == "exited" and (silent := _silent_peer(state, job)) is not None:
-        reason = f"{state.server_name(silent)} went silent, and then {failure}"
+        reason = state.server_name(silent) + _AND_THEN + failure
         crashed_s = None if end.rank is None or state.changes.before_format_4 else end.failed_s
         job = replace(job, exit_code=end.code, crashed_s=crashed_s)
         return stop(state, backoff.avoiding(job, silent), "failure", reason)
@@ -112,9 +114,11 @@ def _blame_after_a_silence(state: State, job: Job, crashed_s: float, end: Exit, 
     """An earlier failure is the better reason. It is the job's own only if no server is lost."""
     if (failed := _failed(end)) and end.failed_s < crashed_s:
         job = replace(job, exit_code=end.code, crashed_s=end.failed_s, first_failed=failed)
-        job = stop(state, job, "failure", why)
-    is_last = job.gone_tasks == len(job.placement.servers)
-    return replace(job, failed=job.first_failed) if is_last else job
+        job = stop(state, job, "failure", job.reason.partition(_AND_THEN)[0] + _AND_THEN + why)
+    if job.gone_tasks < len(job.placement.servers) or not job.first_failed:
+        return job
+    own = job.reason.partition(_AND_THEN)[2]
+    return stop(state, replace(job, failed=job.first_failed), "failure", own)
 
 
 def _failed(end: Exit) -> tuple[int, float] | None:

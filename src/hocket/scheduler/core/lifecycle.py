@@ -108,6 +108,8 @@ def task_gone(state: State, number: int, task: Task, end: Exit | None, loss: flo
         state.put_job(job)
         return
     if job.forgotten_task is not None:
+        if job.stop_cause == "time_limit" and not checkpoints.is_under_way(job):
+            job = replace(job, stop_cause=None)  # the others may only have been waiting for it
         job = _judge(state, job, replace(task, node_rank=job.forgotten_task), _NOT_FOUND)
     _end_attempt(state, job)
 

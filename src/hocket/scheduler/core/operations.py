@@ -9,15 +9,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, TimingSwitched
-from hocket.scheduler.core import (
-    bad_servers,
-    commands,
-    elements,
-    gang_ports,
-    lifecycle,
-    pools,
-    transitions,
-)
+from hocket.scheduler.core import bad_servers, commands, elements, gang_ports, pools, transitions
 from hocket.scheduler.core.commands import Refused
 from hocket.scheduler.core.presence import account_for, disowned
 from hocket.scheduler.core.records import FORGOTTEN_REPLICA, Server
@@ -70,9 +62,8 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
 def add_server(state: State, command: commands.AddServer) -> Done:
     cluster, new = state.ledger.cluster, command.server
     names = tuple(map(cluster.server_name, range(cluster.servers)))
-    taken = {name: n for n, name in enumerate(names) if not state.servers[n].removed}
-    former = taken.get(new.name)
-    if (former is not None and not _was_moved(state, former)) or new.name.isdigit():
+    taken = (name for name, server in zip(names, state.servers, strict=True) if not server.removed)
+    if new.name in taken or new.name.isdigit():
         raise Refused("conflict", f"{new.name} is a number, or already the name of a server")
     if new.rack > cluster.racks:
         raise Refused("impossible", f"the next new rack is number {cluster.racks}")
@@ -84,8 +75,6 @@ def add_server(state: State, command: commands.AddServer) -> Done:
         link_gbps += (gbps,) * 2 * cluster.spines
     elif new.link_gbps is not None:
         raise Refused("conflict", f"rack {new.rack} already has its links")
-    if former is not None:
-        _remove_former(state, former)
     state.ledger.cluster = replace(
         cluster,
         rack_of=(*cluster.rack_of, new.rack),
@@ -103,25 +92,6 @@ def add_server(state: State, command: commands.AddServer) -> Done:
     state.ledger.generation += 1
     in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
     return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
-
-
-def _was_moved(state: State, number: int) -> bool:
-    """Whether a restore may have forgotten that it was removed, and added under the next number."""
-    calls = len(state.servers) in state.ledger.unlisted
-    return calls and state.servers[number].unheard and not state.changes.before_format_4
-
-
-def _remove_former(state: State, number: int) -> None:
-    """No fence is needed, since its machine will say under the new number what it runs."""
-    server = state.servers[number]
-    for job in gang_ports.meeting_at(state, number):
-        if len(job.peers) - job.gone_tasks > bool(server.task_of(job.id)):
-            why = f"job {job.id} may run on elsewhere, and still has its port there"
-            raise Refused("conflict", f"{state.server_name(number)} is not added yet, since {why}")
-    account_for(state, number, disowned(state, server))  # `unlisted` still keeps the doubt alive
-    for task in server.tasks:
-        lifecycle.task_not_found(state, number, task, was_unheard=True)
-    state.put_server(number, replace(state.servers[number], removed=True))
 
 
 def remove_server(state: State, command: commands.RemoveServer) -> Done:
