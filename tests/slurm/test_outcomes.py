@@ -79,6 +79,7 @@ def test_a_script_that_is_stopped_before_its_srun_goes_no_further_and_runs_again
     assert [stop.outcome for stop in client.status(job).stops] == ["unstarted"]
 
 
+@pytest.mark.xfail(strict=True, reason="a script that is held for its srun is never let go")
 @pytest.mark.parametrize("limit", ["", "--time-limit 10s"], ids=["stop", "time limit"])
 def test_a_script_whose_tasks_finish_unsignalled_goes_on_and_succeeds(
     client: Client, limit: str
@@ -109,6 +110,35 @@ def test_but_not_if_the_task_on_another_server_was_signalled(client: Client) -> 
     client.requeue(job)
     output(client, job)
     assert Path("published").read_text() == "2\n"
+
+
+@pytest.mark.parametrize(
+    ("first", "then", "limit"),
+    [
+        ("trap 'rm -rf tmp' EXIT", "sleep 600", "--time-limit 10s --requeue-at-limit"),
+        ("", "sleep 600", ""),
+        ("", "sh -c 'trap \"exit 0\" TERM; while sleep 0.05; do :; done'", ""),
+    ],
+    ids=["trap", "slow command", "trainer with nothing to save yet"],
+)
+def test_a_script_that_is_stopped_in_an_srun_with_no_handler_has_not_failed_to_save(
+    client: Client, first: str, then: str, limit: str
+) -> None:
+    """The srun only stages, and finishes once the script is held."""
+    Path("stage.sh").write_text("touch staging; until [ -e go ]; do sleep 0.05; done")
+    staging = "[ $HOCKET_ATTEMPT = 1 ] || exit 0\necho $$ > pid\nsrun sh stage.sh"
+    script = f"\n#SBATCH -n1\n{first}\n{staging}\n{then}"
+    job = submit(script, f"--stoppable --checkpoint run --save-limit 15s {limit} job.sh")
+    eventually(Path("staging").exists)
+    shell = psutil.Process(int(Path("pid").read_text()))
+    if not limit:
+        eventually(lambda: client.status(job).state == "running")
+        client.requeue(job)
+    eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+    Path("go").touch()
+    ended = client.wait(job, DEADLINE_S)
+    assert [stop.outcome for stop in ended.stops] == ["unstarted"]
+    assert (ended.state, ended.attempt) == ("succeeded", 2)
 
 
 def test_a_script_that_requeues_itself_during_a_stop_runs_again(client: Client) -> None:

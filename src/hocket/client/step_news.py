@@ -1,8 +1,7 @@
 """What a job's process tells the shim on the job's first server about the steps that it starts.
 
     open      before its first step starts
-    over      once it has seen each of them end, or has ended it; and whether all finished
-              unsignalled, since a script that is held for a stop may then go on
+    over      once it has seen each of them end, or has ended it
     refused   a step could not start, because the job is ending
     lost      a step's server has gone, or cannot be reached
     warned    it has had the job's warning, and asks whether that is because the job has finished
@@ -33,25 +32,22 @@ class Teller:
         self._lock = threading.Lock()
         self._open: set[str] = set()
         self._name = ""
-        self._are_unsignalled = True
 
     def opening(self, step: str) -> None:
         """Raises `Refused` if the job is ending. Each further try to start a step asks again."""
         with self._lock:
             if not self._open:
                 self._name = secrets.token_hex(16)
-                self._are_unsignalled = True
             if not self._open or step in self._open:
                 self._tell(steps.News("open"))
             self._open.add(step)
 
-    def over(self, step: str, is_unsignalled: bool = False) -> None:
+    def over(self, step: str) -> None:
         with self._lock, suppress(Refused):
-            self._are_unsignalled &= is_unsignalled or step not in self._open
             was_last = self._open == {step}
             self._open.discard(step)
             if was_last:
-                self._tell(steps.News("over", unsignalled=self._are_unsignalled))
+                self._tell(steps.News("over"))
 
     def cut_short(self, news: steps.News) -> None:
         """Returns once the job has been signalled."""
@@ -87,9 +83,7 @@ class OwnStep(Step):
         if route is routes.START_STEP:
             self._teller.opening(step)
         answer = self._ask_shim(route, given, within_s, step=step)
-        if isinstance(answer, steps.StepEvents) and answer.complete:
-            self._teller.over(step, answer.unsignalled)
-        elif route is routes.END_STEP:
+        if route is routes.END_STEP or (isinstance(answer, steps.StepEvents) and answer.complete):
             self._teller.over(step)
         return answer
 

@@ -105,7 +105,6 @@ class StepEvents(Struct, frozen=True):
     events: list[Output | Ended]  # numbered from the `first` that was asked for
     complete: bool = False  # no more will follow
     failed_s: dict[int, float] = {}  # by the server's clock, of the processes that end here badly
-    unsignalled: bool = False  # its processes have all exited with 0, and no stop had reached any
 
 
 class Written(Struct, frozen=True):
@@ -122,7 +121,6 @@ class News(Struct, frozen=True):
 
     what: Literal["open", "over", "refused", "lost", "warned", "finished"]
     node_rank: Position = 0  # of the step that was refused or lost
-    unsignalled: bool = False  # with `over`: so were all its steps, as `StepEvents` has it
 
 
 class Heard(Struct, frozen=True):

@@ -48,9 +48,6 @@ class Readers:
     def are_ending(self) -> bool:
         return not all(each.has_input() for each in self._readers.values())
 
-    def __len__(self) -> int:
-        return len(self._readers)
-
     def keep_waiting(self, branch: Branch) -> None:
         """Finds those of a trainer. A shell forks the commands of a pipeline from left to right."""
         upstream = {each: each.outputs() for each in branch}

@@ -132,16 +132,6 @@ class Save:
             return all(map(self._has_left, self._chosen.values()))
         return not (all(each.is_background for each in trainers) and self._has_foreground())
 
-    @property
-    def has_only_clients(self) -> bool:
-        return all(each.is_client for each in self._chosen.values())
-
-    def forget_clients(self) -> None:
-        """Call it if their steps have finished unsignalled. Once they have left, scripts go on."""
-        have_left = self.is_found and all(map(self._has_left, self._chosen.values()))
-        if have_left and self.has_only_clients and not self.wrappers.readers:
-            self._chosen.clear()
-
     def collected(self, pid: int, code: int) -> None:
         if pid in self._watched:
             self._codes.setdefault(pid, code)

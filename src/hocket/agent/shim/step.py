@@ -44,7 +44,6 @@ class Step:
         self.heard_s = time.monotonic()
         self.hung_up_s: float | None = None
         self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
-        self.was_signalled = False  # or may have been, for the job's stop or its end
         self.processes: list[StepProcess] = []
         self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
         self.strays: list[Process] = []  # its descendants that may outlive it
@@ -130,8 +129,6 @@ class Step:
             return {
                 "events": page,
                 "complete": self.is_complete and room_bytes >= 0,
-                "unsignalled": all(it.code == 0 for it in self.processes)
-                and not self.was_signalled,
                 "failed_s": {str(process.number): process.ended_s for process in failed},
             }
 

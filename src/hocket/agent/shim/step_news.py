@@ -24,19 +24,12 @@ class StepNews:
         self.holds_back = True  # until the job has been signalled
         self._lock = threading.Lock()
         self._open: set[str] = set()
-        self._has_overflowed = self._was_refused = self._was_signalled = False
+        self._has_overflowed = self._was_refused = False
         self._lost_peer: int | None = None
 
     @property
     def has_lost_a_step(self) -> bool:
         return self._lost_peer is not None
-
-    @property
-    def have_finished_unsignalled(self) -> bool:
-        """Of the steps that were open when the job began to end, on all their servers."""
-        with self._lock:
-            is_in_doubt = self._open or self._has_overflowed or self._was_signalled
-            return not (is_in_doubt or self._was_refused or self.has_lost_a_step)
 
     def hear(self, teller: str, body: Json, is_ending: bool) -> bool:
         """Takes a `model.steps.News`. True if it is bad, as any start is in an ending job."""
@@ -46,14 +39,10 @@ class StepNews:
         with self._lock:
             if what == "over":
                 self._open.discard(teller)
-                self._was_signalled = (self._was_signalled and is_ending) or not body.get(
-                    "unsignalled"
-                )
                 return False
             if what == "lost" and self._is_attended:
                 return False
             if what == "open" and not is_ending:
-                self._was_signalled = False
                 if len(self._open) < MOST_OPEN:
                     self._open.add(teller)
                 else:

@@ -64,7 +64,6 @@ class Steps:
         self.peers = Peers(orders)
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
-        self.may_be_signalled = False  # from now on, for the job's stop or its end
         self._orders = orders
         self._steps: dict[str, Step] = {}
         self._over: dict[str, str] = {}  # by name, why the step is no more
@@ -170,7 +169,6 @@ class Steps:
 
     def collected(self, pid: int, code: int) -> None:
         for step in self._steps.values():
-            step.was_signalled |= self.may_be_signalled and bool(step.running)
             step.collected(pid, 0 if self.have_saved and step.is_own else code)
 
     def close(self) -> None:

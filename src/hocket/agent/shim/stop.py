@@ -193,9 +193,6 @@ class Stop:
         has_waited = time.monotonic() > self._began_s + self._limit_s / 10
         scripts: Scripts = "any" if has_waited or _has_only_its_grace() else "likely"
         self._save.advance(self._children.of_the_job(), may_signal, scripts)
-        self._steps.may_be_signalled |= not self._save.has_only_clients
-        if self._steps.news.have_finished_unsignalled:
-            self._save.forget_clients()
         if self._save.is_found:
             self._steps.peers.is_held.set()
         self._steps.news.holds_back = not (self._save.has_begun and self._save.is_found)
