@@ -12,6 +12,6 @@ checkpoint has that step, the next attempt refuses by the part's name unless it 
 the scripts that add a hook whenever it is missing. The rule about flags is gone.
 
 **What it cost.** A hook that only logs, and is added at one fixed step, is refused until it is `trusted`: it looks like one that
-changes the result. So is one that a validation adds and leaves in place. Hooks are told apart by their functions' names, and one that the first step adds again is taken to be in time.
+changes the result. Two habits were [since let pass](bug-new-refusals-hit-ordinary-scripts.md). Hooks are told apart by their functions' names, and one that the first step adds again is taken to be in time.
 
 **The test.** `test_no_run_goes_on_with_other_hooks` in `tests/gate/test_scripts_that_set_up_late.py`, and two of its `HABITS`.

@@ -16,6 +16,8 @@ A review found more of the kind, marked below.
 | anything unsaved that an epoch's start made and a step then changed (the review) | refused by name |
 | a context such as `torch.autocast`, which was taken for an open file and dropped (the review) | refused by name |
 
+Some of these refusals [hit ordinary scripts, and were since narrowed](bug-new-refusals-hit-ordinary-scripts.md).
+
 **What it cost.** An iterator or a list of objects that serves only for logging is refused until it is `trusted`. Each of an epoch's
 passes looks at the fields of the objects in large containers, at a sample if they may be data, and the survey is made twice more.
 

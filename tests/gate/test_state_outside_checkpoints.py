@@ -297,7 +297,7 @@ def test_a_callback_that_cannot_resume_is_refused_at_the_start(tmp_path: Path, m
 
 NEXT = "def set_up(model): model.it = {}\ndef in_step(model): return next(model.it)"
 UNSAVED = {
-    "a count": NEXT.format("itertools.count()"),
+    "a count": NEXT.format("itertools.count(0.5)"),
     "a cycle": NEXT.format("itertools.cycle([1, 2])"),
     "a generator": NEXT.format("(at for at in range(9))"),
     "a second loader in each epoch": """
@@ -317,7 +317,7 @@ def in_step(model): return next(model.it)
     "a second optimizer": """
 def set_up(model): model.it = torch.optim.Adam([model.b.bias])
 def in_step(model):
-    model.it.param_groups[0]["lr"] += 1
+    model.it.param_groups[0]["kind"] = object()
     return model.it.param_groups[0]["lr"]
 """,
     "a large container": """

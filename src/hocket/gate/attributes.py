@@ -14,15 +14,27 @@ twice: as they were before those hooks, and as they are.
 
 from collections import deque
 from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
 from functools import partial
+from itertools import count, islice
 from pathlib import Path
 from typing import Any
 
 import torch
 
+from hocket.gate.filled import Describer, may_begin_anew, rebuilt
 from hocket.gate.holders import Holder, is_handle, is_iterator, is_of_torch
 from hocket.gate.hooks import Hooks
-from hocket.gate.plain_values import DEEPEST, Changes, Marker, NotPlain, pack, storage_of, unpack
+from hocket.gate.plain_values import (
+    DEEPEST,
+    Changes,
+    Marker,
+    NotPlain,
+    numbers_of,
+    pack,
+    storage_of,
+    unpack,
+)
 from hocket.gate.settings import Mark, Settings, are_settings, merged
 from hocket.gate.temporary import temporary_paths
 
@@ -56,6 +68,8 @@ class Attributes:
         self._saved_before_hooks: dict[Key, Any] = {}
         self._before: dict[Key, Any] = {}
         self._as_made: dict[Key, Any] = {}
+        self._renewed: dict[Key, Any] = {}  # by this epoch's hooks, even if they look as before
+        self._adopted: set[str] = set()
 
     def before_hooks(self) -> None:
         self._found_before = {id(each.thing): each for each in self._find().values()}
@@ -68,6 +82,7 @@ class Attributes:
         values, before = self._values(), self._values_before
         after = self._marks(values)
         changed = _differing(self._before, after)
+        self._renewed = {key: it for key, it in values.items() if it is not before.get(key, ...)}
         self._made_by_hooks = {key for key in changed if values.get(key) is not before.get(key)}
         self._touched |= changed
         self._set_between_epochs |= _differing(self._at_end or self._before, after)
@@ -88,11 +103,13 @@ class Attributes:
             if not (id(each.thing) in before or name in lasting or each.is_data)
         }
         self._holders |= new
+        self._adopted = set(new)
         for kept in self._first, self._first_values, self._settings:
             for key in [key for key in kept if key[0] in new]:
                 del kept[key]
         values = {key: it for key, it in self._values().items() if key[0] in new} if new else {}
         self._first_values |= values
+        self._renewed |= values
         self._first |= self._marks(values)
 
     def after_load(self) -> None:
@@ -108,6 +125,9 @@ class Attributes:
                 "each attempt's first step change them again, as it will if you name the flag for "
                 f"that in `trusted`, or if training does not depend on them pass `trusted={names}`"
             )
+
+    def validate(self, action: Callable[[], Any]) -> Any:
+        return self._hooks.validate(action)
 
     def after_last_batch(self) -> None:
         self._at_end = self._marks(self._values())
@@ -141,7 +161,18 @@ class Attributes:
             if key in self._made_by_hooks
             if is_epoch_over or marks[key] == self._as_made[key] or is_handle(values[key])
         ]
-        made = due + [  # or by loading, which does not rewind an iterator that it was given
+        filled = {} if is_epoch_over else self._filled({k: values[k] for k in lost if k not in due})
+        anew = [
+            key
+            for key in lost
+            if key in self._made_by_hooks or key[0] in self._adopted
+            if is_epoch_over or may_begin_anew(values[key])
+        ]
+        made = [
+            *due,
+            *filled,
+            *anew,
+        ] + [  # or by loading, which does not rewind an iterator that it was given
             key
             for key in lost
             if self._is_loaded(key)
@@ -152,11 +183,30 @@ class Attributes:
             "awaited": self._awaited | {key: values[key] for key in flags},
             "due": due,
             "attributes": saved,
+            "filled": filled,
             "temporary": [(key, at) for key, it in saved.items() for at in temporary_paths(it[0])],
-            "hooks": self._hooks.state(),
+            "hooks": self._hooks.state(any(_is_flag(key, values.get(key)) for key in saved)),
             "lost": [_name_of(key) for key in lost if key not in made],
             "is_trained": {name: it.requires_grad for name, it in self._model.named_parameters()},
         }
+
+    def _filled(self, lost: dict[Key, Any]) -> dict[Key, Any]:
+        """Those of them that the hooks made and `filled` can save."""
+        names, found = {id(it.thing): name for name, it in self._holders.items()}, {}
+        for key in lost.keys() & self._renewed.keys():
+            describer = Describer(self._weights(), names, self._renewed[key])
+            with suppress(NotPlain):
+                if (described := describer.describe(lost[key]))[0] != "plain":  # as a flag is
+                    found[key] = described
+        return found
+
+    def _fill(self, key: Key, described: Any) -> None:
+        try:
+            holder = self._holders[key[0]]
+            old = self._renewed.setdefault(key, holder.attributes().get(key[1]))
+            holder.set(key[1], rebuilt(described, old, self._holders, self._device()))
+        except KeyError:
+            self.refuse([key])
 
     def refuse_unless_made(self, state: dict[str, Any]) -> None:
         self.refuse(key for key in state.get("due", ()) if key not in self._made_by_hooks)
@@ -173,6 +223,9 @@ class Attributes:
         self._restore(
             {key: it for key, it in state.get("attributes", {}).items() if key not in kept}
         )
+        for key, described in state.get("filled", {}).items():
+            if not (key in kept or _is_among(_name_of(key), self._trusted)):
+                self._fill(key, described)
         self._awaited = state.get("awaited", {})
         self._hooks.restore(state.get("hooks", {}))
         for name, each in self._model.named_parameters():
@@ -182,8 +235,7 @@ class Attributes:
         self.refuse(key for key, path in state.get("temporary", ()) if not Path(path).exists())
 
     def _restore(self, saved: dict[Key, Any]) -> None:
-        holders, devices = self._lasting_holders(), (it.device for it in self._model.parameters())
-        device = next(devices, "cpu")
+        holders, device = self._lasting_holders(), self._device()
         for key, (packed, is_buffer, is_same) in saved.items():
             name, attribute = key
             if (holder := holders.get(name)) is None or _is_among(_name_of(key), self._trusted):
@@ -205,6 +257,9 @@ class Attributes:
                 holder.thing.register_buffer(attribute, value, persistent=is_lasting)
             else:
                 holder.set(attribute, value)
+
+    def _device(self) -> Any:
+        return next((it.device for it in self._model.parameters()), "cpu")
 
     def _values(self) -> dict[Key, Any]:
         values = {
@@ -258,7 +313,7 @@ class Attributes:
     ) -> list[Key]:
         lost = [key for key in lost if not self._hooks.answers_for(values[key])]
         set_up = {key[0] for key in lost if is_handle(values[key]) or self._is_loaded(key)}
-        flags = [key for key in changed if type(values.get(key)) is bool and key[1] != "training"]
+        flags = [key for key in changed if _is_flag(key, values.get(key))]
         return [key for key in flags if key[0] in set_up]
 
     def _is_own_handle(self, key: Key, value: Any) -> bool:
@@ -303,6 +358,10 @@ def _name_of(key: Key) -> str:
     return ".".join(key)
 
 
+def _is_flag(key: Key, value: Any) -> bool:
+    return type(value) is bool and key[1] != "training"
+
+
 def _is_among(name: str, trusted: Collection[str]) -> bool:
     return any(f"{name}.".startswith((f"{each}.", f"{each}[")) for each in trusted)
 
@@ -337,6 +396,10 @@ def _has_refilled(old: Any, value: Any) -> bool:
         old.data.copy_(value)
     elif type(old).__name__ == type(value).__name__ == "ndarray" and old.shape == value.shape:
         old[...] = value
+    elif type(old) is type(value) is count and (now := numbers_of(old)):
+        steps = ((numbers_of(value) or now)[0] - now[0]) // now[1]
+        deque(islice(old, max(steps, 0)), 0)
+        return repr(old) == repr(value)
     else:
         return False
     return True

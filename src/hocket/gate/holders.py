@@ -40,7 +40,7 @@ import torch
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader, Dataset, Sampler
 
-from hocket.gate import generators
+from hocket.gate import generators, optimizers
 
 _LIBRARIES = "lightning", "pytorch_lightning", "lightning_fabric", "transformers", "hocket"
 _HOOKS_INSTALLED = "_output_capturing_hooks_installed"  # by transformers, in each process
@@ -73,6 +73,8 @@ class Holder:
         found = dict(thing) if type(thing) is dict else fields_of(thing)
         if isinstance(thing, torch.nn.Module):
             found = _of_module(thing, found, self.is_saved)
+        elif optimizers.is_optimizer(thing):
+            found |= optimizers.attributes_of(thing)
         return {
             name: value
             for name, value in found.items()
@@ -84,6 +86,8 @@ class Holder:
     def set(self, attribute: str, value: Any) -> None:
         if generators.is_generator(thing := self.thing):
             generators.set_state(thing, value)
+        elif optimizers.is_optimizer(thing) and attribute in (optimizers.STATE, optimizers.RATES):
+            optimizers.set_attribute(thing, attribute, value)
         elif isinstance(thing, CellType):
             thing.cell_contents = value
         elif isinstance(thing, type):
@@ -258,11 +262,12 @@ def fields_of(thing: Any) -> dict[str, Any]:
     return found
 
 
-def with_inner(optimizers: Iterable[Any]) -> list[Any]:
+def with_inner(outermost: Iterable[Any]) -> list[Any]:
     """And those that they wrap. One that is wholly the script's is watched as any other object."""
-    found = [each for each in optimizers if each is not None]
+    found = [each for each in outermost if each is not None]
     for outer in found:  # which grows
-        inner = [it for it in fields_of(outer).values() if hasattr(type(it), "zero_grad")]
+        fields = [it if type(it) in (list, tuple) else [it] for it in fields_of(outer).values()]
+        inner = [it for field in fields for it in field if hasattr(type(it), "zero_grad")]
         inner = [it for it in inner if not isinstance(it, torch.nn.Module)]
         found += [it for it in inner if all(it is not each for each in found)]
     return [each for each in found if not is_record(type(each))]

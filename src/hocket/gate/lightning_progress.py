@@ -111,6 +111,9 @@ class Progress:
         if not self._is_first_epoch:
             self._attributes.after_step()
 
+    def validate(self, usual: Any) -> Any:
+        return usual() if self._is_first_epoch else self._attributes.validate(usual)
+
     def after_batch(self) -> None:
         """Adds what was logged before the stop to the epoch's metrics, as each of them appears."""
         results = self._fit_loop.epoch_loop._results

@@ -5,6 +5,7 @@ Any other value could only be pickled, and PyTorch would not load it with `weigh
 
 import gc
 import operator
+import re
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Set
@@ -30,6 +31,7 @@ _AS_TEXT: dict[type, Any] = {
 DEEPEST = 16
 _MOST_BYTES_AS_TEXT = 1024
 _NUMBERS_AN_ITEM, _FEWEST_ITEMS = 4096, 8
+_MOST_RECORDS = 4096  # of a container; more are sampled
 
 
 class _Same:
@@ -106,7 +108,11 @@ class Marker:
         return _place_of(value) if is_iterator(value) else _Same(value)
 
     def _mark_fields(self, record: Any) -> Any:
-        marks = {name: self._glance(it) for name, it in fields_of(record).items() if it is not None}
+        marks = {
+            name: self._glance(it)
+            for name, it in fields_of(record).items()
+            if not (it is None or (self._may_be_data and _is_empty(it)))
+        }
         return _SameWhereFilled(marks) if self._may_be_data else marks
 
     def _glance(self, field: Any) -> Any:
@@ -117,12 +123,18 @@ class Marker:
         return _Same(field) if is_record(type(field)) else self.mark(field, _NUMBERS_AN_ITEM)
 
     def _mark_parts(self, parts: list[Any], most: int, around: tuple[int, ...]) -> Any:
-        if set(map(type, parts)).issubset(_SCALARS):
+        if not (kinds := set(map(type, parts)).difference(_SCALARS)):
             return parts
+        if all(map(is_record, kinds)):
+            most = min(most, _MOST_RECORDS * _NUMBERS_AN_ITEM)
         step = len(parts) // max(most // _NUMBERS_AN_ITEM, _FEWEST_ITEMS) + 1
         each_most = max(most // len(parts), _NUMBERS_AN_ITEM)
         marks = [self.mark(each, each_most, around) for each in parts[::step]]
         return marks if step == 1 else (_SameItems(parts), marks)
+
+
+def _is_empty(field: Any) -> bool:
+    return type(field) in (bool, str, list, tuple, dict, set) and not field
 
 
 def _place_of(value: Any, depth: int = 6) -> Any:
@@ -138,6 +150,12 @@ def _place_of(value: Any, depth: int = 6) -> Any:
     has_hint = kind.__module__ in ("builtins", "itertools") and hasattr(kind, "__length_hint__")
     left = has_hint and operator.length_hint(value)
     return _Same(value), left, [_place_of(each, depth - 1) for each in list(parts)]
+
+
+def numbers_of(counter: Any) -> tuple[int, int] | None:
+    """The next number of an `itertools.count` and its step, if they are whole."""
+    found = re.fullmatch(r"count\((-?\d+)(?:, (-?[1-9]\d*))?\)", repr(counter))
+    return (int(found[1]), int(found[2] or 1)) if found else None
 
 
 def storage_of(value: Any) -> int | None:
@@ -181,6 +199,8 @@ def pack(value: Any, depth: int, weights: Set[int]) -> tuple[str, Any]:
         return "scalar", value
     if kind in _AS_TEXT:
         return "text", (kind.__name__, str(value))
+    if kind is count and (numbers := numbers_of(value)):
+        return "count", numbers
     if kind is timedelta:
         return "timedelta", (value.days, value.seconds, value.microseconds)
     if _is_plain_tensor(value, weights) and not (value.is_leaf and value.requires_grad):
@@ -216,8 +236,8 @@ def unpack(packed: tuple[str, Any], device: Any) -> Any:
         return content.encode("latin-1")
     if kind == "text":
         return {each.__name__: read for each, read in _AS_TEXT.items()}[content[0]](content[1])
-    if kind == "timedelta":
-        return timedelta(*content)
+    if kind in ("timedelta", "count"):
+        return (count if kind == "count" else timedelta)(*content)
     if kind == "tensor":
         return content[0].to("cpu" if content[1] else device, copy=True)
     if kind == "generator":
