@@ -83,7 +83,7 @@ class Attributes:
         after = self._marks(values)
         changed = _differing(self._before, after)
         self._renewed = {key: it for key, it in values.items() if it is not before.get(key, ...)}
-        self._made_by_hooks = {key for key in changed if values.get(key) is not before.get(key)}
+        self._made_by_hooks = changed & self._renewed.keys()
         self._touched |= changed
         self._set_between_epochs |= _differing(self._at_end or self._before, after)
         self._values_before = {}
@@ -159,7 +159,7 @@ class Attributes:
             key
             for key in lost
             if key in self._made_by_hooks
-            if is_epoch_over or marks[key] == self._as_made[key] or is_handle(values[key])
+            if is_epoch_over or marks[key] == self._as_made.get(key) or is_handle(values[key])
         ]
         filled = {} if is_epoch_over else self._filled({k: values[k] for k in lost if k not in due})
         anew = [
@@ -205,6 +205,7 @@ class Attributes:
             holder = self._holders[key[0]]
             old = self._renewed.setdefault(key, holder.attributes().get(key[1]))
             holder.set(key[1], rebuilt(described, old, self._holders, self._device()))
+            self._made_by_hooks.add(key)  # even if this attempt's made it as it found it
         except KeyError:
             self.refuse([key])
 
