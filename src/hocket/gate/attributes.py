@@ -210,7 +210,7 @@ class Attributes:
             self.refuse([key])
 
     def refuse_unless_made(self, state: dict[str, Any]) -> None:
-        self.refuse(key for key in state.get("due", ()) if key not in self._made_by_hooks)
+        self.refuse(key for key in state.get("due", ()) if key not in self._renewed)
 
     def refuse(self, keys: Iterable[Key]) -> None:
         refuse_if_lost([{"lost": list(map(_name_of, keys))}], self._trusted)
