@@ -23,10 +23,11 @@ when it leaves, and asks the other shims whether their tasks are being ended. Th
 | Taking the agent's stop for a shutdown | It also stops for an upgrade, and may be dead already. |
 
 **The cost.** Each shim calls every other when it finds its trainers, and again when a wrapped one leaves, which delays the script's next command by a few tenths of a second.
-At a blocked port that is 5 s. While another server is silent, a script whose training has finished waits, and a task that has finished may keep its slots. No debugger can attach to a wrapper, and
+At a blocked port that is 5 s. While another server is silent, a script whose training has finished waits. No debugger can attach to a wrapper, and
 a paused shim holds up its wrappers at their next signal. The words `guard` and `go on` are new, and `gone` says whether the task had finished. Older shims agree to both.
 
-**Not covered:** an agent that may not use ptrace; a trainer that leaves within a second of setting its handler, before the shim has looked; and
+**Not covered:** an agent that may not use ptrace; a trainer that leaves within a second of setting its handler, before the shim has looked;
+a program that is run again after a brief first run, for its first 10 s; a script that goes on after a trainer that failed; and
 whatever goes on without waiting for the trainer's exit, as in `train | (cat; publish)`. Those still need the unit; the last has an expected failure in `test_guard.py`.
 
 Tests: `test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_word` and

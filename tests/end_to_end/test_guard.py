@@ -1,6 +1,7 @@
 """A script that is kept from its trainer's exit does go on, if training has truly finished."""
 
 import signal
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,6 +16,16 @@ from tests.end_to_end.counting_trainer import STEPS
 from tests.end_to_end.test_interruptions import LATE_S, has_acted, is_traced, lab_for
 from tests.end_to_end.test_peers import TRAIN, WRAPPED, Pair, lab_that_enters_through, paused
 from tests.waiting import eventually
+
+# It sets a handler, runs the first argument once there is a file `next`, and leaves.
+BRIEF = """
+import os, signal, sys, time
+signal.signal(signal.SIGTERM, lambda *_: None)
+open("training-" + os.environ["NODE_RANK"], "w").close()
+while not os.path.exists("next"):
+    time.sleep(0.01)
+exec(sys.argv[1])
+"""
 
 
 @pytest.fixture(scope="module")
@@ -100,6 +111,107 @@ def test_a_blocked_port_only_delays_it(tmp_path: Path) -> None:
         eventually(lambda: is_traced(job.script(0)))
         (tmp_path / "go").touch()
         assert published(job) == ("succeeded", 1, 2 * str(STEPS))
+
+
+def test_a_finished_script_is_reported_though_a_shim_that_once_guarded_is_silent(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    script = f"srun bash -c '{TRAIN}; :'; touch trained; until [ -e next ]; do sleep 0.1; done"
+    path = f"{Path(sys.executable).parent}:/usr/bin:/bin"
+    (job := Pair(lab, client, tmp_path, script, env={"PATH": path})).await_training()
+    job.await_guard(1)
+    (tmp_path / "go").touch()
+    eventually((tmp_path / "trained").exists)
+    with paused(job.agents[1], job.shim(1)):
+        (tmp_path / "next").touch()
+        eventually(lambda: client.status(job.id).tasks[0].state == "gone")
+    assert job.end().state == "succeeded"
+
+
+def test_it_takes_the_schedulers_word_if_it_has_missed_that_the_other_has_finished(
+    tmp_path: Path,
+) -> None:
+    drops = """sh -c 'case "$5" in *has_agreed*) grep -q "word.: .gone" /dev/stdin && exit;; esac
+    exec "$@"' -"""
+    with lab_that_enters_through(drops, tmp_path / "site", True) as lab, lab.client() as client:
+        (tmp_path / "brief.py").write_text(BRIEF)
+        first = f"{sys.executable} brief.py pass && echo all >published"
+        second = "touch training-1; until [ -e go ]; do sleep 0.1; done"
+        script = f'if [ "$NODE_RANK" = 0 ]; then {first}; else {second}; fi'
+        job = guarded(lab, client, tmp_path, script)
+        (tmp_path / "go").touch()
+        eventually(lambda: client.status(job.id).tasks[1].state == "gone")
+        (tmp_path / "next").touch()
+        assert published(job) == ("succeeded", 1, "all\n")
+
+
+def with_a_brief_trainer(lab: Lab, client: Client, folder: Path, first: str) -> Pair:
+    (folder / "brief.py").write_text(BRIEF)
+    second = "touch training-1; exec sleep 600"
+    script = f'if [ "$NODE_RANK" = 0 ]; then {first}; else {second}; fi'
+    return guarded(lab, client, folder, script.replace("BRIEF", f"{sys.executable} brief.py"))
+
+
+@pytest.mark.parametrize("launcher", ["", "timeout 600"])
+def test_a_script_whose_trainer_has_failed_waits_for_nobody(
+    lab: Lab, client: Client, tmp_path: Path, launcher: str
+) -> None:
+    """Or the crashes that it causes on other servers would come first, and get the blame."""
+    job = with_a_brief_trainer(lab, client, tmp_path, f"set -e; {launcher} BRIEF 'exit(7)'; :")
+    with paused(job.shim(1)):
+        (tmp_path / "next").touch()
+        eventually(lambda: client.status(job.id).exit_code == 7)
+    assert job.end().state == "failed"
+
+
+def test_but_one_whose_trainer_says_that_it_was_signalled_does(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    job = with_a_brief_trainer(lab, client, tmp_path, "BRIEF 'exit(143)'; touch published")
+    with paused(shim := job.shim(1)):
+        shim.terminate()
+        (tmp_path / "next").touch()
+        eventually(lambda: has_acted(job.agents[0]))
+        time.sleep(LATE_S)
+    assert (job.end().state, job.has_published) == ("failed", False)
+
+
+def test_a_loop_of_brief_commands_waits_only_after_the_first(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    free = '"TracerPid:\\t0" in open(f"/proc/{os.getppid()}/status").read()'
+    script = f"BRIEF 'while {free}: time.sleep(0.01)'; BRIEF 'time.sleep(2); exit(not {free})'"
+    (tmp_path / "brief.py").write_text(BRIEF)
+    (tmp_path / "next").touch()
+    script = script.replace("BRIEF", f"{sys.executable} brief.py")
+    assert Pair(lab, client, tmp_path, f"{script}; exit $?").end().state == "succeeded"
+
+
+def test_its_trap_runs_after_a_cancellation_though_its_trainer_has_dropped_its_handler(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    drops = 'signal.signal(15, signal.SIG_DFL); open("dropped", "w"); time.sleep(600)'
+    script = f"trap 'touch trapped' TERM; BRIEF '{drops}' && touch published"
+    job = with_a_brief_trainer(lab, client, tmp_path, script)
+    (tmp_path / "next").touch()
+    eventually((tmp_path / "dropped").exists)
+    client.cancel(job.id)
+    assert (job.end().state, job.has_published) == ("cancelled", False)
+    assert (tmp_path / "trapped").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="it looks just like a driver above its trainer")
+def test_a_trainer_with_no_handler_is_not_traced_though_its_helper_has_one(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    starts = 'subprocess.Popen([sys.executable, "brief.py", "pass"]); time.sleep(600)'
+    script = f"exec {sys.executable} -c 'import subprocess, sys, time; {starts}'"
+    job = with_a_brief_trainer(lab, client, tmp_path, script)
+    was_traced = is_traced(job.script(0))
+    (tmp_path / "next").touch()
+    client.cancel(job.id)
+    job.end()
+    assert not was_traced
 
 
 @pytest.mark.xfail(strict=True, reason="only what waits for a trainer's exit is guarded")

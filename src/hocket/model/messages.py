@@ -115,6 +115,7 @@ class Launch(Struct, frozen=True, gc=False):
     all_held: bool = False  # it is ending with no save, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
     withdrawn: int = 0  # earlier attempts that never ran
+    finished_peers: tuple[int, ...] = ()  # the node ranks whose tasks have finished, while it runs
 
     @property
     def earlier_runs(self) -> int:

@@ -132,7 +132,7 @@ class ShimRequest(Struct, frozen=True):
 
     verb: StepVerb | Literal["tell", "lost"]
     step: StepName
-    body: Raw  # the `ToStep`, the `News`, or the launch's `settled_peers`
+    body: Raw  # the `ToStep`, the `News`, or the launch's settled and finished peers
     job: Name
     key: str  # of the job's submission, since a restored backup may use a job's number again
     user: str = ""  # empty from the job's own processes

@@ -116,7 +116,7 @@ class GiveUpOnPeers(Struct, frozen=True):
 
 
 class PassOverPeers(Struct, frozen=True):
-    """The shim is not to wait for an answer from the launch's `settled_peers`."""
+    """The shim is not to wait for an answer from the launch's settled and finished peers."""
 
     launch: Launch
 

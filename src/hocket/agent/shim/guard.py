@@ -10,6 +10,9 @@ Once a trainer has left, its wrappers are kept stopped, and the other shims are 
 tasks are being ended. A shim that has found its trainers also vouches for its wrappers beforehand,
 so that the others can warn their trainers though it is silent. `peers` has those words.
 
+A wrapper whose child has failed goes on at once, since the job's first failure gets the blame. And
+a program that has proved brief, as gzip in a loop, is guarded again only once it has run a while.
+
 The guard is lifted when the task is ended or stopped, since its wrappers are then held anyway.
 All this is for the shim's main thread. Standard library only, for the shim.
 """
@@ -19,12 +22,16 @@ import signal
 import time
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.process_tree import MOST_DEPTH, Branch, Process, find_handlers, read_process
+from hocket.agent.shim.signals import orders_so_far
 from hocket.agent.shim.tracing import (
+    exit_awaiting,
     has_other_threads,
+    ids_of,
     interrupt,
     let_go,
     parent_thread,
@@ -32,6 +39,7 @@ from hocket.agent.shim.tracing import (
     seize,
 )
 from hocket.agent.timeouts import (
+    BRIEF_COMMAND_S,
     FIRST_LOOK_S,
     LONGEST_LOOK_S,
     PAUSING_S,
@@ -41,12 +49,18 @@ from hocket.agent.timeouts import (
 )
 
 
+class _Watch(NamedTuple):
+    name: str  # of the trainer
+    threads: dict[int, set[int]]  # that wait above it, each with the ids of its child
+
+
 class Guard:
     def __init__(self, orders: Orders, peers: Peers) -> None:
         self.is_lifted = False
         self.look_at_s = 0.0
         self._orders, self._peers = orders, peers
-        self._watched: dict[Branch, set[int]] = {}  # with the threads that wait above each trainer
+        self._watched: dict[Branch, _Watch] = {}
+        self._brief: set[str] = set()  # names
         self._traced: dict[int, int | None] = {}  # by thread, the status at which it is kept
         self._asked_for: list[Branch] = []
         self._said: tuple[bool, bool] | None = None
@@ -62,7 +76,9 @@ class Guard:
         peers, now_s = self._peers, time.monotonic()
         if self._asked_for and peers.let_go_on(is_patient=now_s < self._asked_s + PEERS_WAIT_S):
             for branch in self._asked_for:
-                del self._watched[branch]
+                name = self._watched.pop(branch).name
+                if _age_s(branch[-1]) - (now_s - self._asked_s) < BRIEF_COMMAND_S:
+                    self._brief.add(name)
             self._asked_for, self._said, self._changed_s, self.look_at_s = [], None, now_s, now_s
             self._release()
         if not self._asked_for and (departed := self.departed()):
@@ -97,7 +113,7 @@ class Guard:
             if wait_status is None:
                 interrupt(thread)
         leaving = [branch for branch in self._watched if is_ending and self._is_leaving(branch[-1])]
-        self._watched = {branch: set() for branch in (*self.departed(), *leaving)}
+        self._watched = {branch: _Watch("", {}) for branch in (*self.departed(), *leaving)}
         for branch in self._watched:
             for wrapper in _wrappers(branch):
                 wrapper.send(signal.SIGSTOP)
@@ -108,9 +124,11 @@ class Guard:
             reap()
 
     def _is_leaving(self, trainer: Process) -> bool:
-        return (
-            not (now := trainer.now()) or now.is_ending or not any(map(now.handles, self._numbers))
-        )
+        """One that is paused, and will die of its warning, cannot seem to have finished."""
+        if not (now := trainer.now()) or now.is_ending:
+            return True
+        will_die = now.is_paused and now.dies_of(self._orders["warning_signal"])
+        return not (will_die or any(map(now.handles, self._numbers)))
 
     @property
     def _numbers(self) -> set[int]:
@@ -137,17 +155,20 @@ class Guard:
     def _watch(self, branch: Branch) -> bool:
         """Whether its wrappers can now learn of its exit only by the shim's leave."""
         threads = {
-            parent_thread(above.pid, below.pid)
+            parent_thread(above.pid, below.pid): ids_of(below.pid)
             for above, below in pairwise(branch)
             if above.role != "launcher"
         }
-        for thread in threads - self._traced.keys():
+        same = (it for it in self._watched if it[-1][:2] == branch[-1][:2])  # its id and start
+        known, name = next(same, None), _name_of(branch[-1])
+        if threads and not known and name in self._brief and _age_s(branch[-1]) < BRIEF_COMMAND_S:
+            return False
+        for thread in threads.keys() - self._traced.keys():
             if seize(thread):
                 self._traced[thread] = None
         if threads:
-            same = (it for it in self._watched if it[-1][:2] == branch[-1][:2])  # its id and start
-            self._watched.setdefault(next(same, branch), set()).update(threads)
-        return threads <= self._traced.keys() and all(
+            self._watched.setdefault(known or branch, _Watch(name, {})).threads.update(threads)
+        return threads.keys() <= self._traced.keys() and all(
             _only_waits(wrapper, branch[-1]) for wrapper in _wrappers(branch)
         )
 
@@ -155,20 +176,40 @@ class Guard:
         for thread, wait_status in list(self._traced.items()):
             if wait_status is not None:
                 self._settle(thread)
-            elif not any(thread in threads for threads in self._watched.values()):
+            elif not any(thread in watch.threads for watch in self._watched.values()):
                 interrupt(thread)
 
     def _settle(self, thread: int) -> None:
         """Lets a stopped thread go on, unless a trainer below it has left."""
-        below = [branch[-1] for branch, threads in self._watched.items() if thread in threads]
         if (wait_status := self._traced[thread]) is None:
             return
+        self._excuse_if_failed(thread)
+        below = [branch[-1] for branch, watch in self._watched.items() if thread in watch.threads]
         if not below:
             del self._traced[thread]
             let_go(thread, wait_status)
         elif all(trainer.is_alive() for trainer in below):
             self._traced[thread] = None
             resume(thread, wait_status)
+
+    def _excuse_if_failed(self, thread: int) -> None:
+        """A code that tells of the warning is no failure, since many trainers save and use it."""
+        if orders_so_far() or self._peers.ended_by is not None:
+            return
+        child, code = exit_awaiting(thread) or (0, 0)
+        if code and code - 128 not in self._numbers:
+            for watch in self._watched.values():
+                if child in watch.threads.get(thread, ()):
+                    del watch.threads[thread]
+
+
+def _name_of(trainer: Process) -> str:
+    return trainer.script if (program := trainer.program).startswith("python") else program
+
+
+def _age_s(process: Process) -> float:
+    started_s = process.started / os.sysconf("SC_CLK_TCK")
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - started_s
 
 
 def _wrappers(branch: Branch) -> list[Process]:

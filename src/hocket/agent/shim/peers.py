@@ -18,7 +18,7 @@ for it. Shims that cannot reach each other say through their agents that they ar
 scheduler tells them once all are, or are gone.
 
 The word "go on" awaits for good every shim that may have heard "guard", and any other only briefly,
-so that a blocked port stops no script. In return those see that it hears of their own good end.
+so that a blocked port stops no script. If it has missed a good end, the scheduler tells of that.
 Standard library only, for the shim.
 """
 
@@ -62,7 +62,7 @@ class Peers:
         self._orders = orders
         self._word: Word | None = None
         self._agreed: set[int] = set()  # node ranks, as are those below
-        self._gone: set[int] = set()  # by their own word
+        self._gone: set[int] = set()  # by their own word, or by the scheduler's if they finished
         self._cut_short: set[int] = set()  # those of them that had not finished
         self._reached: set[int] = set()  # that may rely on this shim's guard
         self._guarding: set[int] = set()  # that may come to wait for this shim's word
@@ -117,6 +117,7 @@ class Peers:
     def pass_over(self, body: Json) -> Json:
         """Takes the agent's word for servers that are held or gone, and may be unable to say so."""
         self._lost = frozenset(body["node_ranks"])
+        self._gone.update(body.get("finished", ()))
         return {}
 
     def answer(self, is_sound: Callable[[], bool]) -> bool:
@@ -184,20 +185,17 @@ class Peers:
                 self.messenger = self._send_messenger(awaited)
         return False
 
-    def take_leave(self, deadline_s: float, limit_at_s: float = 0.0) -> None:
+    def take_leave(self, deadline_s: float) -> None:
         """Once the task is gone. A shim that does not hear this needs the scheduler's word.
 
         It is brief if the task has used up its grace, in which the others have had time to ask.
-        Only this shim can tell a guard that the task has finished, so for that it keeps trying.
         """
         now_s = time.monotonic()
         until_s = min(now_s + FAREWELL_S, max(now_s + PEER_AGREES_S, deadline_s))
         with self.asking("gone", has_finished=self.has_finished):
             while not self.have_agreed() and self._output is not None:
                 (poll := select.poll()).register(self._output, 0)
-                is_needed = self.has_finished and self.awaits_a_guard()
-                last_s = max(until_s, limit_at_s if is_needed and not orders_so_far() else 0.0)
-                if poll.poll(1000 * SHIM_POLL_S) or time.monotonic() > last_s:
+                if poll.poll(1000 * SHIM_POLL_S) or time.monotonic() > until_s:
                     return
 
     def collected(self, pid: int) -> None:

@@ -9,6 +9,7 @@ Standard library only, for the shim.
 import ctypes
 import os
 import signal
+import struct
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -16,7 +17,8 @@ from pathlib import Path
 from hocket.agent.shim.process_tree import read_process
 
 _CONTINUE, _DETACH, _SEIZE, _INTERRUPT, _LISTEN = 7, 17, 0x4206, 0x4207, 0x4208
-_KILL_ON_EXIT = 0x100000
+_GET_SIGNAL, _KILL_ON_EXIT = 0x4202, 0x100000
+_EXITED, _KILLED, _DUMPED = 1, 2, 3
 
 _ptrace = ctypes.CDLL(None).ptrace
 
@@ -41,6 +43,26 @@ def resume(thread: int, wait_status: int) -> None:
     number, is_event = os.WSTOPSIG(wait_status), wait_status >> 16
     request = _LISTEN if is_event and number != signal.SIGTRAP else _CONTINUE
     _ptrace(request, thread, None, ctypes.c_long(0 if is_event else number))
+
+
+def exit_awaiting(thread: int) -> tuple[int, int] | None:
+    """If it is stopped at the signal of a child's exit: its id for that child, and a shell's $?."""
+    facts = ctypes.create_string_buffer(128)  # a siginfo_t
+    if _ptrace(_GET_SIGNAL, thread, None, facts):
+        return None
+    number, _, how, child, _, status = struct.unpack_from("3i0P3i", facts)
+    if number != signal.SIGCHLD or how not in (_EXITED, _KILLED, _DUMPED):
+        return None
+    return child, status if how == _EXITED else 128 + status
+
+
+def ids_of(pid: int) -> set[int]:
+    """In a container it has another."""
+    with suppress(OSError):
+        for line in Path(f"/proc/{pid}/status").read_bytes().split(b"\n"):
+            if line.startswith(b"NSpid:"):
+                return set(map(int, line.split()[1:]))
+    return {pid}
 
 
 def parent_thread(parent: int, child: int) -> int:
