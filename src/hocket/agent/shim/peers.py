@@ -149,12 +149,18 @@ class Peers:
             self.recall_messenger()
 
     def let_go_on(self, is_patient: bool) -> bool:
-        """One that was cut short may have made this task's trainers leave, and so ends it."""
+        """One that was cut short may have made this task's trainers leave, and so ends it.
+
+        So does one that is lost. If this task is among those that are settled, all are only held.
+        """
         have_agreed = self.have_agreed()
         if not (have_agreed or is_patient):
             have_agreed = self._reached.isdisjoint(self._awaited())
-        if self._cut_short and self.ended_by is None:
-            self.ended_by = min(self._cut_short.copy())
+        settled, cut_short = self._lost, self._cut_short.copy()
+        if self._orders["node_rank"] not in settled:
+            cut_short |= settled.intersection(self._awaited())
+        if cut_short and self.ended_by is None:
+            self.ended_by = min(cut_short)
             wake_main_thread()
         if is_free := have_agreed and self.ended_by is None:
             self.recall_messenger()
