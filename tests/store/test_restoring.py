@@ -10,9 +10,13 @@ from unittest.mock import patch
 import pytest
 
 from hocket.model.errors import HocketError
+from hocket.store.client import Item, Store
 from hocket.store.gateway import Gateway, NoAnswer
+from hocket.store.layout import RESTORED_KEY
 from hocket.store.managed import backups, disk, seed, supervisor
 from hocket.store.managed.peers import Supervisors
+from hocket.store.managed.process import Etcd
+from hocket.store.managed.rules import Stopped
 from hocket.store.operator import operate
 from tests.store.members import DEADLINE_S, running_members
 from tests.store.wreck import AHEAD, STALE, contents, wrecked
@@ -111,6 +115,80 @@ def test_a_restore_that_is_killed_is_all_or_nothing_and_can_be_run_again(
             await operator.restore(backup, frozenset())
             members.store = members.new_client()
             assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
+def test_a_restore_is_not_carried_out_long_afterwards_by_a_replica_that_was_paused(
+    tmp_path: Path,
+) -> None:
+    backup = tmp_path / "backup"
+
+    async def story() -> None:
+        paused, resumed = asyncio.Event(), asyncio.Event()
+
+        def pausing(name: str) -> Any:
+            method = getattr(supervisor.Supervisor, name)
+
+            async def after_the_pause(self: supervisor.Supervisor, *arguments: Any) -> Any:
+                if isinstance(self.status, Stopped) and self.status.stop.order:
+                    paused.set()
+                    await resumed.wait()
+                return await method(self, *arguments)
+
+            return patch.object(supervisor.Supervisor, name, after_the_pause)
+
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await members.write(1)
+            await operator.back_up(backup)
+            await members.stop_replica(A)
+            with pausing("_look"), pausing("_serve_report"):
+                await members.start(A)
+                restoring = asyncio.create_task(operator.restore(backup, frozenset()))
+                async with asyncio.timeout(DEADLINE_S):
+                    await paused.wait()
+                restoring.cancel()
+                await members.write(2)
+                with patch.object(supervisor, "ORDER_LIFE_S", 5.0):
+                    await asyncio.sleep(6)
+                    resumed.set()
+                    await members.until_voting(A, B, C)
+            members.store = members.new_client()
+            assert await members.written() == [1, 2]
+
+    asyncio.run(story())
+
+
+def test_a_running_member_whose_time_of_the_last_restore_goes_wrong_is_not_believed(
+    tmp_path: Path,
+) -> None:
+    call, damaged = Gateway.call, set[tuple[str, int]]()
+
+    async def story() -> None:
+        async def with_a_wrong_bit(self: Gateway, endpoint: str, path: str, *rest: Any) -> Any:
+            answer = await call(self, endpoint, path, *rest)
+            if path == "kv/txn" and damaged and damaged == {(endpoint, pid_of_c())}:
+                items = answer.responses[0].response_range.kvs
+                items[0] = Item(RESTORED_KEY, b"%d" % (int(items[0].value) ^ 1))
+            return answer
+
+        def pid_of_c() -> int:
+            return next((etcd.pid for etcd in Etcd.find(members.disk(C))), 0)
+
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            await operator.back_up(tmp_path / "backup")
+            await operator.restore(tmp_path / "backup", frozenset())
+            await members.until_voting(A, B, C)
+            members.store, urls = members.new_client(), members.site.store_urls
+            await members.write(1)
+            sound_s, first = members.store.restored_s, pid_of_c()
+            with patch.object(Gateway, "call", with_a_wrong_bit):
+                damaged.add((urls[C], first))
+                members.store = Store(members.gateway, urls[::-1])
+                await members.write(2)
+                assert members.store.restored_s == sound_s
+                await members.until(lambda _: pid_of_c() not in (0, first))
+            await members.until_voting(A, B, C)
 
     asyncio.run(story())
 

@@ -17,7 +17,7 @@ from msgspec import Struct, structs
 
 from hocket.model.errors import HocketError
 from hocket.store.gateway import Gateway, NoAnswer, NotTaken, OutcomeUnknown, StoreFull
-from hocket.store.layout import RESTORED_KEY
+from hocket.store.layout import MARK_KEY, RESTORED_KEY
 from hocket.store.timeouts import LONGEST_DEADLINE_S, SHORTEST_DEADLINE_S
 
 log = logging.getLogger(__name__)
@@ -66,10 +66,20 @@ class TxnResult(Struct, frozen=True):
     ranges: list[list[Item]]  # for each Range that was carried out, its items in key order
 
 
+class WrongPast(NotTaken):
+    """A member's two records of the last restore differ. It would pass guards that others fail."""
+
+
 class Store:
     def __init__(
-        self, gateway: Gateway, endpoints: Sequence[str], deadline_s: float = SHORTEST_DEADLINE_S
+        self,
+        gateway: Gateway,
+        endpoints: Sequence[str],
+        deadline_s: float = SHORTEST_DEADLINE_S,
+        *,
+        is_managed: bool = True,
     ) -> None:
+        self._is_managed = is_managed  # or else a mark is only what some backup has left
         self.restored_s: int | None = None  # when; 0 if never; unknown until a request succeeds
         self._gateway = gateway
         self._endpoints = list(endpoints)  # the one in use comes first
@@ -98,14 +108,20 @@ class Store:
         # A write in either branch sends a transaction through the log. This one changes nothing,
         # and is allowed in a full store.
         ordering: list[Operation] = [Delete(b"hocket-nothing")] if ordered else []
+        marks = [Range(MARK_KEY)] if expected is None and self._is_managed else []
+        operations = [*marks, *operations]
         request = {
             "compare": [_compare(guard) for guard in guards],
             "success": [_operation(step) for step in (Range(RESTORED_KEY), *operations)],
             "failure": [_operation(step) for step in (Range(RESTORED_KEY), *ordering)],
         }
-        answer = await self._call(request, ordered)
+        answer, endpoint = await self._call(request, ordered)
         restored, *ranges = (r.response_range.kvs for r in answer.responses if r.response_range)
-        self._check_past(int(restored[0].value) if restored else 0)
+        past = restored[0].value if restored else b"0"
+        if marks and (mark := ranges.pop(0)) and mark[0].value.partition(b" ")[2] != past:
+            self._leave(endpoint, error := WrongPast("its time of the last restore is wrong"))
+            raise error
+        self._check_past(int(past) if past.isdigit() else -1)
         return TxnResult(answer.succeeded, ranges)
 
     def _check_past(self, restored_s: int) -> None:
@@ -114,7 +130,7 @@ class Store:
         elif restored_s != self.restored_s:
             raise StoreReplaced("the store was restored, so this replica must start afresh")
 
-    async def _call(self, request: object, ordered: bool) -> "_Transacted":
+    async def _call(self, request: object, ordered: bool) -> tuple["_Transacted", str]:
         not_taken = []
         for endpoint in list(self._endpoints):
             began_s = time.monotonic()
@@ -133,7 +149,7 @@ class Store:
             else:
                 if ordered:
                     self._set_deadline(max(3 * (time.monotonic() - began_s), self._deadline_s / 2))
-                return answer
+                return answer, endpoint
         raise NotTaken("; ".join(not_taken))
 
     def _leave(self, endpoint: str, error: OutcomeUnknown) -> None:

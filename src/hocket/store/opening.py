@@ -33,7 +33,7 @@ async def open_store(
     gateway = Gateway(store_context(site, replica))
     async with gateway.session:
         if site.store_endpoints:
-            yield Store(gateway, site.store_endpoints)
+            yield Store(gateway, site.store_endpoints, is_managed=False)
             return
         find_programs()
         endpoints = site.store_urls

@@ -283,7 +283,8 @@ class Operator:
                 yield endpoint
 
     async def _applies(self, endpoint: str, tries: int = _TRIES) -> bool:
-        store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S)
+        is_managed = not self._site.store_endpoints
+        store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S, is_managed=is_managed)
         for _ in range(tries):
             with contextlib.suppress(OutcomeUnknown, StoreReplaced):
                 await store.transact([], [])

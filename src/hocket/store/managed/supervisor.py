@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import math
 import secrets
 import time
 from collections.abc import AsyncIterator
@@ -75,6 +76,7 @@ class Supervisor:
         self._promised: BootstrapProposal | None = None
         self._stood_by_for: BootstrapProposal | None = None
         self._order: Order | None = None  # given, and not yet taken up
+        self._ordered_s = math.inf  # when a restore was ordered or last under way
         self._stamp: object = None  # of the disk, when its position was read
         self._verdict: _Verdict | None = None
         self._stalled = self._is_newly_seeded = False
@@ -148,8 +150,23 @@ class Supervisor:
                 with self._watch.ending_etcd():
                     await etcd.stop()
 
+    def _drop_an_old_restore(self) -> None:
+        """This member may have been paused or held up, while the others went on and took writes.
+
+        So all time counts, and the others must not see the order before this has been called.
+        """
+        if time.monotonic() < self._ordered_s + ORDER_LIFE_S:
+            return
+        if self._order and self._order.kind == "restore":
+            self._order = None
+        stop = self.status.stop if isinstance(self.status, Stopped) else None
+        if stop and stop.order and stop.order.kind == "restore":
+            log.warning("Dropping an order to restore, which was not carried out in time")
+            self._stop_anew(structs.replace(stop, order=None))
+
     async def _take_stock(self) -> None:
         """Bring our own status up to date."""
+        self._drop_an_old_restore()
         current = self._disk.current()
         if self._etcd and not self._etcd.lives_in(current):
             words = last_words(current) if current else "nothing"
@@ -256,6 +273,9 @@ class Supervisor:
         self._become(structs.replace(status, led=not self._stalled))
         if self._stalled:
             return
+        if damage := await self._pulse.damage():
+            await self._halt(damage)
+            return
         self._patience, self._is_newly_seeded = Patience(), False
         self._watch.note_success()
         metrics.FULLNESS.labels(self._me).set(health.db_size_in_use / quota_bytes)
@@ -271,8 +291,9 @@ class Supervisor:
         if not rules.is_leaderless(self._me, view, self._site.trust_disks, self._gossip.relayed):
             self._leaderless_s = 0.0
         if self._promised and rules.is_under_way(self._promised, view):
-            self._idle_s = 0.0
-        return view
+            self._idle_s, self._ordered_s = 0.0, self._looked_s
+        self._drop_an_old_restore()
+        return self._gossip.view(self._me, self.status, len(self._site.replicas))
 
     async def _step(self, view: View) -> None:
         trust_disks, relayed = self._site.trust_disks, self._gossip.relayed
@@ -378,6 +399,7 @@ class Supervisor:
     async def _bootstrap(self, how: rules.Seed | rules.Follow) -> None:
         proposal = self._promised
         assert proposal
+        self._ordered_s = math.inf  # all have promised, so any later generation is numbered higher
         try:
             if isinstance(how, rules.Follow):
                 scratch = await self._new_scratch()
@@ -478,6 +500,7 @@ class Supervisor:
             log.info("Store member %d: %s", self._me, note or "it is running")
 
     async def _serve_report(self, _: web.Request) -> web.Response:
+        self._drop_an_old_restore()
         stalled = self._stalled and isinstance(self.status, Running)
         report = SupervisorReport(
             self.status, self.note, time.time(), self._gossip, self._fault(), stalled
@@ -509,7 +532,10 @@ class Supervisor:
         try:
             order = ORDER.decode(bytes.fromhex(request.headers[ORDER_HEADER]))
             async with self._backups.receive(request.content.iter_any()) as copy:
+                if request.transport is None:  # the disk hung, and the operator has given up
+                    raise HocketError("the command has ended")
                 self._order = structs.replace(order, backup=str(copy))
+                self._ordered_s = time.monotonic()
         except (HocketError, OSError) as error:
             return web.Response(status=400, text=str(error))
         log.warning("An operator gave the store an order: %s", self._order)
