@@ -91,3 +91,13 @@ def test_a_dead_server_keeps_the_blame_whichever_of_its_peers_crashed_first() ->
     site.fence(2)
     ended = site.state.jobs[job]
     assert ended.reason.startswith("server2 went silent") and not ended.failed
+
+
+def test_lack_of_memory_keeps_the_blame_after_a_silence_too() -> None:
+    site = Driver()
+    job = site.run(JobSpec(("train",), 24), 0, 1, 2)
+    site.do(commands.Detached(0, (1,)))
+    site.report(0, job, Exit("exited", 9, rank=0, failed_s=3.0))
+    site.report(1, job, Exit("exited", 137, rank=8, failed_s=2.0, out_of_memory_gib=4.0))
+    site.report(2, job, Exit("exited", 9, rank=16, failed_s=1.0))
+    assert site.state.jobs[job].exit_code == 137

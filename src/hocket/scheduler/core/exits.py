@@ -171,7 +171,7 @@ def stop_for_memory(state: State, job: Job, end: Exit, server_name: str) -> Job:
         reason = f"it ran out of memory on {server_name}, {limit}"
     if end.code:
         job = replace(job, exit_code=end.code, failed=None if end.rank is None else (end.rank, 0.0))
-    return stop(state, replace(job, suspect=None), "failure", reason)
+    return stop(state, replace(job, suspect=None, crashed_s=None), "failure", reason)
 
 
 def stop_at_time_limit(state: State, job: Job, reason: str) -> Job:
