@@ -86,6 +86,7 @@ STARTS = [
 ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may mean to change them")
 @pytest.mark.parametrize(("recipe", "base", "hook"), STARTS)
 def test_a_first_hook_does_not_overwrite_the_resumed_weights(
     tmp_path: Path, recipe: str, base: str, hook: str
@@ -98,6 +99,104 @@ callbacks = [First()]
 """
     recipe = recipe.replace("on_train_epoch_start", "unused")  # which has them loaded again
     assert_same(tmp_path, recipe, habit, range(3, STEPS + 1, 2))
+
+
+LOADED_ONCE = {
+    "a part that is not saved": """
+    def on_fit_start(self, trainer, model): model.c = torch.nn.PReLU().requires_grad_(False)
+    def on_save_checkpoint(self, trainer, model, saved): del saved["state_dict"]["c.weight"]
+""",
+    "a state that becomes a module": """
+    part = None
+    def on_fit_start(self, trainer, model):
+        saved, self.part = self.part, copy.deepcopy(model.a)
+        if saved: self.part.load_state_dict(saved)
+    def state_dict(self): return self.part.state_dict()
+    def load_state_dict(self, saved): self.part = saved
+""",
+    "an entry that is taken out": """
+    def on_train_start(self, trainer, model): pass
+    def on_save_checkpoint(self, trainer, model, saved): saved["mine"] = 1
+    def on_load_checkpoint(self, trainer, model, saved): saved.pop("mine")
+""",
+}
+
+
+@needs("lightning")
+@pytest.mark.parametrize("hooks", LOADED_ONCE)
+def test_a_first_hook_causes_no_second_load(tmp_path: Path, hooks: str) -> None:
+    habit = f"import lightning\nclass First(lightning.Callback):{LOADED_ONCE[hooks]}"
+    recipe = LIGHTNING.replace("on_train_epoch_start", "unused")
+    assert_same(tmp_path, recipe, habit + "callbacks = [First()]", range(5, 6), AT_END)
+
+
+@pytest.mark.parametrize(("recipe", "base", "hook"), STARTS[1:])
+def test_a_first_hook_may_keep_the_optimizer_s_groups(
+    tmp_path: Path, recipe: str, base: str, hook: str
+) -> None:
+    habit = f"""
+import {base.partition(".")[0]}
+class First({base}):
+    def {hook}(self, *unused, optimizer=None, **more):
+        model.groups = (optimizer or trainer.optimizers[0]).param_groups
+def in_step(model): return model.groups[0].update(lr=random.random()) or 0.0
+callbacks, trusted = [First()], [*trusted, "model.groups"]
+"""
+    assert_same(tmp_path, recipe.replace("on_train_epoch_start", "unused"), habit, range(5, 6))
+
+
+@needs("lightning")
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="an epoch's start is undone by a load")
+def test_an_epoch_s_start_causes_no_second_load(tmp_path: Path) -> None:
+    hooks = LOADED_ONCE["an entry that is taken out"]
+    habit = f"import lightning\nclass First(lightning.Callback):{hooks}callbacks = [First()]"
+    assert_same(tmp_path, LIGHTNING, habit, range(5, 6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second load replaces them")
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_an_epoch_s_start_may_keep_the_optimizer_s_groups(tmp_path: Path, recipe: str) -> None:
+    habit = """
+def at_epoch_start(model):
+    model.groups = (getattr(trainer, "optimizer", None) or trainer.optimizers[0]).param_groups
+def in_step(model): return model.groups[0].update(lr=random.random()) or 0.0
+trusted = [*trusted, "model.groups"]
+"""
+    assert_same(tmp_path, recipe, habit, range(5, 6))
+
+
+@needs("lightning")
+def test_a_hook_that_lasts_for_one_training_is_not_awaited_in_the_next(tmp_path: Path) -> None:
+    habit = """
+import lightning
+class Watch(lightning.Callback):
+    def on_train_start(self, trainer, model):
+        self.handle = model.a.register_forward_hook(lambda *unused: None)
+    def on_train_end(self, *unused): self.handle.remove()
+callbacks = [Watch()]
+"""
+    assert_same(tmp_path, LIGHTNING + ONE_MORE[LIGHTNING], habit, IN_SECOND)
+
+
+@needs("lightning")
+def test_no_second_training_goes_on_with_a_hook_that_the_first_removed(tmp_path: Path) -> None:
+    habit = """
+def set_up(model): model.handle = model.a.register_forward_hook(lambda *given: given[2] * 2)
+def at_end(model): is_warm or model.handle.remove()
+"""
+    with pytest.raises(ValueError, match=r"model\.a\.hooks"):
+        train(tmp_path, LIGHTNING + BETWEEN + ONE_MORE[LIGHTNING], habit, IN_SECOND)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the rest of the script might read it")
+@pytest.mark.parametrize("recipe", RECIPES)
+def test_what_a_finished_training_left_unread_is_not_refused(tmp_path: Path, recipe: str) -> None:
+    habit = """
+def in_step(model):
+    if not is_warm: model.noise = torch.distributions.Normal(1.0, 1.0)
+    return 0.0
+"""
+    assert_same(tmp_path, recipe + BETWEEN + ONE_MORE[recipe], habit, IN_SECOND)
 
 
 @needs("lightning")

@@ -46,6 +46,11 @@ class Hooks:
         """A flag that the run has changed may keep the next validation from adding its hooks."""
         return dict(self._changes(set() if has_flags else self._logs) | self._awaited)
 
+    def without_passing(self, later: dict[Change, int]) -> dict[Change, int]:
+        """Leaves out of a `later` one's state the removal of hooks that were added after this."""
+        own = self._changes(set())
+        return {it: count for it, count in later.items() if it[1] == "added" or it in own}
+
     def restore(self, state: dict[Change, int]) -> None:
         self._awaited |= Counter(state)
 

@@ -2,7 +2,7 @@
 
 That is its `attributes`, which a stop and the last save write into the checkpoint's folder. In the
 epoch in which it resumes the Trainer calls `on_epoch_begin` again. That call is given what the
-first one found. What it or `on_train_begin` does to anything in the checkpoint is undone.
+first one found. What it does to anything in the checkpoint is undone.
 """
 
 from collections.abc import Callable, Collection
@@ -37,7 +37,6 @@ class Progress:
 
     def begin_epoch(self, hooks: Callable[[], Any]) -> Any:
         if self._is_first_epoch:
-            self._undo("on_train_begin")
             self._attributes, self._is_first_epoch = self._watch(), False
         saved = self._saved
         if saved.get("is_epoch_over"):
@@ -52,13 +51,14 @@ class Progress:
         result = hooks()
         self._attributes.after_hooks()
         self._attributes.refuse_unless_made(saved)
-        self._undo("on_epoch_begin")
-        return result
-
-    def _undo(self, event: str) -> None:
-        if self._saved and self.has_own(event) and not self._trainer.is_deepspeed_enabled:
+        if (
+            self._saved
+            and self.has_own("on_epoch_begin")
+            and not self._trainer.is_deepspeed_enabled
+        ):
             self._trainer._load_from_checkpoint(self._folder)
             self._trainer._load_optimizer_and_scheduler(self._folder)
+        return result
 
     def load(self, usual: Callable[[], Any]) -> Any:
         batches = self._load(usual)
@@ -95,7 +95,6 @@ class Progress:
 
     def restore_ended(self, finalize: Any, *arguments: object, **more: object) -> Any:
         """For the rest of the script, which this attempt runs without any training."""
-        self._undo("on_train_begin")
         self._watch().restore(self._saved)
         self._trainer._load_rng_state(self._folder)
         return finalize(*arguments, **more)
