@@ -9,7 +9,7 @@ The shim judged a trap by its text, because from outside a trap's commands look 
 Bash exports `running_trap` and `pending_traps`, for its loadable builtins. A tracer now reads them at each of the shell's system
 calls, and kills it at the first after the trap (`agent/shim/trap_watch.py`). It cannot be outrun, and sees a builtin's failure too.
 What the shell starts before the trap is killed instead of the shell, since a loop may be just about to fork when its signal comes.
-Every trap that has an `exit` anywhere is run so. One that has none is run only [beside a trap on `EXIT`](bug-traps-around-a-stopped-trainer.md): `kill 0` or `wait` in it may never end.
+Every trap that has an `exit` anywhere is run so. One that has none is [still not run](bug-trap-run-twice.md): `kill 0` or `wait` in it may never end.
 
 | where | what the tests' scripts did |
 | --- | --- |

@@ -16,6 +16,6 @@ The cost: the watchpoint is x86's. On other processors a shell with an `EXIT` tr
 tracer. So it is on an x86 machine that refuses the watchpoint. A trap that is the save, and is not
 watched, first leaves a trainer a tenth of the save limit to appear.
 
-An assignment that holds the trainer, as `out=$(train)`, is the present command. It was still made, [until a later fix](bug-traps-around-a-stopped-trainer.md).
+An assignment that holds the trainer, as `out=$(train)`, is the present command. It is still made, and [an `EXIT` trap sees it](bug-traps-around-a-stopped-trainer.md).
 
 Tests, in `tests/agent/shim/test_trap_watch.py`: `test_the_trap_on_exit_runs_after_a_trap_that_has_returned` and the three after it.

@@ -183,21 +183,14 @@ class Save:
         self.wrappers.end(each.branch[: each.branch.index(each.reporter) + 1] for each in awaited)
         return self.wrappers.are_gone and not awaited
 
-    def survivors(self, children: Iterable[int]) -> dict[Process, int]:
+    def survivors(self, children: Iterable[int], left_s: float) -> dict[Process, int]:
         """In place of all the rest, for a job that has no time to save."""
         roots = filter(None, map(read_process, children))
-        found = [
-            branch
+        found = (
+            find_handlers((root,), self._number, lambda _: False, False, expects=self._expects)
             for root in roots
-            for branch in find_handlers(
-                (root,), self._number, lambda _: False, True, expects=self._expects
-            )
-        ]
-        scripts = [branch for branch in found if branch[-1].role == "shell"]
-        survivors = dict(self.wrappers.survivors([it for it in found if it not in scripts]))
-        for shell in {each.pid: each for branch in scripts for each in branch}.values():
-            self.wrappers.watch_exit_trap(shell)
-        return survivors
+        )
+        return dict(self.wrappers.survivors([it for each in found for it in each], left_s))
 
     def fault(self) -> str:
         """Once it is over, why this does not look like a save. Empty if it does."""
@@ -323,8 +316,6 @@ class Save:
             chosen.is_signalled = True
             if self._is_to_be_watched(chosen.branch):
                 self.wrappers.watch(now, self._number)
-            else:
-                self.wrappers.watch_exit_trap(now)
             chosen.branch[-1].send(self._number)
             if chosen.branch[-1] not in self.wrappers:
                 chosen.branch[-1].send(signal.SIGCONT)

@@ -99,10 +99,10 @@ class Stop:
 
     def survivors(self) -> dict[Process, int]:
         """For a job that gets only its warning, on which its trainers will save and exit with 0."""
-        return self._save.survivors(self._children.of_the_job())
+        return self._save.survivors(self._children.of_the_job(), self._waiting.left_s())
 
     def survivors_above(self, branches: list[Branch]) -> dict[Process, int]:
-        return dict(self._save.wrappers.survivors(branches))
+        return dict(self._save.wrappers.survivors(branches, self._waiting.left_s()))
 
     def _hold(self, limit_at_s: float, say_held: Callable[[], None]) -> bool:
         """A server whose trainers have yet to start keeps the others waiting for half the limit.

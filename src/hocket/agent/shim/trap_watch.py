@@ -15,15 +15,11 @@ So a watchpoint also stops the shell as its trap returns, and it gets `UNTRAPPED
 EXIT trap runs it may then only tidy up, and can open or start nothing. Where no watchpoint can be
 set, as off x86, such a shell is watched only if it is to get `UNTRAPPED` at once.
 
-The traps of a wrapper must not take its trainer for finished. So it stays still until that has
-left, its traps break into a `$(...)` as they do under `eval`, and none begins with a `$?` of 0.
-
 The tracer is a fork of the shim, whose own waits would take its stops. The kernel kills the shell
 if the tracer ends. Standard library only, for the shim.
 """
 
 import ctypes
-import errno
 import os
 import select
 import signal
@@ -48,7 +44,7 @@ _ENTRY_POINT, _DYNAMIC_SYMBOLS = 9, 11  # AT_ENTRY and SHT_DYNSYM
 _MOST_PROGRAM_BYTES = 1 << 24
 _EXIT_TRAP = 1  # bash notes one more than the signal's number
 _IS_X86 = os.uname().machine == "x86_64"
-_RESULT, _CALL, _WATCHED, _WATCHING = 80, 120, 848, 904  # in `struct user`: rax, orig_rax, DR0, DR7
+_CALL, _WATCHED, _WATCHING = 120, 848, 904  # in its `struct user`: orig_rax, DR0 and DR7
 _WRITES_OF_AN_INT = 0xD0001
 _READ = 0
 _TIDYING_CALLS = {
@@ -62,12 +58,11 @@ _ptrace.argtypes = [ctypes.c_long] * 4
 _ptrace.restype = ctypes.c_long
 
 
-class Wrapping(NamedTuple):
-    """Of a shell that is not judged by its exit code, as one whose trap is the save is."""
+class Delay(NamedTuple):
+    """The shell stays still until `wait`, which the tracer calls, has returned."""
 
-    code: int  # for `$?`
-    await_trainers: Callable[[], None] = lambda: None  # which the tracer calls
-    must_not_trap: int | None = None  # it is not watched if it has a trap on this signal
+    wait: Callable[[], None]
+    unless_it_traps: int  # it is not watched at all if it has a trap on this signal
 
 
 class _Variables:
@@ -76,7 +71,6 @@ class _Variables:
     def __init__(self, pid: int) -> None:
         self._memory = os.open(f"/proc/{pid}/mem", os.O_RDWR)
         self.addresses = _addresses(pid)
-        self._yet_to_begin = set(range(_EXIT_TRAP, signal.NSIG + 1))  # not DEBUG and its like
 
     def read(self, name: bytes, index: int = 0) -> int:
         data = os.pread(self._memory, 4, self.addresses[name] + 4 * index)
@@ -85,22 +79,11 @@ class _Variables:
     def write(self, name: bytes, value: int) -> None:
         os.pwrite(self._memory, struct.pack("=i", value), self.addresses[name])
 
-    def replace_zero(self, name: bytes, value: int) -> None:
-        if name in self.addresses and not self.read(name):
-            self.write(name, value)
-
     def has_trap(self, number: int) -> bool:
         return any(self.read(b"trap_list", 2 * number + half) for half in (0, 1))
 
-    def running_trap(self, code: int) -> int:
-        """One that is seen for the first time gets this code, in place of a `$?` of 0."""
-        if (running := self.read(b"running_trap")) in self._yet_to_begin:
-            self._yet_to_begin.remove(running)
-            self.replace_zero(b"last_command_exit_value", code)
-        return running
 
-
-def watch_trap(shell: Process, number: int, wrapping: Wrapping | None = None) -> bool:
+def watch_trap(shell: Process, number: int, delay: Delay | None = None) -> bool:
     """Call it before the shell gets that signal. False if this shell cannot be watched."""
     if shell.program != "bash":
         return False
@@ -110,7 +93,7 @@ def watch_trap(shell: Process, number: int, wrapping: Wrapping | None = None) ->
             with os.fdopen(say, "wb"):
                 if (tracer := os.fork()) == 0:
                     try:
-                        _trace(shell, number, wrapping, say)
+                        _trace(shell, number, delay, say)
                     finally:
                         os._exit(0)
             (poll := select.poll()).register(answers, select.POLLIN)
@@ -120,13 +103,13 @@ def watch_trap(shell: Process, number: int, wrapping: Wrapping | None = None) ->
     return False
 
 
-def _trace(shell: Process, number: int, wrapping: Wrapping | None, say: int) -> None:
+def _trace(shell: Process, number: int, delay: Delay | None, say: int) -> None:
     """Until the options are set, to return leaves the shell as it was."""
     signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     os.closerange(0, say)
     os.closerange(say + 1, os.sysconf("SC_OPEN_MAX"))
     pid, variables = shell.pid, _Variables(shell.pid)
-    if wrapping and wrapping.must_not_trap and variables.has_trap(wrapping.must_not_trap):
+    if delay and variables.has_trap(delay.unless_it_traps):
         return
     if b"pending_traps" not in variables.addresses or not shell.now() or _ptrace(_SEIZE, pid, 0, 0):
         return
@@ -139,15 +122,14 @@ def _trace(shell: Process, number: int, wrapping: Wrapping | None, say: int) -> 
         return
     _ptrace(_SET_OPTIONS, pid, 0, _OPTIONS)
     os.write(say, b"!")
-    if wrapping:
-        wrapping.await_trainers()
-        variables.replace_zero(b"executing_builtin", 1)
-    if _follow(pid, number, variables, wrapping.code if wrapping else 0):
+    if delay:
+        delay.wait()
+    if _follow(pid, number, variables):
         _watch_writes(pid, 0)
         _ptrace(_DETACH, pid, 0, 0)
 
 
-def _follow(shell: int, number: int, variables: _Variables, code: int) -> bool:
+def _follow(shell: int, number: int, variables: _Variables) -> bool:
     """True once the shell may be let go, and False once it is to be killed."""
     trap, was_due, has_returned = 0, False, False
     while True:
@@ -157,7 +139,7 @@ def _follow(shell: int, number: int, variables: _Variables, code: int) -> bool:
         is_ours = is_at_a_write or cause == _AT_A_CALL
         if not os.WIFSTOPPED(status) or event == _EXEC_EVENT:
             return bool(trap)
-        running = variables.running_trap(code)
+        running = variables.read(b"running_trap")
         if is_ours and running == _EXIT_TRAP:
             if has_returned:  # or at its script's end it would act on `UNTRAPPED` within this trap
                 variables.write(b"terminating_signal", 0)
@@ -168,8 +150,6 @@ def _follow(shell: int, number: int, variables: _Variables, code: int) -> bool:
         if not has_returned:
             trap, is_due = running, bool(variables.read(b"pending_traps", number))
             was_due |= is_due
-            if code and is_due and not trap and cause == _AT_A_CALL:
-                _interrupt_last_read(shell)
             if has_returned := was_due and not (trap or is_due):
                 if cause == _AT_A_CALL or not _IS_X86:  # so there is no watchpoint
                     return False
@@ -188,13 +168,6 @@ def _next_status(shell: int) -> int:
             return status
         if os.WIFSTOPPED(status):
             os.kill(pid, signal.SIGKILL)
-
-
-def _interrupt_last_read(shell: int) -> None:
-    """Or a `$(...)` would be complete before the trap, if the signal had come between two reads."""
-    is_a_read = _IS_X86 and _ptrace(_PEEK, shell, _CALL, 0) == _READ
-    if is_a_read and _ptrace(_PEEK, shell, _RESULT, 0) == 0:
-        _ptrace(_POKE, shell, _RESULT, -errno.EINTR)
 
 
 def _may_call_on_its_way_out(shell: int) -> bool:

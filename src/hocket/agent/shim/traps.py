@@ -40,9 +40,6 @@ _ENDS = re.compile(
     r"(^|[\n;&|{()]|\b(then|else|do|builtin|command|eval))[ \t]*+exit(?![\w.-])"
     r"""|\bexec[ \t]++[a-z/.$"]|\bkill[^\n;&|]{0,256}\$(\$|BASHPID)"""
 )
-_MAY_NEVER_END = re.compile(
-    r"""\bwait\b(?![ \t]++"?\$[\w!{])|\bkill\b[^\n;&|]{0,256}[ \t]0[ \t]*+($|[\n;&|)}]|\d?>)"""
-)
 _TEST = re.compile(r"\s*(! )?(\[|test\b|\(\()|.*(\]\]|\)\))\s*$")
 _TRAPS_CHILDREN = re.compile(r"\btrap\b[^\n]{0,256}CHLD\b")
 _DEFINES = re.compile(r"\bfunction[ \t]++([\w:.-]++)|(?<![\w:.-])([\w:.-]++)[ \t]*+\([ \t]*+\)")
@@ -63,16 +60,6 @@ def trap_on(number: int, script: str) -> Trap:
 
 def has_exit(number: int, script: str) -> bool:
     """Whether a trap on the signal, or a function that it names, has any way to end the shell."""
-    return bool(_ENDS.search(_reach(number, script)))
-
-
-def seems_to_end(number: int, script: str) -> bool:
-    """Whether it has a trap on the signal, which neither waits for all nor signals itself again."""
-    return bool(text := _reach(number, script)) and not _MAY_NEVER_END.search(text)
-
-
-def _reach(number: int, script: str) -> str:
-    """The traps on the signal, and the functions that they name."""
     script = _plain(script)
     text, seen = "\n".join(_actions(number, script)), set[str]()
     defined = {"".join(names) for names in _DEFINES.findall(script)}
@@ -80,7 +67,7 @@ def _reach(number: int, script: str) -> str:
         named = defined.intersection(re.findall(r"[\w:.-]+", text)) - seen
         seen |= (named := set(sorted(named)[:MOST_FUNCTIONS]))
         text = "\n".join([text, *(_function(name, script) or "" for name in named)])
-    return text
+    return bool(_ENDS.search(text))
 
 
 def may_be_watched(number: int, script: str) -> bool:

@@ -16,11 +16,10 @@ A shell that only reads a trainer's output is left to `readers`.
 Afterwards each is ended, from the innermost out, and in a way that it cannot survive:
 
     bash, if its trap on the signal `has_exit`  gets the signal, and runs that under `trap_watch`
-    or if its EXIT trap may rely on that one
     a shell not watched, whose trap `leaves`    gets the signal, and runs the trap
     a shell that handles no such signal         gets the signal, and dies
     any other shell                             gets a signal that no script traps, on which bash
-                                                runs its EXIT trap, also under `trap_watch`
+                                                runs its EXIT trap
     a terminal, which has no next command       may first write out its record and leave
     a wrapper that is no shell                  is killed
 
@@ -32,14 +31,15 @@ import signal
 import stat
 import termios
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import pairwise, takewhile
 
 from hocket.agent.shim.process_tree import Branch, Process
 from hocket.agent.shim.readers import Readers
-from hocket.agent.shim.trap_watch import UNTRAPPED, Wrapping, watch_trap
-from hocket.agent.shim.traps import has_exit, may_be_watched, seems_to_end, trap_on
+from hocket.agent.shim.trap_watch import UNTRAPPED, Delay, watch_trap
+from hocket.agent.shim.traps import has_exit, may_be_watched, trap_on
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, SHIM_POLL_S, STARTING_TURN_S, WRAPPER_TURN_S
 
 _PIPE_BYTES = 1 << 20
@@ -58,7 +58,7 @@ class Wrappers:
         self._script_of = script_of
         self.readers = Readers(self._last_signal)
         self._held: dict[int, Branch] = {}  # each with what is above it
-        self._is_watched: dict[tuple[int, int, int], bool] = {}
+        self._is_watched: dict[tuple[int, int], bool] = {}
         self._ending: list[Process] = []
         self._free_since_s: dict[int, float] = {}  # when nothing below it was left to wait for
 
@@ -133,32 +133,28 @@ class Wrappers:
             _drop_output_for(wrapper, wrapper.children())
         self.readers.tend()
 
-    def survivors(self, branches: list[Branch]) -> Iterator[tuple[Process, int]]:
+    def survivors(self, branches: list[Branch], left_s: float) -> Iterator[tuple[Process, int]]:
         """Those above the branches' ends that would go on after a warning, and what ends each.
 
-        One that is watched runs its traps only once its trainers have left.
+        A bash with an EXIT trap is kept still until its trainers have left, for at most half the
+        time. One with a trap on the signal is not: that may be what tells them to save.
         """
+        until_s = time.monotonic() + left_s / 2
         above = {it[at].pid: it[: at + 1] for it in branches for at in range(len(it) - 1)}
         for branch in above.values():
             is_wrapper = (wrapper := branch[-1]).role not in ("launcher", "terminal")
-            awaited = _down_to_trainers(wrapper, branches) if wrapper.role == "shell" else []
-            if is_wrapper and (number := self._last_signal(branch, awaited)) != self._warning:
+            if is_wrapper and (number := self._last_signal(branch)) != self._warning:
+                if number == UNTRAPPED:
+                    awaited = _down_to_trainers(wrapper, branches)
+                    wait = partial(_await_end_of, awaited, wrapper, until_s)
+                    watch_trap(wrapper, number, Delay(wait, unless_it_traps=self._warning))
                 yield wrapper, number
 
-    def watch(self, shell: Process, number: int, wrapping: Wrapping | None = None) -> bool:
+    def watch(self, shell: Process, number: int) -> bool:
         """Whether this shell can now get the signal, and will not go on after its trap."""
-        if not self._is_watched.get(key := (shell.pid, shell.started, number)):
-            self._is_watched[key] = watch_trap(shell, number, wrapping)
+        if (key := (shell.pid, shell.started)) not in self._is_watched:
+            self._is_watched[key] = watch_trap(shell, number)
         return self._is_watched[key]
-
-    def watch_exit_trap(self, shell: Process) -> None:
-        """Of a script with no trainer yet, which the warning will end unless it has a trap on that.
-
-        Bash may disregard a SIGINT.
-        """
-        number = self._warning
-        if number != signal.SIGINT and shell.catches(number) and shell.catches(UNTRAPPED):
-            self.watch(shell, UNTRAPPED, Wrapping(128 + number, must_not_trap=number))
 
     def _let_leave(self, branch: Branch, is_first: bool) -> None:
         """It may miss the end of a child that was held. One SIGTERM has it close its record."""
@@ -183,22 +179,18 @@ class Wrappers:
                 if is_plain and child not in self.readers and child not in self:
                     child.send(self._number)
 
-    def _last_signal(self, branch: Branch, awaited: Sequence[Process] = ()) -> int:
+    def _last_signal(self, branch: Branch) -> int:
         shell, number = branch[-1].now(), self._number
         if not shell or shell.role != "shell":
             return signal.SIGKILL
         if shell.dies_of(number):
             return number
-        script = self._script_of(branch) if shell.catches(number) else ""
-        has_exit_trap = shell.program == "bash" and shell.catches(UNTRAPPED)
-        wrapping = Wrapping(128 + number, lambda: _await_end_of(awaited, shell))
-        if has_exit(number, script) or (has_exit_trap and seems_to_end(number, script)):
+        if shell.catches(number) and has_exit(number, script := self._script_of(branch)):
             leaves = trap_on(number, script) == "leaves" and not _awaits_a_substitution(shell)
-            if (may_be_watched(number, script) and self.watch(shell, number, wrapping)) or leaves:
+            if (may_be_watched(number, script) and self.watch(shell, number)) or leaves:
                 return number
             _tell(shell, _TRAP_NOT_RUN)
-        if has_exit_trap:
-            self.watch(shell, UNTRAPPED, wrapping)
+        has_exit_trap = shell.program == "bash" and shell.catches(UNTRAPPED)
         return UNTRAPPED if has_exit_trap else signal.SIGKILL
 
     def _give_turn(self, awaited: dict[Process, list[Process]], turn_s: float) -> None:
@@ -235,8 +227,8 @@ def _down_to_trainers(wrapper: Process, branches: list[Branch]) -> list[Process]
     return [process for each in trainers for process in each]
 
 
-def _await_end_of(processes: Sequence[Process], shell: Process) -> None:
-    while shell.is_alive() and any(each.is_alive() for each in processes):
+def _await_end_of(processes: list[Process], shell: Process, until_s: float) -> None:
+    while time.monotonic() < until_s and shell.is_alive() and any(e.is_alive() for e in processes):
         _drop_output_for(shell, shell.children())
         time.sleep(SHIM_POLL_S)
 
