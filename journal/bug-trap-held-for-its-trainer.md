@@ -5,7 +5,7 @@ With `trap 'kill -USR1 $p; wait $p; exit' TERM`, the trainer waited for the trap
 never ran either, if a service that outlives the warning was taken for the trainer.
 
 Now a shell with a trap on the signal is not kept still, and any other for at most half the grace. That holds for a trap with no `exit` too.
-The warning reaches the whole group, so bash runs it within its `EXIT` trap, and after a wait `trap tidy EXIT TERM` [destroyed the new save](bug-trap-run-twice.md).
+The warning reaches the whole group, so bash may run it within its `EXIT` trap, and after a wait `trap tidy EXIT TERM` [destroyed the new save](bug-trap-run-twice.md).
 
 The cost: with `trap exit TERM; train & wait`, an `EXIT` trap can again copy before the save. That trap and one that tells the trainer both run beside a
 trainer that has the signal and has not left, and only running them shows which is which. And where a trainer or such a service stays,

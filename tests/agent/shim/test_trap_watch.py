@@ -375,7 +375,7 @@ def test_the_trap_on_exit_waits_for_the_save_after_a_plain_warning_too(
     [
         "trap 'touch told; wait $!; exit' TERM",
         "trap : EXIT; trap 'touch told; wait $!; exit' TERM",
-        "trap 'until [ -e told ]; do sleep 0.01; done' EXIT; trap 'touch told' TERM",
+        "trap ': >told' EXIT TERM",
     ],
 )
 def test_a_trap_that_tells_the_trainer_to_save_runs_at_once_after_a_plain_warning(
@@ -386,6 +386,7 @@ def test_a_trap_that_tells_the_trainer_to_save_runs_at_once_after_a_plain_warnin
     assert (tmp_path / "saves/weights").exists()
 
 
+@traces
 def test_the_trap_on_exit_runs_within_the_grace_though_a_process_stays(
     scheduler: Scheduler, tmp_path: Path
 ) -> None:
