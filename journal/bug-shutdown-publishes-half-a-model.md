@@ -34,6 +34,8 @@ Tests: `test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peer
 `test_nor_does_a_shutdown_that_signals_the_trainers_itself` in `tests/end_to_end/test_interruptions.py`,
 `test_a_shutdown_lets_the_trainers_save_with_no_agent_and_gets_the_blame` in `tests/end_to_end/test_peers.py`, and `tests/end_to_end/test_guard.py`.
 The second used to wait for the other server's script to be gone while the struck shim was paused. No sound system can know by then, so it now waits
-until that script is gone or stopped, and for 6 s more.
+until that script is gone or stopped, and for 6 s more. It also gives the paused shim its SIGTERM at once, as a shutdown does, where it used to come afterwards. An independent tester
+found that weaker: if the shim's signal comes late, and the struck script outlives its own, half a model is still published. Nothing of ours knows of any signal by then.
+`test_a_script_that_outlives_a_shutdown_s_signal_waits_for_its_shim_to_get_it` in `test_guard.py` is expected to fail for that.
 
 A review found it.

@@ -7,8 +7,8 @@ same job numbers, and one half's jobs were lost. An independent tester of the st
 member passed the guards that the others failed.
 
 **The fix.** A client first compares the value with the generation's mark, which repeats it, and turns to another member if they
-differ. Each supervisor does so every few seconds, and replaces its member. A running etcd's other values are still checked only
-when its disk is next read or copied.
+differ. Each supervisor does so every few seconds, and replaces its member. For the other value that guards a write, see
+[the head](bug-wrong-head-answers-from-the-past.md).
 
 **The test.** `test_a_running_member_whose_time_of_the_last_restore_goes_wrong_is_not_believed` in
 `tests/store/test_restoring.py`.

@@ -225,3 +225,18 @@ def test_a_bare_shutdown_lets_no_reader_of_a_trainers_output_go_on(
             process.terminate()
         eventually(lambda: has_acted(job.agents[0]))
     assert (job.end().state, job.has_published) == ("failed", False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no shim knows of any signal yet")
+def test_a_script_that_outlives_a_shutdown_s_signal_waits_for_its_shim_to_get_it(
+    lab: Lab, client: Client, tmp_path: Path
+) -> None:
+    job = Pair(lab, client, tmp_path, f"trap : TERM; {WRAPPED}")
+    job.await_training()
+    job.await_guard(0)
+    job.await_guard(1)
+    script = job.script(0)
+    for process in script, *script.children():
+        process.terminate()
+    job.end()
+    assert not job.has_published

@@ -67,7 +67,7 @@ def test_a_passing_trouble_does_not_condemn_the_only_true_copy(
 
 
 def test_a_lack_of_descriptors_is_no_damage(tmp_path: Path) -> None:
-    (tmp_path / "member-1").mkdir()
+    (tmp_path / "member-000000001").mkdir()
     lack = OSError(errno.EMFILE, "Too many open files")
     with patch.object(Path, "open", side_effect=lack), pytest.raises(OSError, match="Too many"):
         MemberDisk(tmp_path).position()

@@ -49,6 +49,18 @@ def check_applied(values: Mapping[bytes, bytes], logged: Sequence[Guards]) -> No
             raise Damaged("its database lacks changes that are in its log")
 
 
+def head_after(key: bytes, value: bytes) -> bytes:
+    entry = _start_of(key, value, "the store's log")
+    return layout.head_value(entry.epoch, entry.position)
+
+
+def _start_of(key: bytes, value: bytes, what: str) -> _EntryStart:
+    try:
+        return _ENTRY_START.decode(layout.open_entry(key, value, what))
+    except msgspec.DecodeError:
+        raise Damaged("an entry of the store's log cannot be read") from None
+
+
 class Inspection:
     """Is fed each of Hocket's keys, in order. Raises `Damaged`, or `FormatMismatch`."""
 
@@ -88,10 +100,7 @@ class Inspection:
             raise Damaged("the position of the store's latest snapshot is wrong")
 
     def _feed_entry(self, key: bytes, value: bytes) -> None:
-        try:
-            entry = _ENTRY_START.decode(layout.open_entry(key, value, self._what))
-        except msgspec.DecodeError:
-            raise Damaged("an entry of the store's log cannot be read") from None
+        entry = _start_of(key, value, self._what)
         follows = not self._first or entry.position == self._last.position + 1
         if not follows or key != layout.entry_key(entry.position):
             raise Damaged(f"the store's log has a gap after position {self._last.position}")

@@ -31,6 +31,7 @@ SEED = "seed.db"
 LOG = "etcd.log"
 MOST_LOG_BYTES = 2**24
 _LIFE = "life.json"
+_MEMBERS = "member-" + "[0-9]" * 9  # and not an operator's copy of one
 _FORGOTTEN = "holds-forgotten-writes"  # while a life has this file, it is never deleted
 _CRASHES = "panic: ", "fatal error: ", "runtime: ", "runtime/cgo: "
 _WAL = f"{DATA}/member/wal"
@@ -58,7 +59,7 @@ class MemberDisk:
         self.folder = folder.resolve()
 
     def current(self) -> Path | None:
-        return max(self.folder.glob("member-*"), default=None)
+        return max(self.folder.glob(_MEMBERS), default=None)
 
     def life(self) -> Life | None:
         current = self.current()
@@ -105,13 +106,13 @@ class MemberDisk:
                 sync(current)
 
     def set_aside(self) -> list[Path]:
-        return sorted(file.parent for file in self.folder.glob(f"member-*/{_FORGOTTEN}"))
+        return sorted(file.parent for file in self.folder.glob(f"{_MEMBERS}/{_FORGOTTEN}"))
 
     def stamp(self) -> object:
         """A value that changes if the disk is mounted, swapped, wiped or mended."""
         stamps = []
         for pattern in _LIFE, f"{_WAL}/*.wal", f"{DATA}/member/snap/*":
-            for file in sorted(self.folder.glob(f"member-*/{pattern}")):
+            for file in sorted(self.folder.glob(f"{_MEMBERS}/{pattern}")):
                 with contextlib.suppress(OSError):
                     stamps.append((file, (facts := file.stat()).st_ino, facts.st_ctime_ns))
         return stamps
@@ -148,7 +149,7 @@ class MemberDisk:
         (scratch / _LIFE).write_bytes(msgspec.json.encode(life.sealed()))
         for path in (*scratch.rglob("*"), scratch):
             sync(path)
-        earlier = sorted(self.folder.glob("member-*"))
+        earlier = sorted(self.folder.glob(_MEMBERS))
         number = int(earlier[-1].name.removeprefix("member-")) + 1 if earlier else 1
         current = scratch.rename(self.folder / f"member-{number:09}")
         self._sync_folder(current)
