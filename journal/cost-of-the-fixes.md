@@ -16,7 +16,7 @@ The fixes in the files named `bug-*.md` were kept whatever they cost. Each file 
 
 The first three are from `bench/run scale --servers 12000 --parts acks --seed 4101`, at 39023e9. The median rate fell by 9%, though the ranges overlap.
 Goodput is from `bench/run sites --seeds 1`, on its 24 random sites, at 681f055. Single sites moved by up to 2 points, and one lost 4 with no flows seen.
-The README's simulated sites were not run again, and nothing in this table was measured again for format 3.
+The README's simulated sites were not run again, and nothing in this table was measured again for formats 3 and 4.
 
 ## Time and availability
 
@@ -29,7 +29,13 @@ The README's simulated sites were not run again, and nothing in this table was m
 - `--requeue-at-limit` needs `--checkpoint`, the planner stops no job without one, and `SaveOnSignal` refuses persistent workers.
 - Steering needs Linux 5.12. Firewalls between servers must allow ports 29800 to 29927, and 29937.
 - The shims of a job of several servers begin and end together. Each exit is reported about 0.4 s later, or 3 s if a peer is out of reach.
-  While a server is silent, a warning comes up to 5 s late, and a trainer under a script gets none.
+  While a server is silent, a warning comes up to 5 s late, and some trainers [get none](bug-silent-shim-costs-the-warning.md).
+- There a script's next command comes a few tenths of a second after its trainer's exit, and waits while another server is silent. No debugger can attach to a wrapper.
+- A stop that did not save uses up the time limit too. Any stop may take up to 10 s longer, for the first look at its checkpoint.
+- After a restore, tenants with quotas wait for every server, and a dead server needs an operator's fence. A restore is dropped if it has not begun within a minute.
+- On a site with its own etcd, a replica that starts needs most of the others.
+- Each supervisor reads its member's head and last entry every 2 s.
+- A daemon that an `srun` leaves behind is killed, unless the step had `--overlap`.
 - An agent is turned away if it has older credentials than its server last used. One that may be on another machine waits for a fence.
 - A replica of a restored site serves nothing until it has heard of most replicas' revocations.
 - Under Lightning and the Trainer, an epoch takes 1.2 to 1.6 s more with a million rows, and a stop saves what training has changed, caches too.
@@ -39,7 +45,7 @@ The README's simulated sites were not run again, and nothing in this table was m
 
 | | now | an upgrade |
 | --- | --- | --- |
-| the store's state | 3 | reads formats 1 and 2, and applies their entries by the rules of their time |
+| the store's state | 4 | reads formats 1 to 3, and applies their entries by the rules of their time |
 | the store's supervisors | 3 | needs the same release on every replica |
 | the agent protocol | 3 | needs replicas and agents upgraded together; jobs run on |
 | an agent's disk | 2 | adopts format 1, which an earlier release then refuses |

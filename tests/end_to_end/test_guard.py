@@ -113,6 +113,19 @@ def test_a_blocked_port_only_delays_it(tmp_path: Path) -> None:
         assert published(job) == ("succeeded", 1, 2 * str(STEPS))
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its peer may be being shut down")
+def test_so_does_one_that_is_blocked_during_the_training(tmp_path: Path) -> None:
+    blocks = f"""sh -c 'case "$5" in *has_agreed*) [ -e {tmp_path}/go ] && exec sleep 600;; esac
+    exec "$@"' -"""
+    with lab_that_enters_through(blocks, tmp_path / "site", True) as lab, lab.client() as client:
+        job = guarded(lab, client, tmp_path, WRAPPED)
+        job.await_guard(1)
+        (tmp_path / "go").touch()
+        time.sleep(20)
+        assert job.has_published
+
+
 def test_a_finished_script_is_reported_though_a_shim_that_once_guarded_is_silent(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:

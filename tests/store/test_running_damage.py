@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hocket.store.client import Item
+from hocket.store.client import Item, Range, Store
 from hocket.store.gateway import Gateway
 from hocket.store.layout import HEAD_KEY
 from hocket.store.managed.process import Etcd
@@ -16,6 +16,11 @@ from tests.store.members import running_members
 from tests.store.wreck import append
 
 A, B, C = range(3)
+
+
+def change_head(answer: Any, head: bytes) -> None:
+    for items in (it.response_range.kvs for it in answer.responses if it.response_range):
+        items[:] = (Item(HEAD_KEY, head) if it.key == HEAD_KEY else it for it in items)
 
 
 @pytest.mark.parametrize("head", [b"3 5", b"1 4", b"1 7", b"1!5"])
@@ -27,10 +32,7 @@ def test_a_member_with_a_wrong_bit_in_its_head_is_replaced(tmp_path: Path, head:
         async def with_a_wrong_bit(self: Gateway, endpoint: str, path: str, *rest: Any) -> Any:
             answer = await call(self, endpoint, path, *rest)
             if path == "kv/txn" and endpoint == members.site.store_urls[C] and pid_of_c() == first:
-                for items in (
-                    it.response_range.kvs for it in answer.responses if it.response_range
-                ):
-                    items[:] = (Item(HEAD_KEY, head) if it.key == HEAD_KEY else it for it in items)
+                change_head(answer, head)
             return answer
 
         def pid_of_c() -> int:
@@ -57,5 +59,28 @@ def test_an_operator_s_copy_is_neither_taken_for_the_member_nor_deleted(tmp_path
             await members.start(A)
             assert await members.written() == [1]
             assert copy.exists()
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read asks only one member")
+def test_no_read_is_stale_before_such_a_member_is_replaced(tmp_path: Path) -> None:
+    call = Gateway.call
+
+    async def story() -> None:
+        async def with_a_wrong_bit(self: Gateway, endpoint: str, path: str, *rest: Any) -> Any:
+            answer = await call(self, endpoint, path, *rest)
+            if self is members.gateway and endpoint == members.site.store_urls[C]:
+                change_head(answer, b"1 4")
+            return answer
+
+        async with running_members(tmp_path) as members:
+            await append(members, range(1, 6))
+            members.store = Store(members.gateway, members.site.store_urls[::-1])
+            with patch.object(Gateway, "call", with_a_wrong_bit):
+                for _ in members.all:  # a slow answer turns it to another member
+                    ((head,),) = (await members.insist(Range(HEAD_KEY))).ranges
+                    assert head.value == b"1 5"
+                    members.store.turn_to_another_member()
 
     asyncio.run(story())
