@@ -6,6 +6,6 @@ release.
 
 **The cause.** With no shim to count, the attempt was charged up to its stop, silence and all.
 
-**The fix.** A lost task counts only until its server went silent.
+**The fix.** A lost task counts only until its server went silent. At first that took any earlier silence too, as another tester found.
 
-**The test.** `test_but_not_the_time_for_which_its_server_was_dead` in `tests/scheduler/core/test_stops.py`.
+**The test.** `test_but_not_the_time_for_which_its_server_was_dead` in `tests/scheduler/core/test_stops.py`, and the test before it.

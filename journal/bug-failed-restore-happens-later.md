@@ -10,4 +10,6 @@ found it.
 see it. One whose command has gone by the time that its file has been written is not taken. So a restore fails, and must be run
 again, if a member takes over a minute to stop and read its disk.
 
+Another tester then lost jobs within that minute. So the order is also dropped once a member shows a generation that was begun since, without this replica.
+
 **The test.** `test_a_restore_is_not_carried_out_long_afterwards_by_a_replica_that_was_paused` in `tests/store/test_restoring.py`.

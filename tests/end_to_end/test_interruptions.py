@@ -159,12 +159,13 @@ class Trial:
         if self._interruption in ("late agent", *ON_A_PEERS_WORD):
             first.suspend()
         try:
+            own = second.children(recursive=True)  # the server may have another trial's job later
             if self._interruption == RUDE_SHUTDOWN:
                 end_jobs_for_a_shutdown(nodes[1].data)
             if self._interruption == BARE_SHUTDOWN:
                 self._signal_before_the_shim(second, first)
             if self._interruption in FAILURES:
-                self._strike(second)
+                self._strike(own)
             elif self._interruption == LATE_CANCELLATION:
                 self._client.cancel(self._job)
             elif self._moment != "saving":
@@ -193,9 +194,8 @@ class Trial:
         finally:
             shim.resume()
 
-    def _strike(self, agent: psutil.Process) -> None:
+    def _strike(self, processes: list[psutil.Process]) -> None:
         """The shim comes first. A lost server's processes all go at once."""
-        processes = agent.children(recursive=True)
         is_orderly = "shutdown" in self._interruption
         for number in [signal.SIGTERM] if is_orderly else [signal.SIGSTOP, signal.SIGKILL]:
             for process in processes:

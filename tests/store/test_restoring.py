@@ -119,8 +119,9 @@ def test_a_restore_that_is_killed_is_all_or_nothing_and_can_be_run_again(
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("is_vouched", [False, True], ids=["it is late", "the others went on"])
 def test_a_restore_is_not_carried_out_long_afterwards_by_a_replica_that_was_paused(
-    tmp_path: Path,
+    tmp_path: Path, is_vouched: bool
 ) -> None:
     backup = tmp_path / "backup"
 
@@ -131,7 +132,8 @@ def test_a_restore_is_not_carried_out_long_afterwards_by_a_replica_that_was_paus
             method = getattr(supervisor.Supervisor, name)
 
             async def after_the_pause(self: supervisor.Supervisor, *arguments: Any) -> Any:
-                if isinstance(self.status, Stopped) and self.status.stop.order:
+                order = self.status.stop.order if isinstance(self.status, Stopped) else None
+                if order and order.kind == "restore":
                     paused.set()
                     await resumed.wait()
                 return await method(self, *arguments)
@@ -144,13 +146,20 @@ def test_a_restore_is_not_carried_out_long_afterwards_by_a_replica_that_was_paus
             await members.stop_replica(A)
             with pausing("_look"), pausing("_serve_report"):
                 await members.start(A)
+                await members.until_voting(A, B, C)
                 restoring = asyncio.create_task(operator.restore(backup, frozenset()))
                 async with asyncio.timeout(DEADLINE_S):
                     await paused.wait()
                 restoring.cancel()
+                if is_vouched:
+                    await members.kill(B)
+                    await members.start(B)
+                    await members.until_saying(B, "hocket store vouch")
+                    async with operate(members.site, B) as other:
+                        await other.vouch()
                 await members.write(2)
-                with patch.object(supervisor, "ORDER_LIFE_S", 5.0):
-                    await asyncio.sleep(6)
+                with patch.object(supervisor, "ORDER_LIFE_S", 600.0 if is_vouched else 5.0):
+                    await asyncio.sleep(0 if is_vouched else 6)
                     resumed.set()
                     await members.until_voting(A, B, C)
             members.store = members.new_client()

@@ -374,6 +374,18 @@ def test_so_does_one_that_did_not_save(site: Driver, outcome: str, end: Exit) ->
     assert stopped.time_left_s == pytest.approx(3600 - 2000 + STOPPABLE.save_limit_s, abs=1)
 
 
+def test_a_silence_that_is_long_over_gives_nothing_back(site: Driver) -> None:
+    job = site.run(replace(STOPPABLE, accelerators=8, time_limit_s=3600.0), 0)
+    site.wait(10)
+    site.do(commands.Detached(0, (0,)))
+    site.wait(1)
+    site.report(0, job)
+    site.wait(1989)
+    site.do(commands.Requeue(job, "alice"))
+    site.report(0, job, Exit("lost"))
+    assert site.state.jobs[job].time_left_s == 3600 - 2000 + STOPPABLE.save_limit_s
+
+
 def test_but_not_the_time_for_which_its_server_was_dead(site: Driver) -> None:
     job = site.run(replace(STOPPABLE, accelerators=8, time_limit_s=3600.0), 0)
     site.wait(1000)

@@ -102,6 +102,9 @@ class Guard:
             del self._traced[thread]
         return True
 
+    def forget(self) -> None:
+        self._watched.clear()
+
     def lift(self, reap: Callable[[], object], is_ending: bool = False) -> None:
         """Wrappers that may not go on are left paused, and their trainers stay `departed`.
 

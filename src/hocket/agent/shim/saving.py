@@ -235,9 +235,11 @@ class Save:
 
     def _only_cleans_up(self, branch: Branch) -> bool:
         """Or may do no more than that, in a shell that cannot be watched."""
-        if branch[-1].role != "shell":
-            return False
-        trap = self._trap_of(branch)
+        process = branch[-1]
+        trap = self._trap_of(branch) if process.role == "shell" else None
+        if not process.program:  # it has just ended, so what was read of it may be nothing
+            is_known = (process.pid, process.started) in self._texts
+            return is_known or process.is_named_as_a_shell
         return trap == "returns" or (trap == "may leave" and not self._is_to_be_watched(branch))
 
     def _is_to_be_watched(self, branch: Branch) -> bool:

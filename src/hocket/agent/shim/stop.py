@@ -204,8 +204,8 @@ class Stop:
         if is_patient:
             children.tend_guard()
         if not children.guard.departed():
+            children.guard.forget()  # one that leaves just now has finished like any in a stop
             children.guard.lift(children.reap)
-        if not children.guard.departed():
             return True
         if children.guard.is_lifted or not is_patient or self._steps.peers.ended_by is not None:
             children.failure = _UNEXPLAINED.copy()

@@ -142,8 +142,9 @@ def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) 
 
 def _until_silent(state: State, job: Job, number: int) -> float | None:
     """How long a task is known to have run, if its server has gone silent since it was placed."""
-    since_s = state.servers[number].silent_since_s
-    if state.changes.before_format_4 or since_s <= job.placed_uptime_s:
+    since_s, back_s = state.servers[number].silent_since_s, state.servers[number].connected_s
+    is_long_over = since_s < back_s < state.ledger.uptime_s
+    if state.changes.before_format_4 or since_s <= job.placed_uptime_s or is_long_over:
         return None
     return max(0.0, since_s - job.launched_uptime_s)
 

@@ -234,6 +234,13 @@ def leading(view: View) -> dict[int, Running]:
     return {member: status for member, status in led.items() if status.generation == newest}
 
 
+def generations(view: View) -> dict[int, int]:
+    """Of each member that is known to run, or whose disk has been read. 0 for an empty disk."""
+    running = {n: it.generation for n, it in enumerate(view) if isinstance(it, Running)}
+    disks = {n: it.stop.disk for n, it in enumerate(view) if isinstance(it, Stopped)}
+    return running | {n: disk.generation if disk else 0 for n, disk in disks.items()}
+
+
 def missing(view: View, trust_disks: bool = False) -> list[int]:
     """The members that do not answer, and must be waited for."""
     silent = [member for member, status in enumerate(view) if status is None]

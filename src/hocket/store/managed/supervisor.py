@@ -77,6 +77,7 @@ class Supervisor:
         self._stood_by_for: BootstrapProposal | None = None
         self._order: Order | None = None  # given, and not yet taken up
         self._ordered_s = math.inf  # when a restore was ordered or last under way
+        self._known_then: dict[int, int] = {}  # the members' generations, when it was ordered
         self._stamp: object = None  # of the disk, when its position was read
         self._verdict: _Verdict | None = None
         self._stalled = self._is_newly_seeded = False
@@ -150,12 +151,23 @@ class Supervisor:
                 with self._watch.ending_etcd():
                     await etcd.stop()
 
+    def _generations(self) -> dict[int, int]:
+        return rules.generations(self._gossip.view(self._me, self.status, len(self._site.replicas)))
+
+    def _have_gone_on_without_it(self) -> bool:
+        """Whether the others have begun a generation since the restore was ordered."""
+        newest = max(self._known_then.values(), default=0)
+        own = self._promised and self._promised.generation
+        now = (it for member, it in self._generations().items() if member in self._known_then)
+        return any(newest < generation != own for generation in now)
+
     def _drop_an_old_restore(self) -> None:
         """This member may have been paused or held up, while the others went on and took writes.
 
         So all time counts, and the others must not see the order before this has been called.
         """
-        if time.monotonic() < self._ordered_s + ORDER_LIFE_S:
+        is_late = time.monotonic() > self._ordered_s + ORDER_LIFE_S
+        if self._ordered_s == math.inf or not (is_late or self._have_gone_on_without_it()):
             return
         if self._order and self._order.kind == "restore":
             self._order = None
@@ -535,7 +547,7 @@ class Supervisor:
                 if request.transport is None:  # the disk hung, and the operator has given up
                     raise HocketError("the command has ended")
                 self._order = structs.replace(order, backup=str(copy))
-                self._ordered_s = time.monotonic()
+                self._ordered_s, self._known_then = time.monotonic(), self._generations()
         except (HocketError, OSError) as error:
             return web.Response(status=400, text=str(error))
         log.warning("An operator gave the store an order: %s", self._order)
