@@ -29,6 +29,7 @@ from hocket.agent.shim.peers import Peers
 from hocket.agent.shim.process_tree import MOST_DEPTH, Branch, Process, find_handlers, read_process
 from hocket.agent.shim.signals import orders_so_far
 from hocket.agent.shim.tracing import (
+    Fate,
     exit_awaiting,
     has_other_threads,
     ids_of,
@@ -52,6 +53,7 @@ from hocket.agent.timeouts import (
 class _Watch(NamedTuple):
     name: str  # of the trainer
     threads: dict[int, set[int]]  # that wait above it, each with the ids of its child
+    fates: dict[int, Fate]  # of those children, by the same threads
 
 
 class Guard:
@@ -64,6 +66,7 @@ class Guard:
         self._traced: dict[int, int | None] = {}  # by thread, the status at which it is kept
         self._asked_for: list[Branch] = []
         self._said: tuple[bool, bool] | None = None
+        self._has_told = False  # of a trainer, and not yet that it is idle again
         self._roots: set[int] = set()
         self._changed_s = self._asked_s = 0.0
 
@@ -116,7 +119,7 @@ class Guard:
             if wait_status is None:
                 interrupt(thread)
         leaving = [branch for branch in self._watched if is_ending and self._is_leaving(branch[-1])]
-        self._watched = {branch: _Watch("", {}) for branch in (*self.departed(), *leaving)}
+        self._watched = {branch: _Watch("", {}, {}) for branch in (*self.departed(), *leaving)}
         for branch in self._watched:
             for wrapper in _wrappers(branch):
                 wrapper.send(signal.SIGSTOP)
@@ -151,17 +154,25 @@ class Guard:
         trainers = [branch for branch in branches if branch[-1].role == "program"]
         are_safe = [branch[0].pid not in scripts and self._watch(branch) for branch in trainers]
         news = bool(self._watched), all(are_safe) and not _has_onlooker(roots, branches)
-        if (trainers or self._watched) and news != self._said and not self._asked_for:
+        is_new = news != self._said or not self._has_told
+        if (trainers or self._watched) and is_new and not self._asked_for:
             self._said, self._asked_s = news, time.monotonic()
             self._peers.ask("guard", guards=news[0], vouches=news[1])
+        if trainers or self._watched:
+            self._has_told = True
+        elif self._has_told and self._orders["starts_steps"]:
+            vouches = bool(self._said and self._said[1])  # as before
+            self._has_told, self._said, self._asked_s = False, (False, vouches), time.monotonic()
+            self._peers.ask("guard", guards=False, vouches=vouches, is_idle=True)
 
     def _watch(self, branch: Branch) -> bool:
         """Whether its wrappers can now learn of its exit only by the shim's leave."""
-        threads = {
-            parent_thread(above.pid, below.pid): ids_of(below.pid)
+        children = {
+            parent_thread(above.pid, below.pid): below.pid
             for above, below in pairwise(branch)
             if above.role != "launcher"
         }
+        threads = {thread: ids_of(child) for thread, child in children.items()}
         same = (it for it in self._watched if it[-1][:2] == branch[-1][:2])  # its id and start
         known, name = next(same, None), _name_of(branch[-1])
         if threads and not known and name in self._brief and _age_s(branch[-1]) < BRIEF_COMMAND_S:
@@ -170,7 +181,9 @@ class Guard:
             if seize(thread):
                 self._traced[thread] = None
         if threads:
-            self._watched.setdefault(known or branch, _Watch(name, {})).threads.update(threads)
+            watch = self._watched.setdefault(known or branch, _Watch(name, {}, {}))
+            watch.threads.update(threads)
+            watch.fates.update({it: Fate(children[it]) for it in threads.keys() - watch.fates})
         return threads.keys() <= self._traced.keys() and all(
             _only_waits(wrapper, branch[-1]) for wrapper in _wrappers(branch)
         )
@@ -196,13 +209,17 @@ class Guard:
             resume(thread, wait_status)
 
     def _excuse_if_failed(self, thread: int) -> None:
-        """A code that tells of the warning is no failure, since many trainers save and use it."""
+        """A code that tells of the warning is no failure, since many trainers save and use it.
+
+        The signal may be another child's, since bash blocks it while it waits, and two then merge.
+        """
         if orders_so_far() or self._peers.ended_by is not None:
             return
-        child, code = exit_awaiting(thread) or (0, 0)
-        if code and code - 128 not in self._numbers:
-            for watch in self._watched.values():
-                if child in watch.threads.get(thread, ()):
+        child, its_code = exit_awaiting(thread) or (0, 0)
+        for watch in self._watched.values():
+            if thread in watch.threads:
+                code = its_code if child in watch.threads[thread] else watch.fates[thread].code()
+                if code and code - 128 not in self._numbers:
                     del watch.threads[thread]
 
 

@@ -19,6 +19,8 @@ scheduler tells them once all are, or are gone.
 
 The word "go on" awaits for good every shim that may have heard "guard", and any other only briefly,
 so that a blocked port stops no script. If it has missed a good end, the scheduler tells of that.
+A server that only runs steps is also awaited only briefly, unless it has told of a trainer and not
+yet that it is idle again.
 Standard library only, for the shim.
 """
 
@@ -67,6 +69,7 @@ class Peers:
         self._reached: set[int] = set()  # that may rely on this shim's guard
         self._guarding: set[int] = set()  # that may come to wait for this shim's word
         self._vouches: dict[int, tuple[int, bool]] = {}  # each one's latest, with its number
+        self._trains: dict[int, tuple[int, bool]] = {}  # likewise
         self._questions = SimpleQueue[SimpleQueue[bool]]()
         self._lock = threading.Lock()
         self._details: Json = {"number": 0}  # of the present word
@@ -99,6 +102,8 @@ class Peers:
         node_rank, news = self._node_rank_in(body), (int(body["number"]), bool(body["vouches"]))
         with self._lock:
             self._vouches[node_rank] = max(news, self._vouches.get(node_rank, news))
+            news = news[0], not body.get("is_idle", False)
+            self._trains[node_rank] = max(news, self._trains.get(node_rank, news))
         if body["guards"]:
             self._guarding.add(node_rank)
         if body["word"] == "guard" or self.has_finished:
@@ -155,7 +160,7 @@ class Peers:
         """
         have_agreed = self.have_agreed()
         if not (have_agreed or is_patient):
-            have_agreed = self._reached.isdisjoint(self._awaited())
+            have_agreed = all(map(self._is_idle, self._reached.intersection(self._awaited())))
         settled, cut_short = self._lost, self._cut_short.copy()
         if self._orders["node_rank"] not in settled:
             cut_short |= settled.intersection(self._awaited())
@@ -166,6 +171,11 @@ class Peers:
             self.recall_messenger()
             self._reached = set()
         return is_free
+
+    def _is_idle(self, node_rank: int) -> bool:
+        """Whether it only waits for steps. The first server has the script, and never does."""
+        trains = self._trains.get(node_rank, (0, False))[1]
+        return node_rank > 0 and self._orders["starts_steps"] and not trains
 
     def have_vouched(self) -> bool:
         """Whether no wrapper can go on where the shim has yet to agree."""

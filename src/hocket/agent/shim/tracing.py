@@ -7,6 +7,7 @@ Standard library only, for the shim.
 """
 
 import ctypes
+import fcntl
 import os
 import signal
 import struct
@@ -19,6 +20,7 @@ from hocket.agent.shim.process_tree import read_process
 _CONTINUE, _DETACH, _SEIZE, _INTERRUPT, _LISTEN = 7, 17, 0x4206, 0x4207, 0x4208
 _GET_SIGNAL, _KILL_ON_EXIT = 0x4202, 0x100000
 _EXITED, _KILLED, _DUMPED = 1, 2, 3
+_PIDFD_GET_INFO, _INFO_EXIT, _INFO = 0xC040FF0B, 8, struct.Struct("Q52xi")
 
 _ptrace = ctypes.CDLL(None).ptrace
 
@@ -54,6 +56,30 @@ def exit_awaiting(thread: int) -> tuple[int, int] | None:
     if number != signal.SIGCHLD or how not in (_EXITED, _KILLED, _DUMPED):
         return None
     return child, status if how == _EXITED else 128 + status
+
+
+class Fate:
+    """How another's child has ended. Linux keeps that since 6.15, if it is asked beforehand."""
+
+    def __init__(self, pid: int) -> None:
+        self._pidfd: int | None = None
+        with suppress(OSError, AttributeError):  # Python may have been built without it
+            self._pidfd = os.pidfd_open(pid)
+
+    def __del__(self) -> None:
+        if self._pidfd is not None:
+            os.close(self._pidfd)
+
+    def code(self) -> int:
+        """A shell's $?, once the child has been reaped. It is 0 if that is not known."""
+        if self._pidfd is not None:
+            with suppress(OSError):
+                facts = fcntl.ioctl(self._pidfd, _PIDFD_GET_INFO, _INFO.pack(_INFO_EXIT, 0))
+                known, wait_status = _INFO.unpack(facts)
+                if known & _INFO_EXIT:
+                    code = os.waitstatus_to_exitcode(wait_status)
+                    return code if code >= 0 else 128 - code
+        return 0
 
 
 def ids_of(pid: int) -> set[int]:
