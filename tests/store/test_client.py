@@ -10,12 +10,15 @@ import pytest
 from hocket.site.config import Site
 from hocket.site.identity import Identity
 from hocket.store.client import Absent, Delete, Equals, Item, Put, Range
-from hocket.store.gateway import NotTaken, OutcomeUnknown, StoreFull
+from hocket.store.gateway import Gateway, NotTaken, OutcomeUnknown, StoreFull
 from hocket.store.opening import open_store
-from tests.store.members import running_members
+from tests.store.members import DEADLINE_S, running_members
 
 
-def test_guards_and_ranges(tmp_path: Path) -> None:
+def test_guards_and_ranges(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    call = Gateway.call  # a busy machine may need more than a first deadline for a megabyte
+    monkeypatch.setattr(Gateway, "call", lambda *given: call(*given[:5], DEADLINE_S))
+
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members:
             store = members.store

@@ -168,6 +168,37 @@ def test_a_restore_is_not_carried_out_long_afterwards_by_a_replica_that_was_paus
     asyncio.run(story())
 
 
+def test_a_restore_that_is_ordered_while_a_seed_is_made_is_carried_out(tmp_path: Path) -> None:
+    backup, unpack, give = tmp_path / "backup", seed.unpack, Supervisors.give_backup
+
+    async def story() -> None:
+        seeding, ordered = asyncio.Event(), asyncio.Event()
+
+        async def unpack_once_ordered(*arguments: Any) -> None:
+            seeding.set()
+            await ordered.wait()
+            await unpack(*arguments)
+
+        async def give_and_tell(*arguments: Any) -> None:
+            await give(*arguments)
+            ordered.set()
+
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            await members.write(1)
+            await operator.back_up(backup)
+            await members.write(2)
+            await members.kill(A)
+            with patch.object(seed, "unpack", unpack_once_ordered):
+                await members.start(A)
+                await seeding.wait()
+            with patch.object(Supervisors, "give_backup", give_and_tell):
+                await operator.restore(backup, frozenset())
+            members.store = members.new_client()
+            assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
 def test_a_running_member_whose_time_of_the_last_restore_goes_wrong_is_not_believed(
     tmp_path: Path,
 ) -> None:

@@ -10,6 +10,7 @@ from collections.abc import Set
 from contextlib import suppress
 from functools import reduce
 from importlib import import_module
+from types import FunctionType
 from typing import Any
 
 from hocket.gate.holders import Holder, fields_of, is_iterator, is_record
@@ -54,7 +55,9 @@ def rebuilt(described: tuple[str, Any], old: Any, holders: dict[str, Holder], de
     kind: Any = name and (_CONTAINERS.get(name) or _class_in(import_module, *name))
     if kind and issubclass(kind, tuple):
         return tuple.__new__(kind, found.values())
-    thing = kind.__new__(kind) if kind else old
+    bases = kind.__mro__ if kind else ()  # the script's own `__new__` may take arguments
+    base: Any = next((it for it in bases if not isinstance(it.__new__, FunctionType)), None)
+    thing = base.__new__(kind) if kind else old
     if isinstance(thing, (dict, list, deque)):
         thing.clear()
         thing.update(found) if isinstance(thing, dict) else thing.extend(found.values())

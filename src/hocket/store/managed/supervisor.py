@@ -548,6 +548,9 @@ class Supervisor:
                     raise HocketError("the command has ended")
                 self._order = structs.replace(order, backup=str(copy))
                 self._ordered_s, self._known_then = time.monotonic(), self._generations()
+                if self._promised:  # which may be under way
+                    own = self._known_then.get(self._me, 0)
+                    self._known_then[self._me] = max(own, self._promised.generation)
         except (HocketError, OSError) as error:
             return web.Response(status=400, text=str(error))
         log.warning("An operator gave the store an order: %s", self._order)
