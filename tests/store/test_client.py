@@ -3,6 +3,7 @@ import contextlib
 import signal
 import ssl
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import pytest
@@ -16,7 +17,7 @@ from tests.store.members import DEADLINE_S, running_members
 
 
 def test_guards_and_ranges(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    call = Gateway.call  # a busy machine may need more than a first deadline for a megabyte
+    call: Any = Gateway.call  # a busy machine may need more than a first deadline for a megabyte
     monkeypatch.setattr(Gateway, "call", lambda *given: call(*given[:5], DEADLINE_S))
 
     async def story() -> None:
