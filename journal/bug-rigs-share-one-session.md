@@ -11,4 +11,4 @@ The fixes are not the cause: one cluster takes about 4.5 cores here, both at 4c3
 
 **The fix.** Each rig has a session of its own. No limit, schedule, seed or load has changed, and a rig that is not starved offers more of its load.
 
-**The test.** The fault run itself.
+**The test.** The fault run itself. With the same seed no cluster then gave up in its first schedule, but [it still failed](checking-the-fixes-a-third-time.md#our-own-runs), for want of cores.
