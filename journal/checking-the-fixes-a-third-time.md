@@ -102,7 +102,7 @@ Of the 133 scripts for the bugs that reviews found, 130 show theirs mended at 05
 | test | cause | what was done |
 | --- | --- | --- |
 | `test_all[limit-ending]` | [A bug](bug-ending-script-fails-a-save.md). | Mended. |
-| `test_all[late agent-starting]` | By reading: a trainer that left just as the guard was lifted had its stop shown as `lost`. | Mended, with no test that forces that order. |
+| `test_all[late agent-starting]` | By reading: a trainer that left just as the guard was lifted had its stop shown as `lost`. | [Mended](bug-lifted-guard-loses-a-trainer.md). |
 | `test_all`, a shutdown while saving | By reading: the test struck another trial's job, which had since been placed on that server. | It lists the processes first. |
 | `test_guards_and_ranges`, and two with a `FakeAgent` | A deadline of 0.5 s for a megabyte; an agent that sent no pings. | The tests were changed. |
 | `test_a_trap_keeps_the_save`, with `out=$(train)` | Not known. It failed once, at a load above 100. | **Open.** That case is now allowed to fail. |
