@@ -146,6 +146,17 @@ def test_a_stop_changes_no_weight(tmp_path: Path, recipe: str, habit: str) -> No
 
 
 @needs("lightning")
+@pytest.mark.parametrize("bits", [70, 50])
+def test_a_count_may_begin_far_from_the_last_attempt_s(tmp_path: Path, bits: int) -> None:
+    habit = f"""
+def set_up(model):
+    model.ids = itertools.count(-(folder / "last").exists() << {bits})
+def in_step(model): return next(model.ids)
+"""
+    assert_no_stop_matters(tmp_path, LIGHTNING, METER + habit)
+
+
+@needs("lightning")
 def test_the_framework_s_optimizer_may_have_others_in_a_list(tmp_path: Path) -> None:
     habit = """
 class Both(torch.optim.Optimizer):

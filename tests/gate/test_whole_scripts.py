@@ -101,6 +101,19 @@ callbacks = [First()]
     assert_same(tmp_path, recipe, habit, range(3, STEPS + 1, 2))
 
 
+@needs("lightning")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any other set-up")
+def test_a_first_hook_does_not_take_the_resumed_weights_for_the_first(tmp_path: Path) -> None:
+    habit = """
+import lightning
+class First(lightning.Callback):
+    def on_train_start(self, trainer, model): model.first = model.b.weight.detach().clone()
+callbacks = [First()]
+def at_end(model): model.b.weight.data.lerp_(model.first, 0.5)
+"""
+    assert_same(tmp_path, LIGHTNING, habit, range(3, 4))
+
+
 LOADED_ONCE = {
     "a part that is not saved": """
     def on_fit_start(self, trainer, model): model.c = torch.nn.PReLU().requires_grad_(False)

@@ -43,6 +43,7 @@ Key = tuple[str, str]  # a holder's name, and its attribute
 _GONE = "gone", None
 _HELD_OUT = "eval_dataset", "validation"
 _NUMBERS_SEEN_IN_DATA = 1 << 24  # of each attribute; a larger one is sampled
+_MOST_COUNTED = 1 << 32  # by one run; a count that is further on began somewhere else
 
 
 class Attributes:
@@ -399,7 +400,8 @@ def _has_refilled(old: Any, value: Any) -> bool:
         old[...] = value
     elif type(old) is type(value) is count and (now := numbers_of(old)):
         steps = ((numbers_of(value) or now)[0] - now[0]) // now[1]
-        deque(islice(old, max(steps, 0)), 0)
+        if 0 < steps <= _MOST_COUNTED:
+            deque(islice(old, steps), 0)
         return repr(old) == repr(value)
     else:
         return False
