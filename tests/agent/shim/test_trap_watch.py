@@ -273,18 +273,19 @@ def test_the_trap_on_exit_does_not_take_a_stopped_trainer_for_a_finished_one(
     stop(scheduler, tmp_path, f"trap '[ {is_done} ] && touch published' EXIT; {script}")
 
 
+NAMES = "trap 'cp -r $out kept; exit' TERM; out=$(LOG=2 TRAIN '{}')"
+
+
 @pytest.mark.parametrize("end", [stop, cancel])
 @pytest.mark.parametrize(
     "script",
     [
         "trap '[ $? = 0 ] || rm -r saves; COPY' EXIT; TRAIN",
         "trap '[ $? = 0 ] && COPY; exit' TERM; TRAIN",
-        pytest.param(
-            "trap 'cp -r $out kept; exit' TERM; out=$(LOG=2 TRAIN 'print(\"saves\")')",
-            marks=[traces, pytest.mark.xfail(strict=False, reason="under load it can be missed")],
-        ),
+        pytest.param(NAMES.format('print("saves")'), marks=traces),
+        pytest.param(NAMES.format('print("saves", flush=True); time.sleep(1)'), marks=traces),
     ],
-    ids=["tidies a failure", "copies a success", "copies what is named"],
+    ids=["tidies a failure", "copies a success", "copies what is named", "named a while before"],
 )
 def test_a_trap_keeps_the_save(
     scheduler: Scheduler, tmp_path: Path, end: Callable[..., object], script: str

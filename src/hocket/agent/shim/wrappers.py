@@ -9,7 +9,7 @@ A trainer may need its wrapper, to read its output or to answer it. So a wrapper
 gets turns to run, in which the children that it waits for are paused and so cannot end. A shell
 would take a paused child for an ended one under `set -m`. It gets no turns, and nor does a wrapper
 one of whose children has ended, or a terminal, which would continue its paused child. The output
-that those would read is dropped instead.
+that those would read is dropped instead, from a pipe only once that is full: a trap may need it.
 
 A shell that only reads a trainer's output is left to `readers`.
 
@@ -27,6 +27,7 @@ Standard library only, for the shim.
 """
 
 import os
+import select
 import signal
 import stat
 import termios
@@ -285,7 +286,7 @@ def _empty_terminal(descriptor: str) -> None:
 
 
 def _drop_output_for(wrapper: Process, children: Iterable[Process]) -> None:
-    """Empties the pipes, or the terminal, by which it would read its children's output."""
+    """Empties the full pipes, or the terminal, by which it would read its children's output."""
     if wrapper.role == "terminal":
         for child in children:
             for number in range(3):
@@ -295,7 +296,9 @@ def _drop_output_for(wrapper: Process, children: Iterable[Process]) -> None:
         return
     outputs = {pipe for each in children for pipe in each.outputs()}
     for end in readers:
-        if end.pipe in outputs and (pipe := end.open(os.O_RDONLY)) is not None:
+        if end.pipe in outputs and (pipe := end.open(os.O_RDWR)) is not None:
+            (room := select.poll()).register(pipe, select.POLLOUT)
             with suppress(OSError):
-                os.read(pipe, _PIPE_BYTES)
+                if not room.poll(0):
+                    os.read(pipe, _PIPE_BYTES)
             os.close(pipe)
