@@ -114,6 +114,24 @@ def at_end(model): model.b.weight.data.lerp_(model.first, 0.5)
     assert_same(tmp_path, LIGHTNING, habit, range(3, 4))
 
 
+@needs("lightning")
+@pytest.mark.parametrize("is_asked_early", [False, True])
+@pytest.mark.parametrize("stops", [range(0), range(2, 5, 2)])
+def test_a_stream_that_cannot_be_rewound_loses_no_batch(
+    tmp_path: Path, stops: range, is_asked_early: bool
+) -> None:
+    habit = f"""
+class Piped(torch.utils.data.IterableDataset):
+    def __iter__(self, rows=iter(range(6))):
+        return ({{"x": torch.tensor([row]).float(), "labels": 0.0}} for row in rows)
+data = Piped()
+def early(model): return {is_asked_early} and model.trainer.estimated_stepping_batches
+"""
+    recipe = LIGHTNING.replace("max_epochs=3", "max_epochs=1")
+    recipe = recipe.replace("        parts = ", "        early(self)\n        parts = ")
+    assert train(tmp_path, recipe, habit, stops)[1] == 6 + 1
+
+
 LOADED_ONCE = {
     "a part that is not saved": """
     def on_fit_start(self, trainer, model): model.c = torch.nn.PReLU().requires_grad_(False)

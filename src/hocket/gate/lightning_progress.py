@@ -8,6 +8,7 @@ a state finds its own.
 A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
 """
 
+import sys
 from collections.abc import Collection
 from copy import deepcopy
 from functools import partial
@@ -207,7 +208,7 @@ class Progress:
         return list(self._fit_loop._combined_loader.flattened)
 
     def _has_state(self) -> bool:
-        return any(hasattr(loader, "load_state_dict") for loader in self._loaders())
+        return _has_state(self._fit_loop)
 
     def _is_read_ahead(self) -> bool:
         """Lightning reads one batch ahead in a loader that has no length."""
@@ -227,6 +228,35 @@ class Progress:
             if metric.is_tensor and metric.meta.on_epoch and not metric.has_reset
             if metric.meta.fx != "on_train_epoch_start"  # which is called again
         }
+
+
+def set_up_unread(fit_loop: Any) -> None:
+    """Stands in for the first `setup_data`, which would read one batch ahead.
+
+    `begin_epoch` starts the loader anew, and a stream that cannot be rewound would lose that batch.
+    """
+    del fit_loop.setup_data
+    module: Any = sys.modules[fit_loop.setup_data.__module__]
+    select, fetchers = module._select_data_fetcher, []
+
+    def select_unread(*arguments: object) -> Any:
+        fetcher = select(*arguments)
+        if hasattr(fetcher, "prefetch_batches") and not _has_state(fit_loop):
+            fetchers.append((fetcher, fetcher.prefetch_batches))
+            fetcher.prefetch_batches = 0
+        return fetcher
+
+    module._select_data_fetcher = select_unread
+    try:
+        fit_loop.setup_data()
+    finally:
+        module._select_data_fetcher = select
+        for fetcher, ahead in fetchers:
+            fetcher.prefetch_batches = ahead
+
+
+def _has_state(fit_loop: Any) -> bool:
+    return any(hasattr(each, "load_state_dict") for each in fit_loop._combined_loader.flattened)
 
 
 def attributes_of(trainer: Any, trusted: Collection[str]) -> Attributes:
