@@ -64,7 +64,7 @@ class Decoder(Generic[Message]):
 
 
 # The log, snapshots and so backups; and what replicas send each other, which goes into the log.
-STATE = Format(4, "run the release that wrote it, on every replica", earlier=(1, 2, 3))
+STATE = Format(5, "run the release that wrote it, on every replica", earlier=(1, 2, 3, 4))
 AGENT_PROTOCOL = Format(3, "run the same release on the agents and the replicas")
 SUPERVISORS = Format(3, "run the same release on every replica")  # of the store: reports and orders
 AGENT_DISK = Format(

@@ -4,6 +4,7 @@ from itertools import combinations_with_replacement, permutations
 
 import pytest
 
+from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import commands
@@ -101,3 +102,37 @@ def test_lack_of_memory_keeps_the_blame_after_a_silence_too() -> None:
     site.report(1, job, Exit("exited", 137, rank=8, failed_s=2.0, out_of_memory_gib=4.0))
     site.report(2, job, Exit("exited", 9, rank=16, failed_s=1.0))
     assert site.state.jobs[job].exit_code == 137
+
+
+def fail_beside_a_silent_server(site: Driver) -> str:
+    script = Batch("#!/bin/sh\n", only_if_lost=True)
+    spec = JobSpec(("script",), 24, process_per="job", batch=script, restarts=3)
+    job = site.run(spec, 0, 1, 2)
+    site.do(commands.Detached(0, (2,)))
+    site.report(0, job, CRASH)
+    return job
+
+
+@pytest.mark.parametrize("end", [OK, TOLD, Exit("exited", 9, rank=16, failed_s=2.0)])
+def test_a_failure_is_the_job_s_own_if_the_silent_server_was_not_lost(
+    site: Driver, end: Exit
+) -> None:
+    job = fail_beside_a_silent_server(site)
+    site.report(1, job, TOLD)
+    site.report(2, job, end)
+    ended = site.state.jobs[job]
+    assert (ended.state, ended.exit_code, ended.failed) == ("failed", 3, (0, 1.0))
+    assert "silent" not in ended.reason
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+@pytest.mark.parametrize("end", [None, LOST, SHUT_DOWN])
+def test_but_it_runs_again_if_that_was(site: Driver, end: Exit | None, is_last: bool) -> None:
+    job = fail_beside_a_silent_server(site)
+    steps = [
+        lambda: site.report(2, job, end) if end else site.fence(2),
+        lambda: site.report(1, job, TOLD),
+    ]
+    for step in steps[:: -1 if is_last else 1]:
+        step()  # type: ignore[no-untyped-call]
+    assert site.state_of(job) == "queued"

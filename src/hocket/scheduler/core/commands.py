@@ -333,7 +333,11 @@ class Entry(Struct, frozen=True, array_like=True):
         return self.at_s if self.counted_s is None else self.counted_s
 
 
-class EntryBeforeFormat4(Entry, frozen=True):
+class EntryBeforeFormat5(Entry, frozen=True):
+    pass
+
+
+class EntryBeforeFormat4(EntryBeforeFormat5, frozen=True):
     pass
 
 

@@ -88,6 +88,7 @@ def stop_running(
         reason = state.server_name(silent) + _AND_THEN + failure
         crashed_s = None if end.rank is None or state.changes.before_format_4 else end.failed_s
         job = replace(job, exit_code=end.code, crashed_s=crashed_s)
+        job = job if state.changes.before_format_5 else replace(job, first_failed=_failed(end))
         return stop(state, backoff.avoiding(job, silent), "failure", reason)
     job = replace(job, exit_code=end.code, failed=_failed(end), suspect=number)
     return stop(state, backoff.avoiding(job, number), "failure", failure)

@@ -104,6 +104,7 @@ def apply(state: State, entry: Entry) -> Changes:
     changes = state.changes = Changes(of_format_1=isinstance(entry, EntryOfFormat1))
     changes.before_format_3 = isinstance(entry, commands.EntryBeforeFormat3)
     changes.before_format_4 = isinstance(entry, commands.EntryBeforeFormat4)
+    changes.before_format_5 = isinstance(entry, commands.EntryBeforeFormat5)
     had_doubt = state.quotas_in_doubt
     if entry.epoch != ledger.epoch:
         format_1.take_over(state)

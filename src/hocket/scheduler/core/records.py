@@ -91,7 +91,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     exit_code: int | None = None  # of the first task to fail, or 0 on success
     failed: tuple[int, float] | None = None  # the rank of the first process to fail, and when
     crashed_s: float | None = None  # when one did, if a silent server has the blame for now
-    first_failed: tuple[int, float] | None = None  # an earlier one, heard while that lasts
+    first_failed: tuple[int, float] | None = None  # the earliest, heard while that lasts
     suspect: int | None = None  # the server of that task, unless another has been lost since
     stop_cause: StopCause | None = None  # why its latest attempt was told to stop
     stopped_uptime_s: float = 0.0  # and when

@@ -39,6 +39,7 @@ class Changes:
     saves: dict[tuple[str, str], str] = field(default_factory=dict)
     resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
     has_grown: bool = False  # the smallest server of some pool may have
+    before_format_5: bool = False
     before_format_4: bool = False
     before_format_3: bool = False
     of_format_1: bool = False  # then the rules of that time apply: see `format_1`

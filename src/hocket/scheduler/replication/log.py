@@ -25,6 +25,7 @@ from hocket.scheduler.core.commands import (
     Entry,
     EntryBeforeFormat3,
     EntryBeforeFormat4,
+    EntryBeforeFormat5,
     EntryOfFormat1,
 )
 from hocket.scheduler.core.snapshot import Loader
@@ -73,6 +74,7 @@ _EARLIER_ENTRIES = {
     b"\x01": Decoder[Entry](STATE, "the store's log", EntryOfFormat1, stored=True),
     b"\x02": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat3, stored=True),
     b"\x03": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat4, stored=True),
+    b"\x04": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat5, stored=True),
 }
 _ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart, stored=True)
 
