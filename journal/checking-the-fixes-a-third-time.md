@@ -72,7 +72,7 @@ These are new. A *scene* is one small site, played at 4596831 unless the text sa
 
 The scenes of the finds needed mending first. Two set no trigger, and so passed, and two broke off at a race of their own.
 
-Of the last check's nine scenes, eight passed at e3b6fc4. **The overrun is still there** (A5, A6): with a server off, a gang was gone after 31.1 s, where its limit and grace are 28.
+Of the last check's nine scenes, eight passed at e3b6fc4. **[The overrun](bug-silent-server-adds-two-seconds.md) is still there** (A5, A6): with a server off, a gang was gone after 31.1 s, where its limit and grace are 28.
 
 ## Our own runs
 
@@ -93,7 +93,7 @@ The plain check ran for 5 minutes each at 056d6de. After that the code changed i
 | e350dee | 8, 13, 15 and 16 | about 50 | 165 | 0 |
 | 056d6de | 0, 4 and 9 | about 120 | 179 | 3: after `damaged-database`, `damaged-log` and `read-only-disk`, no job ran for 16 to 35 s, where 15 are allowed. In the first, the seed took 18 s |
 
-The older plan, the hung job and the power-off were not explained beyond that. The other clusters, and that of schedule 16, were not run apart.
+The hung job [was no bug](a-script-after-its-trainer.md). The older plan and the power-off were not explained beyond that. The other clusters, and that of schedule 16, were not run apart.
 
 Of the 133 scripts for the bugs that reviews found, 130 show theirs mended at 056d6de, and 3 can no longer set their scene.
 

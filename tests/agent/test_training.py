@@ -121,3 +121,21 @@ def test_the_example_learns_the_same_under_hocket_and_outside(
     outside = losses(subprocess.check_output([*TORCHRUN, *options, *TRAIN], text=True))
     assert losses(scheduler.log("1")) == outside
     assert len(outside) == 20 and outside[-1] < 0.8 * outside[0]
+
+
+@pytest.mark.usefixtures("agent")
+def test_a_script_that_runs_on_after_its_trainer_stalls_until_the_next_one_loops(
+    scheduler: Scheduler, tmp_path: Path
+) -> None:
+    """Its upload may be stuck, which nothing tells from one that is slow."""
+    (tmp_path / "train.py").write_text("""import os, sys, time, hocket.gate
+gate, loops = hocket.gate.Gate(), 0
+while (loops := loops + 1) < 20 or not os.path.exists(sys.argv[1]):
+    with gate.burst(1000): time.sleep(0.01)""")
+    train = f"{sys.executable} train.py"
+    script = f"{train} . && echo trained; until [ -e go ]; do sleep 0.1; done; {train} never"
+    scheduler.desire(launch("1", script, workdir=str(tmp_path), hung_after_s=1.0))
+    eventually(lambda: "trained" in scheduler.log("1"))
+    eventually(lambda: (task := scheduler.task("1")) and task.stalled_s)
+    (tmp_path / "go").touch()
+    eventually(lambda: (task := scheduler.task("1")) and not (task.stalled_s or task.exit))

@@ -284,3 +284,27 @@ def test_lightning_saves_in_several_processes(scheduler: Scheduler, tmp_path: Pa
     tell_to_save(scheduler, launch(command=command, slots=(0, 1), peers=peers, stoppable=True))
     assert scheduler.exit_of("1") == Exit("exited", 0, save="in_time"), scheduler.log("1")
     assert (tmp_path / "saved").exists()
+
+
+POOLED = """import concurrent.futures, multiprocessing, time
+from hocket.gate.saving import SaveSignal
+time_to_save = SaveSignal()
+pool = concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+pool.submit(time.sleep, 0).result(), print("ready")
+while not time_to_save(): time.sleep(0.01)
+pool.submit(time.sleep, 0).result(), print("saved")"""
+LIKE_TERMINATE = pytest.mark.xfail(
+    strict=True, reason="a worker takes it for its pool's own signal"
+)
+
+
+@pytest.mark.parametrize("name", ["SIGUSR1", pytest.param("SIGTERM", marks=LIKE_TERMINATE)])
+def test_a_trainer_still_has_its_forked_workers_after_a_plain_warning(
+    scheduler: Scheduler, name: str
+) -> None:
+    job = launch(command=(sys.executable, "-uc", POOLED), warning_signal=name, grace_s=3600)
+    scheduler.desire(job)
+    eventually(lambda: "ready" in scheduler.log("1"))
+    scheduler.desire(replace(job, stop=True))
+    scheduler.exit_of("1")
+    assert "saved" in scheduler.log("1").splitlines()
