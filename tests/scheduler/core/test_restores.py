@@ -5,6 +5,7 @@ from typing import Any
 import pytest
 
 from hocket.model.api import NewServer
+from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
 from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
@@ -257,3 +258,21 @@ def test_a_job_that_waited_out_its_limit_for_a_forgotten_task_keeps_its_restart(
     site.wait(70)
     site.report(0, job, Exit("time_limit"), boot="again")
     assert site.state_of(job) == "held"
+
+
+@pytest.mark.parametrize(
+    ("more", "state"),
+    [
+        ({"batch": Batch("#!/bin/sh\n", requeue=True), "process_per": "job"}, "held"),
+        ({"stoppable": True, "checkpoint": "last", "requeue_at_limit": True}, "held"),
+        ({"restarts": 1}, "failed"),
+    ],
+)
+def test_a_job_that_may_have_gone_on_after_its_time_limit_is_held(
+    site: Driver, more: dict[str, Any], state: str
+) -> None:
+    job = site.run(JobSpec(("train",), 16, time_limit_s=30.0, **more), 0, 1)
+    site.wait(31)
+    site.report(1, job, Exit("time_limit", save="in_time" if "stoppable" in more else None))
+    restore(site)
+    assert site.state_of(job) == state

@@ -123,6 +123,12 @@ def _may_have_run_again(state: State, job: Job) -> bool:
     return job.restored and (job.has_restarts_left or may_be_requeued or not job.started_tasks)
 
 
+def _may_have_been_renewed(state: State, job: Job) -> bool:
+    """The backup may end before the exit that gave it a new time limit."""
+    may_go_on = job.spec.requeue_at_limit or bool(job.spec.batch and job.spec.batch.requeue)
+    return job.restored and may_go_on and not state.changes.before_format_5
+
+
 def _may_still_be_running(state: State, job: Job) -> bool:
     return _may_have_run_again(state, job) and state.why_it_may_run(job.id) is not None
 
@@ -137,7 +143,12 @@ _AFTER_FAILURE: list[tuple[Condition, Ending]] = [
 ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
     None: [(_always, "succeed")],
     "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
-    "time_limit": [(_saved_to_go_on, "renew"), (_had_little_time, "renew"), (_always, "fail")],
+    "time_limit": [
+        (_saved_to_go_on, "renew"),
+        (_had_little_time, "renew"),
+        (_may_have_been_renewed, "hold"),
+        (_always, "fail"),
+    ],
     "failure": _AFTER_FAILURE,
     "hang": _AFTER_FAILURE,
     "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],
