@@ -78,7 +78,7 @@ def test_each_folder_holds_only_its_own_secrets() -> None:
     for number in (3, 4, 900):
         assert files_in(Path(f"out/server-{number}")) == public | {f"server-{number}.pem"}
     assert files_in(Path("out/replica-1")) == public | {
-        *("cluster.toml", "callers-ca.pem", "store-ca.pem"),
+        *("cluster.toml", "callers-ca.pem", "store-ca.pem", "stays.toml"),
         *("replica-1.pem", "store-1.pem", "tokens.key"),
     }
     assert hocket("issue operator alice --site out/user-alice") == 1

@@ -16,6 +16,7 @@ from hocket.site.authenticator import first_valid_ms, read_revoked
 from hocket.site.config import Site
 from hocket.site.files import BadFile, write_secret
 from hocket.site.identity import SERIAL_RANDOM_BITS, Identity
+from hocket.site.stays import note_stays
 
 AUTHORITY_DAYS = 20 * 365
 CREDENTIALS_DAYS = 2 * 365
@@ -40,6 +41,7 @@ def issue(site: Site, identities: Iterable[Identity], days: int = CREDENTIALS_DA
         if identity.role == "replica":
             authority = _Authority(site.ca_file)
             hosts = [site.replicas[identity.number].host, *_OWN_HOSTS]
+            note_stays(site)
         earliest_ms = max(first_valid_ms(revoked_ms, str(identity)), latest_ms(site, identity) + 1)
         signed = authority.sign(str(identity), hosts, days, earliest_ms)
         write_secret(site.credentials_file(identity), signed)

@@ -5,6 +5,7 @@ cluster.toml                   racks, servers and links
 person                         whom commands act as, where there are several people's credentials
 revoked.toml                   credentials that replicas refuse, if there are any
 fencing.toml                   the command by which replicas switch servers off, if there is one
+stays.toml                     which replicas have joined later; `hocket issue` keeps it
 ca.pem                         the certificate that vouches for the replicas
 browser-ca.pem                 the same, but good only for the replicas' hosts
 callers-ca.pem, store-ca.pem   those that vouch for people and agents, and for the store
@@ -29,6 +30,7 @@ MACHINE_SITE = Path("/etc/hocket")  # of a replica or a server, as the units in 
 SITE_FILES = (
     *("site.toml", "cluster.toml", "person", "revoked.toml", "fencing.toml", "new-store"),
     *("ca.pem", "callers-ca.pem", "store-ca.pem", "browser-ca.pem", "credentials", "authority"),
+    "stays.toml",
 )
 
 
@@ -108,6 +110,10 @@ class Site(Struct, frozen=True):
     @property
     def fencing_file(self) -> Path:
         return self.folder / "fencing.toml"
+
+    @property
+    def stays_file(self) -> Path:
+        return self.folder / "stays.toml"
 
     @property
     def ca_file(self) -> Path:

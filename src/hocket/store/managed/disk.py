@@ -2,7 +2,7 @@
 
 Each life has its own folder, which appears whole or not at all.
 
-    member-000007/   the present life: life.json, etcd's data, etcd.log, and any seed
+    member-000007/   the present life: life.json, etcd's data, etcd.log, any seed, and stay-X
     member-000006/   the last life before it that had all the data, kept only for an operator
     promised-N       the highest generation that it has promised to bootstrap
     restoring-X/     a backup that it has been told to restore
@@ -11,6 +11,7 @@ Each life has its own folder, which appears whole or not at all.
 
 import contextlib
 import os
+import re
 import shutil
 import tempfile
 import zlib
@@ -83,6 +84,13 @@ class MemberDisk:
                 raise
             end = wal.End(0, 0, "")  # it never voted, so nothing rests on its log
         return Position(life.generation, end.term, end.index), end.doubt if life.caught_up else ""
+
+    def check_stay(self, peer_url: str, stay: str) -> None:
+        """Raises `Damaged` if its data is of an earlier stay at this address (`site.stays`)."""
+        current, life = self.current(), self.life()
+        ran_here = life and re.sub("//.*@", "//", life.peer_url) == peer_url
+        if stay and current and ran_here and not (current / f"stay-{stay}").exists():
+            raise Damaged("it is from before this machine left the site, which may have gone on")
 
     def index_so_far(self) -> int:
         """Of a member that is running."""
@@ -174,6 +182,12 @@ class MemberDisk:
     def _sync_folder(self, entry: Path) -> None:
         for path in (entry, self.folder, self.folder.parent):
             sync(path)
+
+
+def note_stay(folder: Path, stay: str) -> None:
+    if stay:
+        (folder / f"stay-{stay}").touch()
+        sync(folder)
 
 
 def _end_of_log(folder: Path) -> wal.End:

@@ -19,13 +19,14 @@ from hocket.model.formats import SUPERVISORS, FormatMismatch
 from hocket.site.authenticator import read_revoked
 from hocket.site.config import Site
 from hocket.site.files import BadFile
+from hocket.site.stays import read_stays
 from hocket.site.tls import supervisor_context
 from hocket.store import metrics
 from hocket.store.gateway import Gateway, OutcomeUnknown
 from hocket.store.layout import Damaged
 from hocket.store.managed import maintenance, rules, seed
 from hocket.store.managed.backups import Backups
-from hocket.store.managed.disk import SEED, Life, MemberDisk, last_words
+from hocket.store.managed.disk import SEED, Life, MemberDisk, last_words, note_stay
 from hocket.store.managed.disk_watch import DiskWatch
 from hocket.store.managed.gossip import Gossip
 from hocket.store.managed.joining import Patience
@@ -62,6 +63,7 @@ class Supervisor:
         self._site, self._me, self._gateway, self._quota_bytes = site, me, gateway, quota_bytes
         self._replica = site.replicas[me]
         self._authority = hashlib.sha256(site.store_ca_file.read_bytes().strip()).hexdigest()[:16]
+        self._stay = read_stays(site).get(self._replica.store_peer_url, "")
         self._disk = MemberDisk(folder)
         self._peers = Supervisors(gateway.session, site)
         self._gossip = Gossip()
@@ -141,10 +143,12 @@ class Supervisor:
         await asyncio.to_thread(self._disk.clear_scratch)
 
     async def _adopt(self) -> None:
-        life = self._disk.life()
+        current, life = self._disk.current(), self._disk.life()
         for etcd in Etcd.find(self._disk.folder):
-            if life and life.caught_up and etcd.lives_in(self._disk.current()):
+            if current and life and life.caught_up and etcd.lives_in(current):
                 log.info("Adopting store member process %d, which kept running", etcd.pid)
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(note_stay, current, self._stay)
                 self._enter(etcd, life, "voter")
             else:
                 log.info("Ending store process %d, which has no member's data", etcd.pid)
@@ -211,6 +215,7 @@ class Supervisor:
             if self._verdict and self._verdict.stamp == self._stamp:
                 raise self._verdict.damage
             self._verdict = None
+            self._disk.check_stay(self._replica.store_peer_url, self._stay)
             (position, doubt), life = await asyncio.to_thread(self._disk.examine), self._disk.life()
             foreign = life is not None and life.authority not in ("", self._authority)
             origins = life.origins if life else ()
@@ -482,6 +487,7 @@ class Supervisor:
             maintenance.settings, self._site, self._me, life.quota_bytes
         )
         settings |= self._membership(life, members) | {"initial-cluster-state": "existing"}
+        await asyncio.to_thread(note_stay, scratch, self._stay)
         folder = await asyncio.to_thread(self._disk.begin, life, scratch)
         if self._site.new_store_file.exists():  # otherwise the folder may be read-only
             self._site.new_store_file.unlink(missing_ok=True)

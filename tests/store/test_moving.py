@@ -1,0 +1,73 @@
+"""The data that a machine kept when it left the site is not used when it comes back."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec import structs
+
+from hocket.site.authority import issue
+from hocket.site.config import ReplicaAddress
+from hocket.site.create import export_site, local_replicas
+from hocket.site.identity import Identity
+from hocket.store.managed.rules import Stopped
+from hocket.store.operator import operate
+from tests.store.members import Members, running_members
+
+
+def issue_for(members: Members, replicas: Sequence[ReplicaAddress]) -> None:
+    """Step 5 of the runbook's move."""
+    members.site = structs.replace(members.site, replicas=tuple(replicas))
+    issue(members.site, map(Identity.replica, members.all))
+
+
+async def restart(members: Members) -> list[int]:
+    await members.kill(*members.all)
+    await members.start(*members.all)
+    members.store = members.new_client()
+    return await members.written()
+
+
+def test_machines_that_come_back_wait_for_a_restore(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path) as members, operate(members.site) as operator:
+            home = members.site.replicas
+            await members.write(1)
+            old = [members.copy_disk(member) for member in members.all]
+            await members.write(2)  # as they did elsewhere
+            await operator.back_up(tmp_path / "backup")
+            await members.kill(*members.all)
+            issue_for(members, local_replicas(3, "localhost"))
+            issue_for(members, home)
+            for member in members.all:
+                members.swap_disk(member, old[member])
+            await members.start(*members.all)
+            await members.until(lambda view: all(isinstance(it, Stopped) for it in view))
+            assert [member.state for member in await operator.members()] == ["damaged"] * 3
+            await members.until_saying(0, "left the site")
+            await operator.restore(tmp_path / "backup", frozenset())
+            await members.until_voting(*members.all)
+            assert await restart(members) == [1, 2]
+
+    asyncio.run(story())
+
+
+def test_new_credentials_or_names_cost_no_disk_and_nor_does_a_move_that_stopped_nothing(
+    tmp_path: Path,
+) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members:
+            home = members.site.replicas
+            await members.write(1)
+            for replicas in home, [structs.replace(home[0], host="localhost")], home:
+                issue_for(members, replicas)
+                assert await restart(members) == [1]
+            issue_for(members, local_replicas(1, "localhost"))
+            issue_for(members, home)
+            await members.stop_replica(0)
+            await members.start(0)
+            assert await restart(members) == [1]
+            exported = export_site(members.site, Identity.replica(0), tmp_path / "out")
+            assert exported.stays_file.read_text() == members.site.stays_file.read_text()
+
+    asyncio.run(story())
