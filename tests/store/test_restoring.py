@@ -306,3 +306,66 @@ def test_of_two_restores_at_once_the_one_that_is_passed_over_says_so(tmp_path: P
             assert await members.written() == [1, 2]
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("second", ["1", "2"], ids=["the same backup", "another"])
+def test_a_restore_does_not_take_an_interrupted_one_for_its_own(
+    tmp_path: Path, second: str
+) -> None:
+    make, give = seed.seed_from_backup, Supervisors.give_backup
+    take_stock = supervisor.Supervisor._take_stock
+
+    async def story() -> None:
+        seeding, ordered, seen = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+        async def make_once_ordered(*arguments: Any) -> None:
+            seeding.set()
+            await ordered.wait()
+            await make(*arguments)
+
+        async def give_and_tell(*arguments: Any) -> None:
+            await give(*arguments)
+            ordered.set()
+
+        async def let_the_first_run(self: supervisor.Supervisor) -> None:
+            if ordered.is_set():
+                await seen.wait()
+            await take_stock(self)
+
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            for number in 1, 2:
+                await members.write(number)
+                await operator.back_up(tmp_path / str(number))
+            with patch.object(seed, "seed_from_backup", make_once_ordered):
+                first = asyncio.create_task(operator.restore(tmp_path / "1", frozenset()))
+                await seeding.wait()
+            first.cancel()
+            with (
+                patch.object(Supervisors, "give_backup", give_and_tell),
+                patch.object(supervisor.Supervisor, "_take_stock", let_the_first_run),
+            ):
+                restoring = asyncio.create_task(operator.restore(tmp_path / second, frozenset()))
+                members.store = members.new_client()
+                await members.write(3)
+                has_ended, _ = await asyncio.wait([restoring], timeout=2)
+                seen.set()
+                await restoring
+            members.store = members.new_client()
+            assert not has_ended and await members.written() == [1, 2][: int(second)]
+
+    asyncio.run(story())
+
+
+def test_a_restore_whose_order_was_dropped_says_so(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            await operator.back_up(tmp_path / "backup")
+            await members.write(1)
+            with (
+                patch.object(supervisor, "ORDER_LIFE_S", -1.0),
+                pytest.raises(HocketError, match="no longer has the order"),
+            ):
+                await operator.restore(tmp_path / "backup", frozenset())
+            assert await members.written() == [1]
+
+    asyncio.run(story())

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import tempfile
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Literal
 
@@ -15,9 +15,9 @@ from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
 from hocket.site.config import Site
 from hocket.site.tls import store_context
-from hocket.store.client import Equals, Store, StoreReplaced
+from hocket.store.client import Range, Store, StoreReplaced
 from hocket.store.gateway import Gateway, OutcomeUnknown
-from hocket.store.layout import SOURCE_KEY
+from hocket.store.layout import MARK_KEY, SOURCE_KEY
 from hocket.store.managed import maintenance
 from hocket.store.managed.disk import sync
 from hocket.store.managed.process import run_tool
@@ -149,11 +149,11 @@ class Operator:
         backup = await asyncio.to_thread(backup.resolve, strict=True)
         with backup.open("rb") as file:
             await _check_backup(backup, f"nothing was done, because {backup}")
-            is_from_it = Equals(SOURCE_KEY, await asyncio.to_thread(digest_of, file))
+            digest = await asyncio.to_thread(digest_of, file)
             await self._check_clocks()
             order = Order("restore", without, at_ms=_now_ms())
             await self._peers.give_backup(self._me, order, file)
-        if not await self._await_store(order.at_ms // 1000, [is_from_it]):
+        if await self._await_store(order.at_ms) != digest:
             raise HocketError(
                 f"the store came back from other data than {backup}, because another restore or "
                 "a recovery was ordered at the same time; agree on one, and run that again"
@@ -295,17 +295,29 @@ class Operator:
         await self._peers.give(self._me, order)
         await self._await_store()
 
-    async def _await_store(self, restored_since_s: int = 0, guards: Sequence[Equals] = ()) -> bool:
-        """Returns whether the guards hold in it."""
+    async def _await_store(self, restore_ms: int = 0) -> bytes | None:
+        """Returns what it was last restored from.
+
+        An earlier restore may end after this one was ordered, but its generation is lower.
+        """
         deadline_s, note = time.monotonic() + BOOTSTRAPPING_S, ""
         while time.monotonic() < deadline_s:
+            report = await self._peers.report(self._me)  # first, so that the store is no older
             for endpoint in self._site.store_urls:
                 with contextlib.suppress(OutcomeUnknown, StoreReplaced):
                     store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S)
-                    result = await store.transact(guards, [])
-                    if (store.restored_s or 0) >= restored_since_s:
-                        return result.succeeded
-            if report := await self._peers.report(self._me):
+                    result = await store.transact([], [Range(MARK_KEY), Range(SOURCE_KEY)])
+                    found = {item.key: item.value for items in result.ranges for item in items}
+                    mark = found.get(MARK_KEY, b"").partition(b" ")[0]
+                    generation = int(mark) if mark.isdigit() else 0
+                    if generation >= restore_ms and (store.restored_s or 0) >= restore_ms // 1000:
+                        return found.get(SOURCE_KEY)
+                    if report and report.is_settled:
+                        raise HocketError(
+                            f"the store goes on without this restore, and replica {self._me} no "
+                            "longer has the order; see its log, and run this again"
+                        )
+            if report:
                 note = report.fault or report.note or note
             await asyncio.sleep(0.1)
         raise HocketError(

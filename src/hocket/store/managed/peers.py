@@ -33,6 +33,7 @@ class SupervisorReport(Struct, frozen=True):
     gossip: Gossip
     fault: str = ""  # why it counts as missing, although it answers
     stalled: bool = False  # its etcd answers, but applies nothing
+    is_settled: bool = False  # its member runs, and it holds no order
 
 
 ORDER_HEADER = "Hocket-Order"  # in hexadecimal, when the body is a backup

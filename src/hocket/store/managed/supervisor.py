@@ -520,8 +520,9 @@ class Supervisor:
     async def _serve_report(self, _: web.Request) -> web.Response:
         self._drop_an_old_restore()
         stalled = self._stalled and isinstance(self.status, Running)
+        is_settled = isinstance(self.status, Running) and self._order is None
         report = SupervisorReport(
-            self.status, self.note, time.time(), self._gossip, self._fault(), stalled
+            self.status, self.note, time.time(), self._gossip, self._fault(), stalled, is_settled
         )
         return web.Response(body=SUPERVISORS.encode(report))
 
