@@ -6,7 +6,7 @@ import pytest
 
 from hocket.model.api import NewServer
 from hocket.model.batch import Batch
-from hocket.model.messages import Exit, Holding, Meeting, Status, TaskStatus
+from hocket.model.messages import Exit, Holding, Launch, Meeting, Status, TaskStatus
 from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.core import commands, snapshot
@@ -276,3 +276,37 @@ def test_a_job_that_may_have_gone_on_after_its_time_limit_is_held(
     site.report(1, job, Exit("time_limit", save="in_time" if "stoppable" in more else None))
     restore(site)
     assert site.state_of(job) == state
+
+
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the two tests below")
+SCRIPT = JobSpec(("script",), 16, process_per="job", stoppable=True, checkpoint="/ckpt")
+
+
+def lose_task_1(site: Driver, job: str) -> Launch:
+    """Returns what task 0 is then told."""
+    site.do(commands.Restored(RESTORED_S))
+    register(site, 0, TaskStatus(job, 1))
+    register(site, 1)
+    return desired(site.state, 0).launches[0]
+
+
+@ALIKE
+def test_a_gang_that_was_starting_is_spared_if_one_task_has_since_ended_well(site: Driver) -> None:
+    site.place(job := site.submit(JobSpec(("train",), 16)), 0, 1)
+    assert not lose_task_1(site, job).stop
+
+
+@ALIKE
+def test_so_is_a_script_that_saves_if_its_other_server_has_left_for_that(site: Driver) -> None:
+    launch = lose_task_1(site, site.run(SCRIPT, 0, 1))
+    assert launch.save or not launch.stop
+
+
+def test_but_a_gang_does_not_wait_for_ever_for_a_task_that_never_began(site: Driver) -> None:
+    site.place(job := site.submit(JobSpec(("train",), 16)), 0, 1)
+    assert lose_task_1(site, job).stop
+
+
+def test_and_a_script_neither_goes_on_nor_saves_once_its_other_server_is_lost(site: Driver) -> None:
+    launch = lose_task_1(site, site.run(SCRIPT, 0, 1))
+    assert launch.stop and not launch.save
