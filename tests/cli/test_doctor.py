@@ -2,13 +2,16 @@
 
 import json
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from hocket.cli import doctor
 from hocket.cli.main import run
+from hocket.scheduler import service
 from hocket.scheduler.core.state import State
 from hocket.scheduler.replica import Replica
+from hocket.site.power import Power
 from tests.scheduler.served import Served
 from tests.waiting import eventually
 
@@ -41,3 +44,14 @@ def test_it_names_a_server_that_holds_everything_up_since_a_restore(
         monkeypatch.setattr(State, "unheard_server", lambda _: "server 7, which the backup lacks")
         problems = [it.what for it in doctor._cluster(served.site) if it.level != "ok"]
     assert any("server 7" in each for each in problems)
+
+
+def test_a_leader_that_lacks_the_others_power_command_is_named(tmp_path: Path) -> None:
+    served, power = Served(tmp_path / "site", replicas=3), Power(("true",), silent_s=3600)
+    with mock.patch.object(service, "load_power", side_effect=[None, power, None]), served:
+
+        def is_named() -> bool:
+            found = [it.what for it in doctor._cluster(served.site) if it.check == "fencing"]
+            return any("replica-0 and replica-2" in each for each in found)
+
+        eventually(is_named)

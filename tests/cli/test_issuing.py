@@ -1,8 +1,13 @@
 """`hocket issue` does not guess a server's number while a scheduler could say it."""
 
 from pathlib import Path
+from unittest.mock import AsyncMock
+
+import pytest
 
 from hocket.cli.main import run
+from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.replica import Replica
 from hocket.site.authenticator import revoke
 from hocket.site.identity import Identity
 from tests.scheduler.served import CLUSTER, Served
@@ -13,3 +18,17 @@ def test_not_even_if_that_refuses_the_operator(tmp_path: Path) -> None:
     revoke(served.site, [Identity("operator", "admin")])
     with served:
         assert run(["issue", "server", CLUSTER.server_name(0), f"--site={served.site.folder}"])
+
+
+def test_nor_if_it_only_cannot_answer_now(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with Served(tmp_path / "site", replicas=1) as served:
+        refusal = Refused("unavailable", "there is no leader")
+        monkeypatch.setattr(Replica, "read", AsyncMock(side_effect=refusal))
+        assert run(["issue", "server", CLUSTER.server_name(0), f"--site={served.site.folder}"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new site")
+def test_nor_if_every_replica_of_a_site_that_has_run_is_down(tmp_path: Path) -> None:
+    with Served(tmp_path / "site", replicas=1) as served:
+        pass
+    assert run(["issue", "server", CLUSTER.server_name(0), f"--site={served.site.folder}"])

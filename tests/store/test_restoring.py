@@ -8,9 +8,10 @@ from typing import Any
 from unittest.mock import patch
 
 import pytest
+from msgspec import structs
 
 from hocket.model.errors import HocketError
-from hocket.store.client import Item, Store
+from hocket.store.client import Item, Put, Store
 from hocket.store.gateway import Gateway, NoAnswer
 from hocket.store.layout import RESTORED_KEY
 from hocket.store.managed import backups, disk, seed, supervisor
@@ -367,5 +368,18 @@ def test_a_restore_whose_order_was_dropped_says_so(tmp_path: Path) -> None:
             ):
                 await operator.restore(tmp_path / "backup", frozenset())
             assert await members.written() == [1]
+
+    asyncio.run(story())
+
+
+def test_a_site_s_own_etcd_is_backed_up_though_it_began_as_one_of_ours(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members:
+            await members.write(1)
+            await members.stop_replica(A)
+            await members.insist(Put(RESTORED_KEY, b"1234"))  # as docs/deploying.md says
+            own = structs.replace(members.site, store_endpoints=members.site.store_urls)
+            async with operate(own) as operator:
+                await operator.back_up(tmp_path / "backup")
 
     asyncio.run(story())

@@ -1,5 +1,6 @@
 """The commands that make a site folder and its credentials."""
 
+import socket
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -11,7 +12,7 @@ from hocket.cli.options import SiteFolder, host_names
 from hocket.cli.output import note
 from hocket.client import Client
 from hocket.client.errors import Refused, Unavailable
-from hocket.client.timeouts import WITHIN_S
+from hocket.client.timeouts import CONNECT_WITHIN_S, WITHIN_S
 from hocket.model import words
 from hocket.model.cluster import Routing
 from hocket.model.errors import HocketError
@@ -175,11 +176,19 @@ def _present_numbers(site: Site, names: list[str], or_by_the_file: bool = False)
             raise HocketError(f"there is no server {error}; give a removed one's number") from None
         except HocketError as error:
             has_answered = isinstance(error, Refused) and not isinstance(error, Unavailable)
-            if has_answered or not or_by_the_file:
+            if has_answered or not or_by_the_file or any(map(_is_listening, site.replicas)):
                 raise HocketError(f"give servers' numbers, since {error}") from None
             numbers = [number for name in names for number in _numbers(site, "server", name)]
             note(f"No scheduler answers, so servers are numbered as in {site.cluster_file}.")
     return numbers
+
+
+def _is_listening(replica: ReplicaAddress) -> bool:
+    try:
+        socket.create_connection((replica.host, replica.api_port), CONNECT_WITHIN_S).close()
+    except OSError:
+        return False
+    return True
 
 
 def _is_numbers(name: str) -> bool:

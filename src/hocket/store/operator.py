@@ -15,7 +15,7 @@ from hocket.model.errors import HocketError
 from hocket.model.formats import FormatMismatch
 from hocket.site.config import Site
 from hocket.site.tls import store_context
-from hocket.store.client import Range, Store, StoreReplaced
+from hocket.store.client import Delete, Range, Store, StoreReplaced
 from hocket.store.gateway import Gateway, OutcomeUnknown
 from hocket.store.layout import MARK_KEY, SOURCE_KEY
 from hocket.store.managed import maintenance
@@ -174,6 +174,8 @@ class Operator:
         raise HocketError("the store has no leader; `hocket store status` says what to do")
 
     async def _back_up_from(self, endpoint: str, target: Path) -> None:
+        if self._site.store_endpoints:
+            await self._drop_a_stale_mark(endpoint)
         credentials = self._site.store_credentials_file(self._me)
         tls = (
             f"--cacert={self._site.store_ca_file}",
@@ -189,6 +191,13 @@ class Operator:
             sync(draft)
             draft.rename(target)
         sync(target.parent)
+
+    async def _drop_a_stale_mark(self, endpoint: str) -> None:
+        """A site's own etcd may have one from our backup, which a restore by hand left behind."""
+        store = Store(self._gateway, [endpoint], ONE_OFF_DEADLINE_S, is_managed=False)
+        for mark in (await store.transact([], [Range(MARK_KEY)])).ranges[0]:
+            if mark.value.partition(b" ")[2] != b"%d" % (store.restored_s or 0):
+                await store.transact([], [Delete(MARK_KEY)])
 
     async def _view(self) -> View:
         if self._site.store_endpoints:

@@ -227,3 +227,20 @@ def test_a_replica_that_lacks_the_others_power_command_fences_nothing() -> None:
                 await fencing.check_not_on("gpu1", Server())
 
     asyncio.run(scene())
+
+
+@pytest.mark.parametrize("me", [0, 1])
+def test_a_silent_server_is_not_said_to_be_switched_off_by_a_leader_that_cannot(me: int) -> None:
+    site = Driver()
+    site.run(JobSpec(("train",), 8), 0)
+    site.do(commands.Detached(0, (0,)))
+    site.state.ledger.leader = 0
+
+    async def outlook() -> str:
+        peers = Peers(me, 3, Mock())
+        peers.switches_off = me == 1
+        peers.greeted(1 - me, Greeting(0, (me,), (), {}, switches_off=me == 0))
+        power = AsyncMock(silent_s=30, most_at_once=2, most_an_hour=6) if me else None
+        return Fencing(power, peers, Silences(), AsyncMock(), Mock()).outlook(site.state, 0)
+
+    assert "replica 0 leads, and has no fencing.toml" in asyncio.run(outlook())

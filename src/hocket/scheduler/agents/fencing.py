@@ -56,7 +56,11 @@ class Fencing:
             if not self._peers.reaches(replica):
                 return f"replica {replica} may still switch it off; see `hocket server reclaim`"
             return f"replica {replica} may still switch it off"
-        if power is None or server.state != "silent" or not server.tasks:
+        if server.state != "silent" or not server.tasks:
+            return ""
+        if (leader := state.ledger.leader) in self._peers.lacking_power():
+            return f"not switched off, because replica {leader} leads, and has no fencing.toml"
+        if power is None:
             return ""
         if why := obstacle(state, number, power.most_at_once, power.most_an_hour):
             return f"not switched off, because {why}"

@@ -130,6 +130,7 @@ def _replica(replica: Replica, number: int) -> api.ReplicaView:
         reachable=replica.peers.reaches(number),
         position=state.ledger.position if number == replica.peers.me else last_heard,
         agents=len(state.attached[number]),
+        lacks_power_command=number in replica.peers.lacking_power(),
     )
 
 

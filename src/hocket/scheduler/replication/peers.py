@@ -145,6 +145,14 @@ class Peers:
             self._hears(replica) and self.me in self.greetings[replica].hears
         )
 
+    def lacking_power(self) -> list[int]:
+        """The replicas that have no power command, if another has one."""
+        has = {
+            peer: self.greetings[peer].switches_off for peer in self.others if self.reaches(peer)
+        }
+        has[self.me] = self.switches_off
+        return sorted(replica for replica in has if any(has.values()) and not has[replica])
+
     def listening(self) -> set[int]:
         """The others that would now hear a report, and know what it is about."""
         return {peer for peer in self.others if self.reaches(peer) and self.greetings[peer].ready}
