@@ -11,6 +11,8 @@ from typer import Argument, Option
 from hocket.cli.options import SiteFolder, duration_s, host_names, link_name
 from hocket.cli.output import AsJson, tell_of
 from hocket.client import Client
+from hocket.client.errors import OutcomeUnknown, Refused
+from hocket.client.several import for_each
 from hocket.model import api, routes, words
 from hocket.model.routes import Route, Takes
 
@@ -38,7 +40,10 @@ def drain(
     """Place no more jobs on servers. The jobs there run on to their end, unless they are moved."""
     _change(site, as_json, routes.DRAIN, api.Reason(reason), server=host_names(*servers))
     if move:
-        _change(site, as_json, routes.MOVE_JOBS, api.Input(), server=host_names(*servers))
+        try:
+            _change(site, as_json, routes.MOVE_JOBS, api.Input(), server=host_names(*servers))
+        except Refused as refusal:
+            raise OutcomeUnknown(f"the drain is done, but not the move: {refusal}") from None
 
 
 def undrain(servers: Servers, site: SiteFolder = None, as_json: AsJson = False) -> None:
@@ -274,5 +279,9 @@ def _change(
     """Make the same change to each target in turn, and stop at the first that fails."""
     [(kind, names)] = targets.items()
     with Client.for_site(site) as client:
-        for name in names:
-            tell_of(client.call(route, given, **{kind: name}), as_json)
+
+        def change(name: str) -> api.Done:
+            return client.call(route, given, **{kind: name})
+
+        for done in for_each(list(names), change, kind, goes_on=False):
+            tell_of(done, as_json)

@@ -1,4 +1,4 @@
-"""One change to each of several jobs, as a command that names them makes it."""
+"""One change to each of several jobs or servers, as a command that names them makes it."""
 
 from collections.abc import Callable, Iterator, Sequence
 from typing import TypeVar
@@ -12,32 +12,34 @@ MOST_NAMED = 20
 Answer = TypeVar("Answer")
 
 
-def for_each(jobs: Sequence[str], change: Callable[[str], Answer]) -> Iterator[Answer]:
-    """A refusal spares no other job, but an outage ends the tries.
+def for_each(
+    names: Sequence[str], change: Callable[[str], Answer], kind: str = "job", goes_on: bool = True
+) -> Iterator[Answer]:
+    """An outage ends the tries, and so does a refusal unless it `goes_on`.
 
-    The error comes last, and is a refusal only if no job may have changed.
+    The error comes last, and is a refusal only if none may have changed.
     """
     done: list[str] = []
     errors: list[tuple[str, HocketError]] = []
-    for job in jobs:
+    for name in names:
         try:
-            answer = change(job)
+            answer = change(name)
         except (Refused, OutcomeUnknown) as error:
-            errors.append((job, error))
-            if isinstance(error, Unavailable | OutcomeUnknown):
+            errors.append((name, error))
+            if not goes_on or isinstance(error, Unavailable | OutcomeUnknown):
                 break
         else:
-            done.append(job)
+            done.append(name)
             yield answer
     if not errors:
         return
     last = errors[-1][1]
-    if len(jobs) == 1:
+    if len(names) == 1:
         raise last
-    parts = [f"job {job}: {error}" for job, error in errors[:MOST_NAMED]]
+    parts = [f"{kind} {name}: {error}" for name, error in errors[:MOST_NAMED]]
     others = {
-        "not done either": [job for job, _ in errors[MOST_NAMED:]],
-        "not tried:": jobs[len(done) + len(errors) :],
+        "not done either": [name for name, _ in errors[MOST_NAMED:]],
+        "not tried:": names[len(done) + len(errors) :],
         "done for": done,
     }
     parts += [f"{what} {words.listing(some, MOST_NAMED)}" for what, some in others.items() if some]
