@@ -12,6 +12,8 @@ import random
 import secrets
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -26,6 +28,18 @@ from hocket.model.routes import Gives, Route, Takes
 
 WORTH_ANOTHER_TRY = ("unavailable", "retry_later", "unknown")
 
+_taken_s: ContextVar[list[float]] = ContextVar("taken_s")  # by each call of a `one_deadline`
+
+
+@contextmanager
+def one_deadline() -> Iterator[None]:
+    """This thread's calls in here have the time of one. The time between them does not count."""
+    token = _taken_s.set(_taken_s.get([]))
+    try:
+        yield
+    finally:
+        _taken_s.reset(token)
+
 
 class Caller:
     def __init__(self, replicas: Sequence[Endpoint]) -> None:
@@ -38,12 +52,26 @@ class Caller:
     def call(
         self, route: Route[Takes, Gives], given: Takes, within_s: float, **parts: object
     ) -> Gives:
+        began_s, taken_s = time.monotonic(), _taken_s.get([])
+        try:
+            return self._call(route, given, parts, within_s, within_s - sum(taken_s))
+        finally:
+            taken_s.append(time.monotonic() - began_s)
+
+    def _call(
+        self,
+        route: Route[Takes, Gives],
+        given: Takes,
+        parts: dict[str, object],
+        within_s: float,
+        left_s: float,
+    ) -> Gives:
         target, body = _encode(route, given, parts)
         key = secrets.token_hex(16)
         once = route is routes.HANDOVER  # a second one would move the lead on again
         problems: dict[str, Problem] = {}
         in_doubt = False
-        for replica, patience_s in self._tries(within_s, once):
+        for replica, patience_s in self._tries(left_s, once):
             answer = replica.ask(route.method, target, body, patience_s, key)
             if isinstance(answer, bytes):
                 self._prefer(replica)
@@ -60,7 +88,7 @@ class Caller:
         raise Unavailable(
             "retry_later" if busy else "unavailable",
             f"no replica could serve this within {within_s:g} s, "
-            f"and it changed nothing ({_tell(problems)})",
+            f"and it changed nothing ({_tell(problems) or 'the time ran out'})",
         )
 
     def close(self) -> None:

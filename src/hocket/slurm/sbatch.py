@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hocket.client import Client
+from hocket.client.caller import one_deadline
 from hocket.client.errors import naming_the_key, submitted
 from hocket.model.spec import to_spec
 from hocket.slurm.batch import SBATCH, job_fields, options_of, read_script
@@ -25,8 +26,8 @@ def sbatch(arguments: Sequence[str]) -> int:
             print(f"sbatch: {text}", file=sys.stderr)
 
     with Client.for_site() as client:
-        spec = to_spec(job_fields(script, command, options, client.cluster().pools, tell))
-        with naming_the_key():
+        with one_deadline(), naming_the_key():
+            spec = to_spec(job_fields(script, command, options, client.cluster().pools, tell))
             job = client.submit(spec).job
         with submitted(job):
             print(job if "parsable" in options else f"Submitted batch job {job}", flush=True)

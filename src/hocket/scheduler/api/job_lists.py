@@ -60,7 +60,15 @@ async def list_queue(call: Call[api.QueueQuery]) -> api.JobList:
             job = state.jobs[array_id]
         return job if call.may_touch(job) else None
 
-    return await _page(state, state.queued(), listed, call.input.limit)
+    return await _page(state, await _longest_queued_first(state), listed, call.input.limit)
+
+
+async def _longest_queued_first(state: State) -> list[Job]:
+    """The state's own order is not kept by a snapshot."""
+    places = []
+    async for some in in_slices(state.queued()):
+        places += [(bool(job.array), job.queued_uptime_s, *id_order(job.id), job) for job in some]
+    return [place[-1] for place in sorted(places)]
 
 
 async def _page(

@@ -1,0 +1,23 @@
+"""Every replica names the same jobs as the longest in the queue."""
+
+from unittest.mock import AsyncMock, Mock
+
+from hocket.model import api
+from hocket.model.spec import JobSpec
+from hocket.scheduler.api.job_lists import list_queue
+from hocket.scheduler.core import commands, snapshot
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.invariants import loaded
+
+
+async def test_a_snapshot_does_not_change_who_has_waited_longest() -> None:
+    site = Driver()
+    released = site.submit(JobSpec(("train",), hold=True))
+    array = site.submit(JobSpec(("train",), array="0-9"))
+    plain = site.submit(JobSpec(("train",)))
+    site.wait(5)
+    site.do(commands.Release(released, "alice"))
+    for state in site.state, loaded(snapshot.encode(site.state)):
+        call = Mock(input=api.QueueQuery(), replica=Mock(read=AsyncMock(return_value=state)))
+        listed = await list_queue(call)
+        assert [found.job for found in listed.jobs] == [array, plain, released]
