@@ -27,6 +27,7 @@ from hocket.gate.draws import (
     set_draws,
 )
 from hocket.gate.holders import Holder, Survey, is_of_library, with_inner
+from hocket.gate.lightning_logged import Logged
 
 _BATCHES_COMPARED = 100
 
@@ -46,7 +47,7 @@ class Progress:
         self._earlier_loaders: list[Any] = []
         self._earlier_draws: Any = None
         self._trusted = trusted
-        self._unmerged: dict[str, Any] = dict(saved["logged"]) if saved else {}
+        self._logged = Logged(trainer, saved)
 
     def before_hooks(self) -> None:
         """Comes before an epoch's `on_train_epoch_start`, whether that is repeated or not."""
@@ -67,7 +68,9 @@ class Progress:
         saved = self._saved if is_first else None
         self._attributes.after_hooks()
         if is_first:
-            self._prepare()
+            self._prepare(fetcher)
+        else:
+            self._logged.forget()
         renew_workers(self._loaders())
         if saved:
             set_draws(self._generators(), self._draws_at_start)
@@ -116,19 +119,8 @@ class Progress:
         return usual() if self._is_first_epoch else self._attributes.validate(usual)
 
     def after_batch(self) -> None:
-        """Adds what was logged before the stop to the epoch's metrics, as each of them appears."""
-        results = self._fit_loop.epoch_loop._results
-        for key in self._unmerged.keys() & results.keys():
-            metric, (value, count) = results[key], self._unmerged.pop(key)
-            meta, value = metric.meta, value.to(metric.value.device)
-            is_extreme = meta.is_max_reduction or meta.is_min_reduction
-            metric.value = (
-                meta.reduce_fx(metric.value, value) if is_extreme else metric.value + value
-            )
-            if meta.is_mean_reduction:
-                metric.cumulated_batch_size = metric.cumulated_batch_size + count
+        self._logged.after_batch()
         if self._fit_loop.epoch_loop.batch_progress.is_last_batch:
-            self._unmerged.clear()
             self._attributes.after_last_batch()
 
     def state(self) -> Any:
@@ -160,7 +152,7 @@ class Progress:
             "accumulation": self._trainer.accumulate_grad_batches,  # set as an epoch starts
             "watched": dict(self._trainer.callback_metrics),
             "metrics": {name: each.metric_state for name, each in self._metrics().items()},
-            "logged": self._unmerged | self._logged(),
+            **self._logged.state(),
         }
         return tree_map_only(torch.Tensor, lambda tensor: tensor.detach().cpu(), state)
 
@@ -180,8 +172,13 @@ class Progress:
             for part, value in metrics.get(name, {}).items():
                 setattr(metric, part, value)
 
-    def _prepare(self) -> None:
-        """Refuses a sampler whose order cannot be made again."""
+    def _prepare(self, fetcher: Any) -> None:
+        """Refuses data in which the place, or a sampler whose order, cannot be found again."""
+        if type(fetcher).__name__ == "_DataLoaderIterDataFetcher" and not self._has_state():
+            raise ValueError(
+                "SaveOnSignal cannot tell which batches a `training_step` has drawn from its "
+                "`dataloader_iter`; have it take a batch, or use a loader with a state"
+            )
         for loader in () if self._has_state() else self._loaders():
             if self._first_batches(loader, False) != self._first_batches(loader, True):
                 name = type(_samplers(loader)[-1]).__name__
@@ -220,14 +217,6 @@ class Progress:
     def _metrics(self) -> dict[str, Any]:
         modules = self._trainer.lightning_module.named_modules()
         return {name: module for name, module in modules if _is_metric(module)}
-
-    def _logged(self) -> dict[str, Any]:
-        return {
-            key: (metric.value, int(getattr(metric, "cumulated_batch_size", 0)))
-            for key, metric in self._fit_loop.epoch_loop._results.items()
-            if metric.is_tensor and metric.meta.on_epoch and not metric.has_reset
-            if metric.meta.fx != "on_train_epoch_start"  # which is called again
-        }
 
 
 def set_up_unread(fit_loop: Any) -> None:

@@ -1,0 +1,12 @@
+# A module that stepped its bare optimizer never saved
+
+**How it showed.** Under manual optimization with `use_pl_optimizer=False`, a job trained on through its save limit, was killed,
+and had no checkpoint. An independent tester of the clients found it.
+
+**The cause.** The callback asked whether to save only after `global_step` had changed, and only Lightning's wrapper of an
+optimizer counts that.
+
+**The fix.** Under manual optimization it asks after each batch. The gradients were already saved there. It costs one small
+collective a batch, in place of one a step.
+
+**The test.** `tests/gate/test_lightning_habits.py`: `test_a_module_that_steps_its_bare_optimizers_is_stopped`.

@@ -1,0 +1,81 @@
+"""Less usual ways to write a Lightning module, and to go on with its training."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
+from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
+from tests.gate.test_state_outside_checkpoints import (
+    LIGHTNING,
+    STEPS,
+    assert_no_stop_matters,
+    train,
+)
+from tests.installed import needs
+
+pytestmark = [needs("lightning"), pytest.mark.slow, pytest.mark.filterwarnings("ignore")]
+
+LOGGING = LIGHTNING.replace(
+    "barebones=True", "logger=False, enable_checkpointing=False, enable_progress_bar=False"
+)
+SELDOM = """
+import torchmetrics
+def set_up(model): model.mean = torchmetrics.MeanMetric()
+def in_step(model):
+    value = torch.rand(())
+    if model.global_step % 3 in {steps}:
+        {log}
+    return 0.0
+def at_epoch_end(model): model.a.bias.data.add_(model.trainer.callback_metrics["{name}"])
+"""
+
+
+@pytest.mark.parametrize("steps", [[0], [0, 2]], ids=str)
+@pytest.mark.parametrize(
+    ("name", "log"),
+    [
+        ("rare_epoch", 'model.log("rare", value, on_epoch=True, batch_size=2)'),
+        ("rare", 'model.log("rare", value, on_epoch=True, on_step=False, reduce_fx="max")'),
+        ("rare", 'model.mean(value), model.log("rare", model.mean, on_epoch=True, on_step=False)'),
+    ],
+    ids=["mean", "max", "metric"],
+)
+def test_a_stop_keeps_a_metric_that_few_steps_log(
+    tmp_path: Path, name: str, log: str, steps: list[int]
+) -> None:
+    assert_no_stop_matters(tmp_path, LOGGING, SELDOM.format(steps=steps, log=log, name=name))
+
+
+@pytest.mark.parametrize(("epochs", "steps"), [(3, 3), (4, 12)])
+def test_a_training_that_stopped_early_goes_on_only_if_it_is_given_more(
+    tmp_path: Path, epochs: int, steps: int
+) -> None:
+    habit = "def at_epoch_end(model): model.trainer.should_stop = True"
+    assert train(tmp_path, LIGHTNING, habit, range(0))[1] == 3 + 1
+    again = LIGHTNING.replace("max_epochs=3", f"max_epochs={epochs}")
+    assert train(tmp_path, again, "", range(0))[1] == steps - 3 + 1
+
+
+def test_so_does_one_that_is_given_more_time(tmp_path: Path) -> None:
+    habit = "def at_epoch_end(model): model.trainer.should_stop = True\n"
+    train(tmp_path, LOGGING, habit + "options = dict(max_time=dict(days=1))", range(0))
+    _, steps = train(tmp_path, LOGGING, "options = dict(max_time=dict(days=2))", range(0))
+    assert steps == STEPS - 3 + 1
+
+
+def test_a_step_that_draws_its_own_batches_is_refused(tmp_path: Path) -> None:
+    own = "dataloader_iter):\n        batch, at, _ = next(dataloader_iter)"
+    with pytest.raises(ValueError, match="dataloader_iter"):
+        train(tmp_path, LIGHTNING.replace("batch, at):", own), "", range(0))
+
+
+def test_a_module_that_steps_its_bare_optimizers_is_stopped(tmp_path: Path) -> None:
+    recipe = LIGHTNING.replace("self.optimizers()", "self.optimizers(use_pl_optimizer=False)")
+    habit = """
+def set_up(model):
+    model.automatic_optimization = False
+    with (folder / "attempts").open("a") as file: file.write(".")
+"""
+    assert_no_stop_matters(tmp_path, recipe, habit)
+    assert (tmp_path / "twice" / "attempts").read_text() == "..."
