@@ -1,7 +1,9 @@
 """Reading and following a log, against scripted answers."""
 
 import ssl
+from itertools import islice
 from types import SimpleNamespace
+from typing import Any
 from unittest.mock import patch
 
 import pytest
@@ -53,3 +55,21 @@ def test_reading_ends_where_the_log_did_when_it_was_asked_for() -> None:
         pages = Client(["https://replica:1"], ssl.create_default_context()).read_log("1")
         assert tuple(pages) == answers
     assert call.call_args.args[1].limit_bytes == 1
+
+
+@pytest.mark.parametrize("first", [1, 1_800_000_000_001], ids=["one restore", "two"])
+def test_a_released_job_is_followed_from_its_first_attempt_since_the_restore(first: int) -> None:
+    released = 1_800_003_600_000
+
+    def follow_attempt(_: Client, job: str, node_rank: int, attempt: int, *__: object) -> Any:
+        return [last_page(attempt, b"")]
+
+    answers = [SimpleNamespace(state="running", attempt=first)]
+    answers += [SimpleNamespace(state="succeeded", attempt=released + 2)]
+    with (
+        patch.object(Caller, "call", side_effect=answers),
+        patch.object(Client, "_follow_attempt", follow_attempt),
+    ):
+        pages = Client(["https://replica:1"], ssl.create_default_context()).follow_log("1")
+        followed = [page.attempt for page in islice(pages, 9)]
+    assert followed == [first, first + 1, released + 1, released + 2]
