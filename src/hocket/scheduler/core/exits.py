@@ -49,6 +49,9 @@ def _judge_own_exit(state: State, job: Job, task: Task, end: Exit, verdict: Verd
     if end.out_of_memory_gib is not None and is_failing and verdict not in _AGAINST_ITS_WILL:
         return stop_for_memory(state, job, end, state.server_name(number))
     only_serves = job.spec.runs_once and task.node_rank > 0 and state.changes.in_any_order
+    is_done = verdict == "finished" and len(job.placement.servers) == 1
+    if job.stop_cause == "withdrawal" and is_done and not state.changes.before_format_5:
+        return replace(job, stop_cause=None)  # its server recovered, and ran it before it heard
     if job.stop_cause == "withdrawal" and end.cause != "unstarted" and not only_serves:
         return stop(state, job, "failure", f"{job.reason}, and task {task.node_rank} may have run")
     if job.stop_cause == "failure":
