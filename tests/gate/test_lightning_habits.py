@@ -79,3 +79,34 @@ def set_up(model):
 """
     assert_no_stop_matters(tmp_path, recipe, habit)
     assert (tmp_path / "twice" / "attempts").read_text() == "..."
+
+
+RELOADS = {
+    "a subset that is drawn": """
+def make(model): return DataLoader(torch.utils.data.Subset(data, torch.randint(3, [3]).tolist()))
+""",
+    "stages that are counted": """
+def make(model):
+    model.stage = getattr(model, "stage", -1) + 1
+    return DataLoader(torch.utils.data.Subset(data, [model.stage] * 3))
+""",
+    "data that is shortened": """
+data.length, Data.__len__ = 3, lambda data: data.length
+def in_step(model): return model.trainer.num_training_batches
+def at_epoch_end(model): data.length = 2
+""",
+}
+
+
+@pytest.mark.parametrize("habit", RELOADS)
+def test_a_stop_keeps_a_loader_that_each_epoch_makes_anew(tmp_path: Path, habit: str) -> None:
+    start = """
+from torch.utils.data import DataLoader
+options = dict(reload_dataloaders_every_n_epochs=1)
+"""
+    recipe = LIGHTNING.replace(
+        "trainer.fit(model, loader,",
+        "Model.train_dataloader = lambda it: make(it)\ntrainer.fit(model,",
+    )
+    recipe = recipe if "def make" in RELOADS[habit] else LIGHTNING
+    assert_no_stop_matters(tmp_path, recipe, start + RELOADS[habit])

@@ -8,6 +8,7 @@ a state finds its own.
 A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
 """
 
+import math
 import sys
 from collections.abc import Collection
 from copy import deepcopy
@@ -43,6 +44,7 @@ class Progress:
         self._done = loop.batch_progress.current.processed if is_after_stop or is_mid_epoch else 0
         self._is_first_epoch = True
         self._draws_at_start: Any = saved and saved["draws_at_start"]
+        self._draws_before_reload: Any = None
         self._draws_before_hooks: Any = None
         self._earlier_loaders: list[Any] = []
         self._earlier_draws: Any = None
@@ -55,12 +57,25 @@ class Progress:
             self._attributes = attributes_of(self._trainer, self._trusted)
             self._attributes.restore_before_hooks(self._saved or {})
         self._attributes.before_hooks()
-        self._fit_loop.setup_data()
+        self._reload()
         if self._is_first_epoch and self._saved:
             self._draws_before_hooks = self._saved.get("draws_before_hooks", self._draws_at_start)
             set_draws(self._generators(), self._draws_before_hooks)
         else:
             self._draws_before_hooks = get_draws(self._generators())
+
+    def _reload(self) -> None:
+        """Loaders that this epoch made anew are made once more, from the same draws and attributes.
+
+        Lightning has made them before either was restored. One with a state would lose that.
+        """
+        fit_loop, own = self._fit_loop, [torch.default_generator]
+        draws = self._is_first_epoch and self._saved and self._saved.get("draws_before_reload")
+        if draws and self._trainer.reload_dataloaders_every_n_epochs and not self._has_state():
+            set_draws(own, draws)
+            fit_loop._last_train_dl_reload_epoch = -math.inf
+        self._draws_before_reload = get_draws(own) if fit_loop._should_reload_train_dl else None
+        fit_loop.setup_data()
 
     def begin_epoch(self, usual: Any, fetcher: Any) -> None:
         """Stands in for the epoch loop's `on_run_start`, which is `usual`."""
@@ -146,6 +161,7 @@ class Progress:
     def _results(self) -> Any:
         state = {
             "draws_before_reading_ahead": self._is_read_ahead() and self._earlier_draws,
+            "draws_before_reload": self._draws_before_reload,
             "draws_before_hooks": self._draws_before_hooks,
             "draws_at_start": self._draws_at_start,
             "draws": get_draws(self._generators()),
