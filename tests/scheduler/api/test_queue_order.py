@@ -1,16 +1,23 @@
 """Every replica names the same jobs as the longest in the queue."""
 
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 from hocket.model import api
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.job_lists import list_queue
 from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.state import State
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import loaded
 
 
-async def test_a_snapshot_does_not_change_who_has_waited_longest() -> None:
+async def listed(state: State) -> list[str]:
+    call = Mock(input=api.QueueQuery(), replica=Mock(read=AsyncMock(return_value=state)))
+    return [found.job for found in (await list_queue(call)).jobs]
+
+
+def test_a_snapshot_does_not_change_who_has_waited_longest() -> None:
     site = Driver()
     released = site.submit(JobSpec(("train",), hold=True))
     array = site.submit(JobSpec(("train",), array="0-9"))
@@ -18,6 +25,4 @@ async def test_a_snapshot_does_not_change_who_has_waited_longest() -> None:
     site.wait(5)
     site.do(commands.Release(released, "alice"))
     for state in site.state, loaded(snapshot.encode(site.state)):
-        call = Mock(input=api.QueueQuery(), replica=Mock(read=AsyncMock(return_value=state)))
-        listed = await list_queue(call)
-        assert [found.job for found in listed.jobs] == [array, plain, released]
+        assert asyncio.run(listed(state)) == [array, plain, released]
