@@ -47,6 +47,7 @@ _HOOKS_INSTALLED = "_output_capturing_hooks_installed"  # by transformers, in ea
 _OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {"training"} | {_HOOKS_INSTALLED}
 _OF_LIGHTNING = {"_trainer", "trainer", "_current_fx_name", "_metric_attributes", "log", "log_dict"}
 _CLOSING = "close", "release", "shutdown", "cleanup", "finish", "stop", "remove"  # unlike `no_grad`
+_NUMBERS = int, float, type(None)
 _MOST_FOUND, _MOST_ITEMS_FOLLOWED, _DEEPEST_ITEM = 20_000, 256, 2
 
 
@@ -114,6 +115,7 @@ class Survey:
         self._due: list[tuple[str, Holder]] = []
         self._code: list[Any] = []
         self._others: list[tuple[str, Any]] = []
+        self._options: dict[str, Any] = {}
         self._assigned: set[str] = set()
         self._left_out = list(left_out)
         self._known = {id(each): each for each in (*self._left_out, *generators.global_ones())}
@@ -143,6 +145,10 @@ class Survey:
             self._keep(type(root).__name__, Holder(root, only=only))
             self._follow()
 
+    def add_options(self, name: str, options: Any) -> None:
+        """A framework's own. Only its numbers are watched, and only if the script assigns them."""
+        self._options[name] = options
+
     def holders(self) -> dict[str, Holder]:
         """Code comes last, so that a dataset is not named after a variable that has it too."""
         for code in self._code:  # which grows
@@ -154,6 +160,10 @@ class Survey:
         for name, thing in self._others:
             if id(thing) not in self._known:
                 self._keep(name, Holder(thing, only=self._assigned))
+        for name, thing in self._options.items():
+            if id(thing) not in self._known:
+                numbers = {at for at, it in vars(thing).items() if type(it) in _NUMBERS}
+                self._keep(name, Holder(thing, only=self._assigned & numbers))
         for at, thing in enumerate(self._left_out):  # so that no container answers for them
             self._keep(f"left out[{at}]", Holder(thing, only=set()))
         return self._found

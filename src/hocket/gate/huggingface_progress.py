@@ -142,4 +142,5 @@ class Progress:
         survey.add("compute_loss_func", trainer.compute_loss_func)
         for each in trainer, *trainer.callback_handler.callbacks:
             survey.add_subclass(each)
+        survey.add_options("args", trainer.args)
         return survey.holders()

@@ -303,6 +303,7 @@ def _holders(trainer: Any) -> dict[str, Holder]:
         survey.add(f"loaders[{at}]", loader, is_data=True)
     given = trainer.fit_loop.epoch_loop.val_loop._data_source.instance
     survey.add("validation", given, is_data=True)
+    survey.add_options("trainer", trainer)
     return survey.holders()
 
 
