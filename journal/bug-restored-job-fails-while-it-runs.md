@@ -7,7 +7,7 @@ tester of the operator's tools found it.
 **The cause.** A restored job that may have had a later attempt is held. The table of endings had that row for failures and hangs,
 but not for the time limit.
 
-**The fix.** It has the row, for a script that may requeue itself and for `--requeue-at-limit`, from format 5 on. The cost: such a
-job that had really failed now waits for an operator.
+**The fix.** From format 5 on it has the row, for a script that may requeue itself and was stopping in the backup. The cost: such
+a job that had really failed now waits for an operator. The first fix [held too many](bug-adopted-script-held-at-its-limit.md).
 
 **The test.** `tests/scheduler/core/test_restores.py`: `test_a_job_that_may_have_gone_on_after_its_time_limit_is_held`.

@@ -278,6 +278,15 @@ def test_a_job_that_may_have_gone_on_after_its_time_limit_is_held(
     assert site.state_of(job) == state
 
 
+def test_but_not_a_script_that_reaches_its_limit_after_the_restore(site: Driver) -> None:
+    script = Batch("#!/bin/sh\n", requeue=True)
+    job = site.run(JobSpec(("train",), 8, time_limit_s=900.0, batch=script, process_per="job"), 0)
+    restore(site, job)
+    site.wait(900)
+    site.report(0, job, Exit("time_limit"), boot="again")
+    assert site.state_of(job) == "failed"
+
+
 ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the two tests below")
 SCRIPT = JobSpec(("script",), 16, process_per="job", stoppable=True, checkpoint="/ckpt")
 

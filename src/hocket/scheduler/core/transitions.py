@@ -124,9 +124,10 @@ def _may_have_run_again(state: State, job: Job) -> bool:
 
 
 def _may_have_been_renewed(state: State, job: Job) -> bool:
-    """The backup may end before the exit that gave it a new time limit."""
-    may_go_on = job.spec.requeue_at_limit or bool(job.spec.batch and job.spec.batch.requeue)
-    return job.restored and may_go_on and not state.changes.before_format_5
+    """It was stopping in the backup, which may end before the exit with which it requeued."""
+    was_stopping = job.restored and job.stopped_uptime_s <= state.ledger.restored_uptime_s
+    may_requeue = bool(job.spec.batch and job.spec.batch.requeue)
+    return was_stopping and may_requeue and not state.changes.before_format_5
 
 
 def _may_still_be_running(state: State, job: Job) -> bool:
