@@ -230,7 +230,8 @@ def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: P
 def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
     lab: Lab, client: Client, tmp_path: Path, is_held_first: bool
 ) -> None:
-    script = f"trap 'sleep 5.5; touch trapped-$NODE_RANK; exit' TERM; {ONLOOKER} {WRAPPED}"
+    """The trap runs until it is killed, so a machine that is slow meanwhile only adds to that."""
+    script = f"trap ': >trapped-$NODE_RANK; sleep 600; exit' TERM; {ONLOOKER} {WRAPPED}"
     job = Pair(lab, client, tmp_path, script, grace_s=8.0, stoppable=True)
     job.await_training()
     shell = job.script(1)
@@ -238,12 +239,16 @@ def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
         if is_held_first:
             client.requeue(job.id)
             eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+        cancelled_s = time.time()
         client.cancel(job.id)
+        eventually(lambda: not is_alive(shell))
+        killed_s = time.time()
         job.await_no_processes(1)
         for process in processes_of_jobs(job.agents[0]):
             process.kill()
     assert (job.end().state, job.has_published) == ("cancelled", False)
-    assert (tmp_path / "trapped-1").exists()
+    assert killed_s - cancelled_s >= 2 * 8.0  # the wait is as long as the grace
+    assert killed_s - (tmp_path / "trapped-1").stat().st_mtime >= 5.5
 
 
 def test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_silent_shim(

@@ -28,6 +28,8 @@ FARM = """
     done
     wait
     """
+# Its client waits that long for its start, whose forks can take minutes on a starved machine.
+FILLER = StepSpec(("true",), processes=({},) * MOST_PROCESSES, abandoned_after_s=600.0)
 
 
 def text_of(job: str) -> str:
@@ -89,7 +91,7 @@ def test_srun_waits_for_room_that_a_step_from_outside_has(client: Client) -> Non
         srun echo ran
         """)
     eventually(lambda: text_of(job))
-    with client.start_step(job, StepSpec(("true",), processes=({},) * MOST_PROCESSES)):
+    with client.start_step(job, FILLER):
         Path("full").touch()
         eventually(lambda: "srun: " in text_of(job))
     assert output(client, job)[-1] == "ran"
@@ -105,7 +107,7 @@ def test_a_signal_ends_an_srun_that_waits_for_room(client: Client) -> None:
         kill $! && wait $! || echo ended
         """)
     eventually(lambda: text_of(job))
-    with client.start_step(job, StepSpec(("true",), processes=({},) * MOST_PROCESSES)):
+    with client.start_step(job, FILLER):
         Path("full").touch()
         eventually(lambda: "ended" in text_of(job))
     assert output(client, job) == ["ready", "ended"]
