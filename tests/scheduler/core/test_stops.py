@@ -223,7 +223,7 @@ def test_a_named_checkpoint_must_change_in_every_stop_as_seen_by_any_task(site: 
 
 
 @pytest.mark.parametrize("checkpoint", [None, "run", "/dev/shm/run"])
-def test_without_a_checkpoint_that_lasts_no_stop_is_saved_planned_or_repeated(
+def test_without_a_checkpoint_that_lasts_no_stop_is_saved_or_planned(
     site: Driver, checkpoint: str | None
 ) -> None:
     job = stopped(site, spec := replace(STOPPABLE, checkpoint=checkpoint))
@@ -233,8 +233,8 @@ def test_without_a_checkpoint_that_lasts_no_stop_is_saved_planned_or_repeated(
     assert (site.state_of(job), site.state.jobs[job].stops[0].outcome) == ("queued", "unconfirmed")
     job = site.run(replace(spec, time_limit_s=1000, requeue_at_limit=True), 2, 3)
     site.wait(1020)
-    leave(site, job, AT_LIMIT, AT_LIMIT)
-    assert site.state_of(job) == "failed"
+    leave(site, job, AT_LIMIT, AT_LIMIT)  # only format 1 accepted that job, and it is renewed
+    assert (site.state_of(job), site.state.jobs[job].stops[0].outcome) == ("queued", "unconfirmed")
 
 
 def test_a_drain_does_not_move_a_job_whose_last_save_failed(site: Driver) -> None:

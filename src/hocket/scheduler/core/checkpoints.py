@@ -16,7 +16,7 @@ trainers left (see `agent.shim.saving`), and the first row that holds for any ta
     a trainer, or a script's trap, was there at the save limit    killed       it fails
     its trainers left well, and then `_WITHOUT_EVIDENCE` applies
         no server had any, but only a script that ran steps       unstarted    it is renewed
-        the job has no checkpoint that outlasts the attempt       unconfirmed  it fails
+        the job has no checkpoint that outlasts the attempt       unconfirmed  it is renewed
         no task saw that checkpoint change                        failed       it fails
         otherwise                                                 saved        it is renewed
     it ended by itself before the signal                          finished     it has succeeded

@@ -104,11 +104,17 @@ def _had_finished(state: State, job: Job) -> bool:
 def _saved_to_go_on(state: State, job: Job) -> bool:
     """A job that failed to save is not renewed, or it would repeat the same work for ever.
 
-    Nor is one whose limit came before it had started its work, twice in a row.
+    Nor is one whose limit came before it had started its work, twice in a row. Only format 1
+    accepted such a job with no checkpoint to look at, and took its clean exit for a save.
     """
     never_starts = [stop.outcome for stop in job.stops[-2:]] == ["unstarted"] * 2
     never_starts &= not state.changes.of_format_1
-    return job.spec.requeue_at_limit and job.stops[-1].outcome not in UNSAVED and not never_starts
+    if not job.spec.requeue_at_limit or never_starts:
+        return False
+    outcome = job.stops[-1].outcome
+    return outcome not in UNSAVED or (
+        outcome == "unconfirmed" and not state.changes.before_format_5
+    )
 
 
 def _had_little_time(state: State, job: Job) -> bool:
