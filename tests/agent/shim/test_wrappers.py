@@ -10,7 +10,10 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.executor.batch import script_command
+from hocket.agent.shim.batch_folder import SCRIPT_FILE
 from hocket.agent.timeouts import CHECKPOINT_SCAN_S
+from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Launch, Peer
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
@@ -127,6 +130,21 @@ def test_no_wrapper_goes_on_and_none_spoils_the_save(
 )
 def test_traps_run(scheduler: Scheduler, tmp_path: Path, script: str) -> None:
     assert has_saved(stop(scheduler, tmp_path, script)) and (tmp_path / "kept").exists()
+
+
+@pytest.mark.usefixtures("agent")
+@pytest.mark.parametrize(
+    "body",
+    [f"exec 200>lock; {TRAIN}", f"while read -r _; do {TRAIN}; done <Makefile"],
+    ids=["lock", "loop"],
+)
+def test_an_open_file_does_not_hide_a_login_scripts_trap(
+    scheduler: Scheduler, tmp_path: Path, body: str
+) -> None:
+    text = f"#!/bin/bash -l\ntrap 'touch kept; exit' TERM\n{body}\ntouch published\n"
+    (tmp_path / SCRIPT_FILE).write_text(text)
+    command = shlex.join(script_command(Batch(text), (), tmp_path))
+    assert has_saved(stop(scheduler, tmp_path, command)) and (tmp_path / "kept").exists()
 
 
 @pytest.mark.usefixtures("agent")
