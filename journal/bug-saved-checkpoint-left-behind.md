@@ -9,5 +9,5 @@ Such a job gets a new folder on its server for each attempt, and the relative pa
 refuses such a job. One that was accepted earlier counts as having named no checkpoint. Hocket still cannot know that another
 path is on a disk of one server alone.
 
-Tests: `test_without_a_checkpoint_that_lasts_no_stop_is_saved_planned_or_repeated` in `tests/scheduler/core/test_stops.py`, and
+Tests: `test_without_a_checkpoint_that_lasts_no_stop_is_saved_or_planned` in `tests/scheduler/core/test_stops.py`, and
 `test_a_job_that_cannot_show_a_save_is_told_so_or_refused` in `tests/end_to_end/test_stops.py`.

@@ -55,3 +55,15 @@ def test_a_leader_that_lacks_the_others_power_command_is_named(tmp_path: Path) -
             return any("replica-0 and replica-2" in each for each in found)
 
         eventually(is_named)
+
+
+def test_it_tries_the_power_command_on_the_servers_that_there_are_now(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(doctor, "POWER_SAMPLES", 1000)
+    with Served(tmp_path / "site", replicas=1) as served:
+        served.site.fencing_file.write_text("command = ['sh', '-c', '! grep -qx nodename=server0']")
+        assert [found.level for found in doctor._fencing(served.site)] == ["problem"]
+        assert run(["drain", "0", f"--site={served.site.folder}"]) == 0
+        assert run(["server", "remove", "0", f"--site={served.site.folder}"]) == 0
+        assert [found.level for found in doctor._fencing(served.site)] == ["ok"]

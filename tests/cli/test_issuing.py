@@ -32,3 +32,9 @@ def test_nor_if_every_replica_of_a_site_that_has_run_is_down(tmp_path: Path) -> 
     with Served(tmp_path / "site", replicas=1) as served:
         pass
     assert run(["issue", "server", CLUSTER.server_name(0), f"--site={served.site.folder}"])
+
+
+def test_nor_if_the_folder_does_not_say_who_asks(tmp_path: Path) -> None:
+    with Served(tmp_path / "site", replicas=1) as served:
+        served.site.person_file.unlink()  # as in a folder of the first release
+        assert run(["issue", "server", CLUSTER.server_name(0), f"--site={served.site.folder}"])

@@ -144,19 +144,27 @@ def _limits(site: Site) -> Iterator[Finding]:
 
 def _fencing(site: Site) -> Iterator[Finding]:
     """Tries the power command. It asks only for the status, of a few servers."""
+    from hocket.client import Client
     from hocket.site.power import PowerFailed, load_power
 
     if (power := load_power(site)) is None:
         return
-    cluster = load_cluster(site.cluster_file)
-    numbers = random.sample(range(cluster.servers), min(POWER_SAMPLES, cluster.servers))
+    advice = f"look at {site.fencing_file}"
     try:
-        for name in map(cluster.server_name, numbers):
+        with Client.for_site(site.folder, within_s=PROBE_S) as client:
+            names = [server.name for server in client.servers()]
+    except HocketError:
+        cluster = load_cluster(site.cluster_file)
+        names = list(map(cluster.server_name, range(cluster.servers)))
+        advice += ", unless that server has been removed since the cluster file was read"
+    names = random.sample(names, min(POWER_SAMPLES, len(names)))
+    try:
+        for name in names:
             asyncio.run(power.is_off(name))
     except PowerFailed as failure:
-        yield Finding("problem", f"for {name}, {failure}; look at {site.fencing_file}")
+        yield Finding("problem", f"for {name}, {failure}; {advice}")
     else:
-        yield Finding("ok", f"the power command answers for the {len(numbers)} servers tried")
+        yield Finding("ok", f"the power command answers for the {len(names)} servers tried")
 
 
 def _store(site: Site) -> Iterator[Finding]:
