@@ -7,9 +7,9 @@ blamed the healthy server. An independent check of the promises found it.
 **The cause.** A crash beside a silent server is put down to that server, since it may be dead. The blame went back only if the
 silent server then reported an earlier crash, and not if it came back sound.
 
-**The fix.** The first crash is kept too, and is the job's own once every task is gone and none was lost. That is a new rule, so
-the state has format 5. The cost: a `--requeue` script that crashed because a server was cut off, and was never fenced, now fails.
-The next attempt of another job still avoids the silent server.
+**The fix.** The first crash is kept too, and is the job's own once every task is gone, if none was lost and the silence lasted at
+most 15 s. That is a new rule, so the state has format 5. **After a longer silence the bug is still there.** Giving the blame back
+then too [did more harm](bug-cut-off-script-is-not-restarted.md). The next attempt of a job still avoids the silent server.
 
-**The test.** `tests/scheduler/core/test_order_of_exits.py`: `test_a_failure_is_the_job_s_own_if_the_silent_server_was_not_lost`,
-and the one after it.
+**The test.** `tests/scheduler/core/test_order_of_exits.py`: `test_a_failure_is_the_job_s_own_if_the_silent_server_was_not_lost`.
+`test_but_not_if_only_its_agent_was_away` is expected to fail.

@@ -136,3 +136,21 @@ def test_but_it_runs_again_if_that_was(site: Driver, end: Exit | None, is_last: 
     for step in steps[:: -1 if is_last else 1]:
         step()  # type: ignore[no-untyped-call]
     assert site.state_of(job) == "queued"
+
+
+def after_a_long_silence(site: Driver) -> Job:
+    job = fail_beside_a_silent_server(site)
+    site.report(1, job, TOLD)
+    site.wait(30)
+    site.report(2, job, TOLD)
+    return site.state.jobs[job]
+
+
+def test_or_if_that_was_away_for_long_enough_to_have_caused_the_crash(site: Driver) -> None:
+    job = after_a_long_silence(site)
+    assert job.state == "queued" and job.reason.startswith("server2 went silent")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has the same for both")
+def test_but_not_if_only_its_agent_was_away(site: Driver) -> None:
+    assert after_a_long_silence(site).state == "failed"

@@ -11,6 +11,7 @@ from hocket.scheduler.core.transitions import may_stop, stop, stop_to_save
 from hocket.scheduler.core.verdicts import Verdict
 
 SHORT_LOGS_KEPT = 64
+BRIEF_SILENCE_S = 15.0
 
 _AND_THEN = " went silent, and then "
 
@@ -102,7 +103,9 @@ def blame_anew(
 ) -> Job:
     """For a job that is failing already, if this task's end is the better reason."""
     if job.crashed_s is not None and verdict != "lost":
-        return _blame_after_a_silence(state, job, job.crashed_s, end, failure)
+        crashed_s = job.crashed_s
+        job = replace(job, first_failed=None) if _was_long_away(state, job, number) else job
+        return _blame_after_a_silence(state, job, crashed_s, end, failure)
     job = replace(job, crashed_s=None)
     if verdict == "lost" and _blames_a_healthy_peer(state, job, number):
         job = backoff.avoiding(replace(job, avoid=job.avoid[:-1]), number)
@@ -123,6 +126,14 @@ def _blame_after_a_silence(state: State, job: Job, crashed_s: float, end: Exit, 
         return job
     own = job.reason.partition(_AND_THEN)[2]
     return stop(state, replace(job, failed=job.first_failed), "failure", own)
+
+
+def _was_long_away(state: State, job: Job, number: int) -> bool:
+    """Longer than an agent takes to restart, and so perhaps the cause of its peers' crashes."""
+    server = state.servers[number]
+    is_long = server.connected_s - server.silent_since_s > BRIEF_SILENCE_S
+    is_back_since = server.connected_s > job.stopped_uptime_s
+    return is_long and is_back_since and not state.changes.before_format_5
 
 
 def _failed(end: Exit) -> tuple[int, float] | None:
