@@ -14,4 +14,4 @@ address under another name counts as damaged. So it is never a seed, and if most
 of the move's own backup, which loses nothing but holds the queue. A machine that comes back at another address with its old data is still taken for one that was
 renamed, and one that comes back with its old site folder for one that never left. The runbook has both deleted.
 
-**The tests.** `tests/store/test_moving.py`.
+**The tests.** `tests/store/test_moving.py`. The last, for another address, is expected to fail.

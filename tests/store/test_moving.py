@@ -4,13 +4,14 @@ import asyncio
 from collections.abc import Sequence
 from pathlib import Path
 
+import pytest
 from msgspec import structs
 
 from hocket.site.authority import issue
 from hocket.site.config import ReplicaAddress
 from hocket.site.create import export_site, local_replicas
 from hocket.site.identity import Identity
-from hocket.store.managed.rules import Stopped
+from hocket.store.managed.rules import Running, Stopped
 from hocket.store.operator import operate
 from tests.store.members import Members, running_members
 
@@ -69,5 +70,27 @@ def test_new_credentials_or_names_cost_no_disk_and_nor_does_a_move_that_stopped_
             assert await restart(members) == [1]
             exported = export_site(members.site, Identity.replica(0), tmp_path / "out")
             assert exported.stays_file.read_text() == members.site.stays_file.read_text()
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if only renamed")
+def test_a_machine_that_comes_back_under_another_name_waits_too(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members:
+            (home,) = members.site.replicas
+            await members.write(1)
+            await members.kill(0)
+            issue_for(members, local_replicas(1, "localhost"))
+            issue_for(members, [structs.replace(home, host="localhost")])
+            await members.start(0)
+            await members.until(
+                lambda view: (
+                    isinstance(it := view[0], Running)
+                    or (isinstance(it, Stopped) and it.stop.damage)
+                )
+            )
+            report = await members.peers.report(0)
+            assert report and isinstance(report.status, Stopped)
 
     asyncio.run(story())
