@@ -110,3 +110,28 @@ options = dict(reload_dataloaders_every_n_epochs=1)
     )
     recipe = recipe if "def make" in RELOADS[habit] else LIGHTNING
     assert_no_stop_matters(tmp_path, recipe, start + RELOADS[habit])
+
+
+CYCLING = LIGHTNING.replace(
+    "fit(model, loader,", "fit(model, __import__('itertools').cycle(loader),"
+)
+
+
+def test_an_iterator_for_a_loader_is_refused_once_earlier_epochs_have_moved_it(
+    tmp_path: Path,
+) -> None:
+    habit = "options = dict(limit_train_batches=2)"
+    expected = train(tmp_path / "whole", CYCLING, habit, range(0))
+    assert train(tmp_path / "early", CYCLING, habit, range(1, 2)) == expected
+    with pytest.raises(ValueError, match="iterator"):
+        train(tmp_path / "late", CYCLING, habit, range(3, 4))
+    train(tmp_path / "late", CYCLING, habit, range(0), "train_dataloader")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its draws are not noted")
+def test_a_stop_keeps_data_for_validation_that_was_drawn(tmp_path: Path) -> None:
+    hooks = """
+Model.val_dataloader = lambda model: torch.utils.data.DataLoader(torch.rand(2))
+Model.validation_step = lambda model, batch, at: model.a.bias.data.add_(batch)
+trainer.fit("""
+    assert_no_stop_matters(tmp_path, LOGGING.replace("\ntrainer.fit(", hooks), "")

@@ -27,7 +27,7 @@ from hocket.gate.draws import (
     renew_workers,
     set_draws,
 )
-from hocket.gate.holders import Holder, Survey, is_of_library, with_inner
+from hocket.gate.holders import Holder, Survey, is_iterator, is_of_library, with_inner
 from hocket.gate.lightning_logged import Logged
 
 _BATCHES_COMPARED = 100
@@ -196,12 +196,23 @@ class Progress:
                 "`dataloader_iter`; have it take a batch, or use a loader with a state"
             )
         for loader in () if self._has_state() else self._loaders():
+            goes_on = is_iterator(loader) and type(loader).__module__ in ("builtins", "itertools")
+            if goes_on and self._has_earlier_epochs_in_its_loaders():
+                raise ValueError(
+                    "SaveOnSignal cannot find its place in an iterator that earlier epochs have "
+                    "moved; give `fit` a loader, or pass `trusted=['train_dataloader']`"
+                )
             if self._first_batches(loader, False) != self._first_batches(loader, True):
                 name = type(_samplers(loader)[-1]).__name__
                 raise ValueError(
                     f"SaveOnSignal cannot repeat the order of the sampler {name} after a stop; "
                     "have it draw its whole order at once, from `set_epoch` or a global generator"
                 )
+
+    def _has_earlier_epochs_in_its_loaders(self) -> bool:
+        is_kept = not self._trainer.reload_dataloaders_every_n_epochs
+        is_later = bool(self._saved and self._trainer.current_epoch)
+        return is_kept and is_later and "train_dataloader" not in self._trusted
 
     def _first_batches(self, loader: Any, is_disturbed: bool) -> str:
         """It may be disturbed by other draws, such as a model's."""

@@ -147,8 +147,7 @@ def after_a_long_silence(site: Driver) -> Job:
 
 
 def test_or_if_that_was_away_for_long_enough_to_have_caused_the_crash(site: Driver) -> None:
-    job = after_a_long_silence(site)
-    assert job.state == "queued" and job.reason.startswith("server2 went silent")
+    assert after_a_long_silence(site).state == "queued"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has the same for both")

@@ -1,6 +1,7 @@
 """After a restore nothing runs twice unasked, whatever the key, the clock or the servers."""
 
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Holding, Launch, Meeting, Status, TaskStatus
 from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
+from hocket.scheduler.api import steps
 from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.briefing import briefing
 from hocket.scheduler.core.presence import desired
@@ -276,6 +278,21 @@ def test_a_job_that_may_have_gone_on_after_its_time_limit_is_held(
     site.report(1, job, Exit("time_limit", save="in_time" if "stoppable" in more else None))
     restore(site)
     assert site.state_of(job) == state
+
+
+def test_so_is_a_gang_that_had_started_in_part_and_may_have_been_withdrawn(site: Driver) -> None:
+    site.place(job := site.submit(JobSpec(("train",), 16)), 0, 1)
+    site.ready(job, 0, 1)
+    site.report(1, job)
+    restore(site)
+    assert site.state_of(job) == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=commands.Refused, reason="the log lacks its owner and key")
+def test_the_shell_of_a_forgotten_job_can_still_be_reached(site: Driver) -> None:
+    restore(site, "999")
+    call = Mock(path={"job": "999"}, input=Mock(attempt=1, node_rank=0))
+    assert steps._find(call, site.state)[1] == 0
 
 
 def test_but_not_a_script_that_reaches_its_limit_after_the_restore(site: Driver) -> None:

@@ -126,7 +126,9 @@ def _had_little_time(state: State, job: Job) -> bool:
 def _may_have_run_again(state: State, job: Job) -> bool:
     """Whether the job may have had a later attempt, which the restored backup does not know of."""
     may_be_requeued = job.spec.stoppable or bool(job.spec.batch and job.spec.batch.requeue)
-    return job.restored and (job.has_restarts_left or may_be_requeued or not job.started_tasks)
+    least = 1 if state.changes.before_format_5 else len(job.placement.servers)
+    may_be_withdrawn = job.started_tasks < least
+    return job.restored and (job.has_restarts_left or may_be_requeued or may_be_withdrawn)
 
 
 def _may_have_been_renewed(state: State, job: Job) -> bool:
