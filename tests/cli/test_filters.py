@@ -2,6 +2,7 @@
 
 import pytest
 
+from hocket.client import Client, JobSpec, Refused
 from tests.cli.shell import Shell
 
 
@@ -34,3 +35,28 @@ def test_a_users_text_cannot_steer_the_operators_terminal(hocket: Shell) -> None
         assert hocket.run(line).replace("\n", "").isprintable(), line
     assert r"x\x9b2K" in hocket.run("jobs")
     assert hocket.json(f"status {job}")["name"] == hostile
+
+
+def test_an_empty_key_is_refused(hocket: Shell) -> None:
+    assert "key is empty" in hocket.refused("submit --hold --key '' true")
+    with Client.for_site() as client, pytest.raises(Refused, match="key is empty"):
+        client.submit(JobSpec(("true",), hold=True), "")
+
+
+def test_a_name_finds_the_elements_that_kept_it(hocket: Shell) -> None:
+    array = hocket.script("--name former --array 0-3%1", "exec sleep 600")
+    hocket.await_state(f"{array}_0", "running")
+    hocket.run(f"update {array} --name latter")
+    assert hocket.attempt("wait --name former --state active --timeout 0.1s").code == 124
+    hocket.run("cancel --name former")
+    hocket.await_state(f"{array}_0", "cancelled")
+    assert hocket.state(f"{array}_3") != "cancelled"
+    assert f"Job {array} is cancelled" in hocket.run("cancel --name latter")
+
+
+def test_a_name_cancels_no_element_that_has_another(hocket: Shell) -> None:
+    array = hocket.script("--hold --name mixed --array 0-3", "true")
+    hocket.run(f"update {array}_2 --name keep")
+    assert f"{array}_2" in hocket.refused("cancel --name mixed")
+    assert hocket.state(f"{array}_2") == "held"
+    hocket.run(f"cancel {array}")

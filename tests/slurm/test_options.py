@@ -10,7 +10,7 @@ from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec, to_spec
 from hocket.scheduler.core.recipes import recipe_of
-from hocket.slurm.batch import batch_job, is_batch_script, job_fields, options_of
+from hocket.slurm.batch import batch_job, is_batch_script, job_fields, options_of, resized
 from hocket.slurm.options import time_limit_s
 
 POOLS = [
@@ -142,3 +142,17 @@ def test_a_script_in_a_container_is_refused_if_it_needs_srun(line: str) -> None:
     with pytest.raises(HocketError, match="line 2 of the script: there is no srun in a container"):
         job("--container-image=trainer", line)
     assert job("--container-image=trainer", "# srun train\necho no srun here").image == "trainer"
+
+
+def test_both_counts_of_cpus_follow_cpus_per_gpu() -> None:
+    env = job("--gpus=2 --cpus-per-gpu=2").env
+    assert env["SLURM_CPUS_ON_NODE"] == env["SLURM_JOB_CPUS_PER_NODE"] == "4"
+
+
+@pytest.mark.parametrize(("accelerators", "tasks"), [(2, "1"), (8, "4"), (16, "4(x2)")])
+def test_a_resized_script_has_a_task_for_each_share_of_gpus(accelerators: int, tasks: str) -> None:
+    options = {"ntasks": "2", "gpus-per-task": "2"}
+    fields = job_fields("srun train", ["job.sh"], resized(options, accelerators), POOLS)
+    assert (fields["accelerators"], fields["env"]["SLURM_TASKS_PER_NODE"]) == (accelerators, tasks)
+    with pytest.raises(HocketError, match="gpus-per-task"):
+        resized(options, accelerators + 1)

@@ -17,7 +17,15 @@ from hocket.model.pool import Pool
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
 from hocket.slurm.environment import NOT_TEXT, exported, job_named, umask_variable
 from hocket.slurm.options import Options, Syntax, memory_gib, number, time_limit_s
-from hocket.slurm.shape import GPU_OPTIONS, SHAPE, Shape, gpu_type, in_short, shape_of
+from hocket.slurm.shape import (
+    GPU_OPTIONS,
+    SHAPE,
+    Shape,
+    gpu_type,
+    gpus_per_task,
+    in_short,
+    shape_of,
+)
 
 RESTARTS = 3  # what --requeue allows, after servers are lost
 
@@ -95,7 +103,9 @@ def options_of(script: str, given: Options) -> Options:
 def resized(options: Options, accelerators: int) -> Options:
     """The options for the same job on this many accelerators, with as many tasks on a node."""
     kept = {name: options[name] for name in options.keys() - {"nodes", *GPU_OPTIONS}}
-    if "ntasks-per-node" in kept:
+    if (per_task := gpus_per_task(options)) and accelerators % per_task:
+        raise HocketError(f"--accelerators must be a multiple of --gpus-per-task={per_task}")
+    if per_task or "ntasks-per-node" in kept:
         kept.pop("ntasks", None)
     if "gpus-per-task" in options:
         kept["gpus-per-task"] = options["gpus-per-task"]
@@ -262,7 +272,7 @@ def _variables(options: Options, shape: Shape, pool: Pool) -> dict[str, str]:
         "SLURM_TASKS_PER_NODE": in_short(shape.tasks),
         "SLURM_CPUS_PER_TASK": cpus_per_task,
         "SLURM_CPUS_PER_GPU": options.get("cpus-per-gpu"),
-        "SLURM_CPUS_ON_NODE": (cpus_per_task or 1) * shape.tasks[0],
+        "SLURM_CPUS_ON_NODE": cpus[0],
         "SLURM_GPUS": options.get("gpus"),
         "SLURM_GPUS_PER_NODE": options.get("gpus-per-node"),
         "SLURM_GPUS_PER_TASK": options.get("gpus-per-task"),
