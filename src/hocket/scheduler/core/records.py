@@ -356,7 +356,6 @@ class Server(Struct, frozen=True, omit_defaults=True, gc=False):
     orphans_meeting: Meeting | None = None  # it counts only while there are orphans
     holdings: tuple[Holding, ...] = ()  # of the orphans that a restore left it
     issued_ms: int = 0  # the date of the credentials with which its agent registered
-    broken_orphans: tuple[str, ...] = ()  # those that have lost a server, and so are not spared
 
     @property
     def state(self) -> ServerState:
