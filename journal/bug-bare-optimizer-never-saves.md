@@ -6,7 +6,7 @@ and had no checkpoint. An independent tester of the clients found it.
 **The cause.** The callback asked whether to save only after `global_step` had changed, and only Lightning's wrapper of an
 optimizer counts that.
 
-**The fix.** Under manual optimization it asks after each batch. The gradients were already saved there. It costs one small
-collective a batch, in place of one a step.
+**The fix.** While Lightning has counted no step, the callback counts those of PyTorch's optimizers itself. The first fix [asked
+after each batch](bug-stop-between-two-steps.md).
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_module_that_steps_its_bare_optimizers_is_stopped`.

@@ -4,10 +4,13 @@
 calls. After a saved stop the epoch went on in other data, and the job succeeded with other weights. A dataset that had been
 shortened kept its first length. An independent tester of the clients found it.
 
-**The cause.** Lightning makes the loaders of the resumed epoch before the callback has restored the random generators and the
+**The cause.** Lightning makes the loaders of the resumed epoch before the callback has restored the random generators and all the
 attributes.
 
-**The fix.** They are made once more after that, so `train_dataloader` is called twice in such an attempt. A loader with a state
-is not, since it would lose that.
+**The fix.** The global generators are now put back first, which mends the subset. **The count and the length are open.** Making
+the loaders once more, after the attributes were restored, mended those, and was undone. An independent tester of that fix showed
+that the extra call made a script skip a shard, if it also asks for `estimated_stepping_batches`. Choose a stage by the epoch's
+number.
 
-**The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_a_loader_that_each_epoch_makes_anew`.
+**The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_a_loader_that_each_epoch_makes_anew`. Two of its cases are
+expected to fail.

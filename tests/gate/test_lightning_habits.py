@@ -81,6 +81,32 @@ def set_up(model):
     assert (tmp_path / "twice" / "attempts").read_text() == "..."
 
 
+def test_a_stop_waits_for_the_step_of_a_module_that_sums_its_losses(tmp_path: Path) -> None:
+    habit = """
+def set_up(model): model.automatic_optimization, model.sum = False, 0.0
+def own_step(model, batch, at):
+    model.sum = model.sum + model(**batch)["loss"]
+    if at == 2:
+        model.manual_backward(model.sum)
+        model.sum = 0.0
+        for optimizer in model.optimizers(): optimizer.step(), optimizer.zero_grad()
+"""
+    own = "Model.training_step = lambda it, batch, at: own_step(it, batch, at)\ntrainer.fit("
+    assert_no_stop_matters(tmp_path, LIGHTNING.replace("trainer.fit(", own), habit)
+
+
+def test_a_stop_keeps_a_generator_that_a_stream_makes_at_its_first_batch(tmp_path: Path) -> None:
+    habit = """
+class Stream(torch.utils.data.IterableDataset):
+    def __init__(self): self.rng, self.rows = None, Data()
+    def __iter__(self):
+        self.rng = self.rng or random.Random(0)
+        yield from (self.rows[self.rng.randrange(3)] for _ in range(3))
+data = Stream()
+"""
+    assert_no_stop_matters(tmp_path, LIGHTNING, habit)
+
+
 RELOADS = {
     "a subset that is drawn": """
 def make(model): return DataLoader(torch.utils.data.Subset(data, torch.randint(3, [3]).tolist()))
@@ -98,7 +124,12 @@ def at_epoch_end(model): data.length = 2
 }
 
 
-@pytest.mark.parametrize("habit", RELOADS)
+TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is made too soon")
+
+
+@pytest.mark.parametrize(
+    "habit", [pytest.param(it, marks=[] if "drawn" in it else TOO_SOON) for it in RELOADS]
+)
 def test_a_stop_keeps_a_loader_that_each_epoch_makes_anew(tmp_path: Path, habit: str) -> None:
     start = """
 from torch.utils.data import DataLoader

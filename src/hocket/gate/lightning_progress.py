@@ -8,8 +8,6 @@ a state finds its own.
 A state holds only tensors and plain values, so that PyTorch loads it with `weights_only`.
 """
 
-import math
-import sys
 from collections.abc import Collection
 from copy import deepcopy
 from functools import partial
@@ -44,7 +42,7 @@ class Progress:
         self._done = loop.batch_progress.current.processed if is_after_stop or is_mid_epoch else 0
         self._is_first_epoch = True
         self._draws_at_start: Any = saved and saved["draws_at_start"]
-        self._draws_before_reload: Any = None
+        self._draws_before_reload: Any = saved and saved.get("draws_before_reload")
         self._draws_before_hooks: Any = None
         self._earlier_loaders: list[Any] = []
         self._earlier_draws: Any = None
@@ -57,25 +55,14 @@ class Progress:
             self._attributes = attributes_of(self._trainer, self._trusted)
             self._attributes.restore_before_hooks(self._saved or {})
         self._attributes.before_hooks()
-        self._reload()
+        if self._fit_loop._should_reload_train_dl:
+            self._draws_before_reload = get_draws([torch.default_generator])
+        self._fit_loop.setup_data()
         if self._is_first_epoch and self._saved:
             self._draws_before_hooks = self._saved.get("draws_before_hooks", self._draws_at_start)
             set_draws(self._generators(), self._draws_before_hooks)
         else:
             self._draws_before_hooks = get_draws(self._generators())
-
-    def _reload(self) -> None:
-        """Loaders that this epoch made anew are made once more, from the same draws and attributes.
-
-        Lightning has made them before either was restored. One with a state would lose that.
-        """
-        fit_loop, own = self._fit_loop, [torch.default_generator]
-        draws = self._is_first_epoch and self._saved and self._saved.get("draws_before_reload")
-        if draws and self._trainer.reload_dataloaders_every_n_epochs and not self._has_state():
-            set_draws(own, draws)
-            fit_loop._last_train_dl_reload_epoch = -math.inf
-        self._draws_before_reload = get_draws(own) if fit_loop._should_reload_train_dl else None
-        fit_loop.setup_data()
 
     def begin_epoch(self, usual: Any, fetcher: Any) -> None:
         """Stands in for the epoch loop's `on_run_start`, which is `usual`."""
@@ -232,7 +219,7 @@ class Progress:
         return list(self._fit_loop._combined_loader.flattened)
 
     def _has_state(self) -> bool:
-        return _has_state(self._fit_loop)
+        return any(hasattr(loader, "load_state_dict") for loader in self._loaders())
 
     def _is_read_ahead(self) -> bool:
         """Lightning reads one batch ahead in a loader that has no length."""
@@ -246,33 +233,10 @@ class Progress:
         return {name: module for name, module in modules if _is_metric(module)}
 
 
-def set_up_unread(fit_loop: Any) -> None:
-    """Stands in for the first `setup_data`, which would read one batch ahead.
-
-    `begin_epoch` starts the loader anew, and a stream that cannot be rewound would lose that batch.
-    """
-    del fit_loop.setup_data
-    module: Any = sys.modules[fit_loop.setup_data.__module__]
-    select, fetchers = module._select_data_fetcher, []
-
-    def select_unread(*arguments: object) -> Any:
-        fetcher = select(*arguments)
-        if hasattr(fetcher, "prefetch_batches") and not _has_state(fit_loop):
-            fetchers.append((fetcher, fetcher.prefetch_batches))
-            fetcher.prefetch_batches = 0
-        return fetcher
-
-    module._select_data_fetcher = select_unread
-    try:
-        fit_loop.setup_data()
-    finally:
-        module._select_data_fetcher = select
-        for fetcher, ahead in fetchers:
-            fetcher.prefetch_batches = ahead
-
-
-def _has_state(fit_loop: Any) -> bool:
-    return any(hasattr(each, "load_state_dict") for each in fit_loop._combined_loader.flattened)
+def before_reload(saved: Any) -> None:
+    """Lightning is about to make the loaders of the epoch in which it resumes, which may draw."""
+    if draws := saved.get("draws_before_reload"):
+        set_draws([torch.default_generator], draws)
 
 
 def attributes_of(trainer: Any, trusted: Collection[str]) -> Attributes:
