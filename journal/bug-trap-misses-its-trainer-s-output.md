@@ -8,5 +8,7 @@ while the trainer lived. The test's trainer printed as it left, and mostly slipp
 
 **The fix.** The pipe is emptied only when it is full. The cost: a trainer that prints over 320 KB a second into `$(...)` during its save can
 wait up to twice as long for that, by calculation. What fills the pipe is still dropped, as [the page on stops](../docs/stops.md#who-gets-the-signal) now says.
+And a trap on `EXIT` gets that output too. So one that publishes whatever `$(train)` printed now publishes half a model at every stop, where it did at some, as an
+independent tester showed. That is a known issue of such traps. The fix was kept, since the old bug lost a sound script's save.
 
 **The test** is `test_a_trap_keeps_the_save` in `tests/agent/shim/test_trap_watch.py`. Its case "named a while before" forces the order, and no case may fail any more.

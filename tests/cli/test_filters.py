@@ -3,6 +3,7 @@
 import pytest
 
 from hocket.client import Client, JobSpec, Refused
+from hocket.model.api import JobQuery
 from tests.cli.shell import Shell
 
 
@@ -43,6 +44,7 @@ def test_an_empty_key_is_refused(hocket: Shell) -> None:
         client.submit(JobSpec(("true",), hold=True), "")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list has arrays, not elements")
 def test_a_name_finds_the_elements_that_kept_it(hocket: Shell) -> None:
     array = hocket.script("--name former --array 0-3%1", "exec sleep 600")
     hocket.await_state(f"{array}_0", "running")
@@ -52,6 +54,14 @@ def test_a_name_finds_the_elements_that_kept_it(hocket: Shell) -> None:
     hocket.await_state(f"{array}_0", "cancelled")
     assert hocket.state(f"{array}_3") != "cancelled"
     assert f"Job {array} is cancelled" in hocket.run("cancel --name latter")
+
+
+def test_an_element_s_name_does_not_list_its_whole_array(hocket: Shell) -> None:
+    array = hocket.script("--hold --name whole --array 0-3", "true")
+    hocket.run(f"update {array}_2 --name part")
+    with Client.for_site() as client:
+        assert array not in [job.job for job in client.all_jobs(JobQuery("active", name="part"))]
+    hocket.run(f"cancel {array}")
 
 
 def test_a_name_cancels_no_element_that_has_another(hocket: Shell) -> None:

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -151,7 +151,7 @@ def _to_cancel(client: Client, query: JobQuery) -> list[str]:
     if not _reaches_others(query):
         query = replace(query, user=client.whoami().name)
     query = replace(query, state=query.state or "active")
-    if not (jobs := [job for job in _chosen(client, query) if job.state not in FINISHED]):
+    if not (jobs := [job for job in client.all_jobs(query) if job.state not in FINISHED]):
         note("No unfinished job matches.")
     for array in (job.job for job in jobs if job.array and query.name):
         for each in client.all_jobs(replace(query, array=array, name=None)):
@@ -159,17 +159,6 @@ def _to_cancel(client: Client, query: JobQuery) -> list[str]:
                 advice = "give the array or its elements by number"
                 raise HocketError(f"job {each.job} has another name than its array; {advice}")
     return [job.job for job in jobs]
-
-
-def _chosen(
-    client: Client, query: JobQuery, deadline_s: float | None = None
-) -> Iterator[JobSummary]:
-    """Of an array that has another name, only the elements that have this one."""
-    for job in client.all_jobs(query, deadline_s):
-        if job.array and query.name not in (None, job.name):
-            yield from client.all_jobs(replace(query, array=job.job), deadline_s)
-        else:
-            yield job
 
 
 def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str]:
@@ -180,7 +169,7 @@ def _to_wait_for(client: Client, query: JobQuery, deadline_s: float) -> list[str
     if not _reaches_others(query):
         caller = client.read_through_outage(routes.WHOAMI, Input(), deadline_s)
         query = replace(query, user=caller.name)
-    found = sorted(_chosen(client, query, deadline_s), key=lambda job: job.state not in FINISHED)
+    found = sorted(client.all_jobs(query, deadline_s), key=lambda job: job.state not in FINISHED)
     jobs = [job.job for job in found]
     if not (jobs or query.state):
         raise HocketError("no job matches, so none is known to have succeeded")

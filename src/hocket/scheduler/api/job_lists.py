@@ -98,17 +98,9 @@ def _matches(state: State, query: api.JobQuery, job: Job) -> bool:
         and _is_older(query, job.id)
         and (query.tenant is None or query.tenant == job.spec.tenant)
         and (not query.pool or query.pool == state.ledger.cluster.pool(job.spec.pool).name)
-        and (query.name is None or _is_named(state, query.name, job))
+        and (query.name is None or query.name == job.spec.name)
         and (not query.search or _is_found(query.search, job))
     )
-
-
-def _is_named(state: State, name: str, job: Job) -> bool:
-    """An array also has the names of its unfinished elements."""
-    if job.spec.name == name or job.id not in state.arrays:
-        return job.spec.name == name
-    made = elements.made(state, job, state.arrays[job.id].by_state)
-    return any(each.spec.name == name for each in made)
 
 
 def _is_found(search: str, job: Job) -> bool:
