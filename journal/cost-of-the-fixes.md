@@ -2,7 +2,41 @@
 
 The fixes in the files named `bug-*.md` were kept whatever they cost. Each file has its own cost. These are the sums, against 4c3e1ae.
 
-## Speed
+## Speed, at 8a6e9ae
+
+Later fixes were not measured.
+
+`bench/run scale --servers 12000 --parts acks --seed 4101` ran at the two commits alternately, on a machine of 32 cores that ran nothing else.
+There was time for only two runs of 8a6e9ae. No run that finished had a violation.
+
+| | 4c3e1ae | 8a6e9ae |
+| --- | --- | --- |
+| durable submissions a second, of 3,000 offered | 2,968, 2,859, 2,623 | 2,989, 2,991 |
+| their p99, in s | 0.3, 4.9, 7.2 | 1.2, 0.7 |
+| the p99 at 500 a second, in ms | 28, 28, 205 | 32, 29 |
+| the busiest replica meanwhile, in cores | 0.65, 0.69, 0.68 | 0.62, 0.62 |
+| a replica's memory, in MiB | 908, 940, 903 | 934, 943 |
+| waited for the host, in s | 3.4, 0.9, 136 | 4.0, 1.1 |
+
+The third run of 4c3e1ae had a noisy host. Without it, the p99 at 500 a second is 2 to 4 ms longer, and a replica 3 to 26 MiB larger, run for run.
+So few runs cannot tell either from noise. The fall in the rate that was seen at 39023e9, below, did not show.
+
+`--parts starts failovers` took 628 s at 4c3e1ae, with a `start_p99_ms` of 112 and a `burst_s` of 1.35. At 8a6e9ae it was cut off at our limit of 660 s, and its output was lost.
+The parts `overload`, `soak` and `dashboard` were not run.
+
+`bench/run sites --seeds 1 --processes 4` ran on its 24 random sites, on a busy machine, which does not change a simulated goodput.
+
+| | goodput at 4c3e1ae | at 8a6e9ae | worst lead, before and after | sites that break the guard, before and after |
+| --- | --- | --- | --- | --- |
+| no stops | 81.35% | 81.82% | -4.4, -3.1 | 4, 6 |
+| with stops | 82.93% | 83.10% | -2.6, -1.1 | 1, 1 |
+| the same with no flows seen | 82.50% | 82.41% | -3.6, -4.2 | 1, 1 |
+| with stops, and a new leader every 6 hours | 83.28% | 83.06% | -3.7, -3.5 | 1, 2 |
+
+Tuned Slurm made 79.47%, and 79.64% with stops, at both. Mean goodput moved by under half a point, either way, but the guard is broken on more sites. That is with one seed.
+The README's 72 varied sites were not run again.
+
+## Speed, earlier
 
 | | before | after |
 | --- | --- | --- |
@@ -16,7 +50,7 @@ The fixes in the files named `bug-*.md` were kept whatever they cost. Each file 
 
 The first three are from `bench/run scale --servers 12000 --parts acks --seed 4101`, at 39023e9. The median rate fell by 9%, though the ranges overlap.
 Goodput is from `bench/run sites --seeds 1`, on its 24 random sites, at 681f055. Single sites moved by up to 2 points, and one lost 4 with no flows seen.
-The README's simulated sites were not run again, and nothing in this table was measured again for formats 3 and 4.
+The store's times were not measured again for formats 3 and 4.
 
 ## Time and availability
 
