@@ -9,4 +9,6 @@ optimizer counts that.
 **The fix.** While Lightning has counted no step, the callback counts those of PyTorch's optimizers itself. The first fix [asked
 after each batch](bug-stop-between-two-steps.md).
 
+**Still open:** a module that changes its weights with no optimizer's step never saves, since nothing shows where its step ends. Its test is expected to fail.
+
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_module_that_steps_its_bare_optimizers_is_stopped`.

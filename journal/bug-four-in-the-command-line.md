@@ -9,7 +9,8 @@ An independent tester of the clients found them all.
 | With `--cpus-per-gpu`, `SLURM_CPUS_ON_NODE` was 1. | It was counted apart from `SLURM_JOB_CPUS_PER_NODE`. | One count serves both. |
 | `submit --accelerators 4` on a script with `--ntasks=2 --gpus-per-task=1` left two of them idle. | The number of tasks was kept. | It follows the accelerators, which must be a multiple of `--gpus-per-task`. |
 
-**The cost.** `cancel --name` reads the elements of each array that it chooses. A script of the last two kinds makes another job than before, so
+**The cost.** `cancel --name` reads the elements of each array that it chooses. An array that was renamed while elements ran must be cancelled by number, since those keep their name.
+A script of the last two kinds makes another job than before, so
 a key that it used before the upgrade is refused as a conflict.
 
 **The tests.** The last four in `tests/cli/test_filters.py`, of which one is expected to fail, and the last two in `tests/slurm/test_options.py`.

@@ -9,4 +9,6 @@ with each epoch.
 
 **The fix.** Such an attempt refuses to go on, unless `train_dataloader` is trusted. An iterator of a class of its own may rewind itself, and is not refused. A stop in the first epoch is sound as before.
 
+**The cost.** An endless generator of random data has no place to lose, and used to resume exactly. It now needs that trust too.
+
 **The test.** `tests/gate/test_lightning_habits.py`: `test_an_iterator_for_a_loader_is_refused_once_earlier_epochs_have_moved_it`.

@@ -6,9 +6,10 @@ succeeded. An independent tester of the clients found it.
 **The cause.** The checkpoint says that the run was told to stop, so that a later attempt does not train on. That was obeyed
 whatever the new limits were.
 
-**The fix.** The checkpoint also has the most epochs, steps and seconds, and the run goes on if any of them has grown. A
-checkpoint of an earlier release lacks them, and still trains nothing. The cost: a script whose `max_time` differs in each attempt
-may train on after an early stop.
+**The fix.** The checkpoint also has the most epochs and steps that the script gave, and its time if that ran out. The run goes on
+if any of them has grown. An independent tester of that fix showed that its first form also took a `max_time` that differs in each
+attempt, or a limit that a hook sets, for more. A checkpoint of an earlier release still trains nothing. Given more `max_steps`,
+`EarlyStopping` may fail for want of its metric, as it does without the callback.
 
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_training_that_stopped_early_goes_on_only_if_it_is_given_more`, and
-the one after it.
+the two after it.

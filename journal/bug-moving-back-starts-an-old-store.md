@@ -14,4 +14,8 @@ address under another name counts as damaged. So it is never a seed, and if most
 of the move's own backup, which loses nothing but holds the queue. A machine that comes back at another address with its old data is still taken for one that was
 renamed, and one that comes back with its old site folder for one that never left. The runbook has both deleted.
 
-**The tests.** `tests/store/test_moving.py`. The last, for another address, is expected to fail.
+An independent tester of this fix showed two more limits, which are open. Any list that `hocket issue` sees counts, so a mistyped host makes a sound disk look as if it had left, and the
+store waits until that replica's `stays.toml` is deleted. Nothing is lost, so the fix was kept. And a machine that left under an earlier release is not known to have. Reading the
+former hosts from the old credentials was weighed, and would refuse sound disks wherever some of those have been deleted.
+
+**The tests.** `tests/store/test_moving.py`. Three are expected to fail.

@@ -12,5 +12,7 @@ the loaders once more, after the attributes were restored, mended those, and was
 that the extra call made a script skip a shard, if it also asks for `estimated_stepping_batches`. Choose a stage by the epoch's
 number.
 
+The generators are put back only for that call. At first they stayed so, and that tester showed that `on_train_start` then drew other numbers.
+
 **The test.** `tests/gate/test_lightning_habits.py`: `test_a_stop_keeps_a_loader_that_each_epoch_makes_anew`. Two of its cases are
 expected to fail.

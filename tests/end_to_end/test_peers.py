@@ -231,7 +231,8 @@ def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
     lab: Lab, client: Client, tmp_path: Path, is_held_first: bool
 ) -> None:
     """The trap runs until it is killed, so a machine that is slow meanwhile only adds to that."""
-    script = f"trap ': >trapped-$NODE_RANK; sleep 600; exit' TERM; {ONLOOKER} {WRAPPED}"
+    trap = ": >trapped-$NODE_RANK; while sleep 0.1; do echo >ran-$NODE_RANK; done; exit"
+    script = f"trap '{trap}' TERM; {ONLOOKER} {WRAPPED}"
     job = Pair(lab, client, tmp_path, script, grace_s=8.0, stoppable=True)
     job.await_training()
     shell = job.script(1)
@@ -248,7 +249,7 @@ def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
             process.kill()
     assert (job.end().state, job.has_published) == ("cancelled", False)
     assert killed_s - cancelled_s >= 2 * 8.0  # the wait is as long as the grace
-    assert killed_s - (tmp_path / "trapped-1").stat().st_mtime >= 5.5
+    assert (tmp_path / "ran-1").stat().st_mtime - (tmp_path / "trapped-1").stat().st_mtime >= 5.5
 
 
 def test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_silent_shim(

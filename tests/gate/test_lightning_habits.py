@@ -8,7 +8,6 @@ from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
 from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
 from tests.gate.test_state_outside_checkpoints import (
     LIGHTNING,
-    STEPS,
     assert_no_stop_matters,
     train,
 )
@@ -57,11 +56,34 @@ def test_a_training_that_stopped_early_goes_on_only_if_it_is_given_more(
     assert train(tmp_path, again, "", range(0))[1] == steps - 3 + 1
 
 
-def test_so_does_one_that_is_given_more_time(tmp_path: Path) -> None:
-    habit = "def at_epoch_end(model): model.trainer.should_stop = True\n"
-    train(tmp_path, LOGGING, habit + "options = dict(max_time=dict(days=1))", range(0))
-    _, steps = train(tmp_path, LOGGING, "options = dict(max_time=dict(days=2))", range(0))
-    assert steps == STEPS - 3 + 1
+TIMED = """
+import lightning
+from lightning.pytorch.callbacks import Timer
+class Late(Timer):
+    def time_elapsed(self, stage="train"): return {used_s} * trainer.global_step
+callbacks = [Late(dict(seconds={most_s}))]
+def at_epoch_end(model): model.trainer.should_stop = True
+"""
+
+
+@pytest.mark.parametrize(("used_s", "goes_on"), [(5, True), (0, False)])
+def test_more_time_counts_only_if_the_time_had_run_out(
+    tmp_path: Path, used_s: int, goes_on: bool
+) -> None:
+    train(tmp_path, LOGGING, TIMED.format(used_s=used_s, most_s=15), range(0))
+    _, steps = train(tmp_path, LOGGING, TIMED.format(used_s=used_s, most_s=99), range(0))
+    assert (steps > 1) == goes_on
+
+
+def test_a_limit_that_a_hook_sets_is_not_taken_for_more(tmp_path: Path) -> None:
+    habit = """
+import lightning
+class Limits(lightning.Callback):
+    def on_fit_start(self, trainer, model): trainer.fit_loop.epoch_loop.max_steps = 8
+callbacks = [Limits()]
+def at_epoch_end(model): model.trainer.should_stop = True
+"""
+    assert [train(tmp_path, LIGHTNING, habit, range(0))[1] for _ in range(2)] == [3 + 1, 1]
 
 
 def test_a_step_that_draws_its_own_batches_is_refused(tmp_path: Path) -> None:
@@ -110,6 +132,13 @@ data = Stream()
 RELOADS = {
     "a subset that is drawn": """
 def make(model): return DataLoader(torch.utils.data.Subset(data, torch.randint(3, [3]).tolist()))
+""",
+    "noise that is drawn as the training starts": """
+import lightning
+class First(lightning.Callback):
+    def on_train_start(self, trainer, model): model.noise = random.random() + torch.rand(())
+callbacks = [First()]
+def in_step(model): return model.noise
 """,
     "stages that are counted": """
 def make(model):
@@ -166,3 +195,17 @@ Model.val_dataloader = lambda model: torch.utils.data.DataLoader(torch.rand(2))
 Model.validation_step = lambda model, batch, at: model.a.bias.data.add_(batch)
 trainer.fit("""
     assert_no_stop_matters(tmp_path, LOGGING.replace("\ntrainer.fit(", hooks), "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a step is over")
+def test_a_module_that_changes_its_weights_by_hand_is_stopped(tmp_path: Path) -> None:
+    recipe = LIGHTNING.replace("optimizer.step(), optimizer.zero_grad()", "self.zero_grad()")
+    habit = """
+def set_up(model):
+    model.automatic_optimization = False
+    with (folder / "attempts").open("a") as file: file.write(".")
+def at_epoch_end(model):
+    (folder / str(model.current_epoch)).write_text((folder / "attempts").read_text())
+"""
+    train(tmp_path, recipe, habit, range(2, 3))
+    assert (tmp_path / "2").read_text() == ".."

@@ -7,10 +7,12 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from hocket.model.cluster import Cluster
 from hocket.site.authority import issue
 from hocket.site.config import ReplicaAddress
-from hocket.site.create import export_site, local_replicas
+from hocket.site.create import create_site, export_site, local_replicas
 from hocket.site.identity import Identity
+from hocket.site.stays import read_stays
 from hocket.store.managed.rules import Running, Stopped
 from hocket.store.operator import operate
 from tests.store.members import Members, running_members
@@ -92,5 +94,45 @@ def test_a_machine_that_comes_back_under_another_name_waits_too(tmp_path: Path) 
             )
             report = await members.peers.report(0)
             assert report and isinstance(report.status, Stopped)
+
+    asyncio.run(story())
+
+
+LOOKS_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only lists are seen")
+
+
+@LOOKS_ALIKE
+def test_a_list_that_was_never_used_costs_no_disk(tmp_path: Path) -> None:
+    site = create_site(tmp_path, Cluster.regular(1, 1), home := local_replicas(1))
+    for replicas in local_replicas(1, "localhost"), home:
+        issue(structs.replace(site, replicas=tuple(replicas)), [Identity.replica(0)])
+    assert not any(read_stays(site).values())
+
+
+@LOOKS_ALIKE
+def test_a_machine_that_left_under_an_earlier_release_is_known_to_have(tmp_path: Path) -> None:
+    site = create_site(tmp_path, Cluster.regular(1, 1), local_replicas(1, "localhost"))
+    site.stays_file.unlink()
+    issue(structs.replace(site, replicas=tuple(local_replicas(1))), [Identity.replica(0)])
+    assert all(read_stays(site).values())
+
+
+def test_a_disk_that_never_left_is_used_once_its_replica_has_no_list_of_stays(
+    tmp_path: Path,
+) -> None:
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members:
+            home = members.site.replicas
+            await members.write(1)
+            await members.kill(0)
+            issue_for(members, local_replicas(1, "localhost"))
+            issue_for(members, home)
+            await members.start(0)
+            await members.until_saying(0, "left the site")
+            await members.stop_replica(0)
+            members.site.stays_file.unlink()
+            await members.start(0)
+            members.store = members.new_client()
+            assert await members.written() == [1]
 
     asyncio.run(story())

@@ -233,10 +233,23 @@ class Progress:
         return {name: module for name, module in modules if _is_metric(module)}
 
 
-def before_reload(saved: Any) -> None:
-    """Lightning is about to make the loaders of the epoch in which it resumes, which may draw."""
-    if draws := saved.get("draws_before_reload"):
-        set_draws([torch.default_generator], draws)
+def before_reload(trainer: Any, saved: Any) -> None:
+    """Lightning is about to make the loaders of the epoch in which it resumes, which may draw.
+
+    Only they get that epoch's draws, since `on_train_start` is to find the script's own.
+    """
+    source, own = trainer.fit_loop._data_source, [torch.default_generator]
+
+    def make() -> Any:
+        del source.dataloader
+        draws = get_draws(own)
+        set_draws(own, saved["draws_before_reload"])
+        loaders = source.dataloader()
+        set_draws(own, draws)
+        return loaders
+
+    if saved.get("draws_before_reload") and trainer.fit_loop._should_reload_train_dl:
+        source.dataloader = make
 
 
 def attributes_of(trainer: Any, trusted: Collection[str]) -> Attributes:
