@@ -10,4 +10,4 @@ may be out of date. An independent tester of the operator's tools suspected it f
 **Still open.** With every replica down, the folder cannot tell a site that has run from a new one, whose servers must be issued by name before any replica
 starts. Never to go by the file would break those first steps of [Deploying](../docs/deploying.md). The command says that it went by the file.
 
-**The test.** `tests/cli/test_issuing.py`.
+**The test.** `tests/cli/test_issuing.py`. Its `test_nor_if_every_replica_of_a_site_that_has_run_is_down` is expected to fail.

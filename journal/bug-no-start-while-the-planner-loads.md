@@ -14,3 +14,4 @@ pinned spines. Nothing starts before NumPy and Numba are imported, which is abou
 that cannot be read or written used to kill every planner as it loaded, and is now done without.
 
 **The tests.** `tests/scheduler/planning/test_loading.py`, and `tests/planner/test_code_cache.py`.
+`test_a_job_is_placed_even_while_the_planner_s_process_is_importing` is expected to fail.

@@ -15,4 +15,4 @@ the shim's time, since a farm of hundreds of `srun`s would then time out. The sh
 within the bounds on steps.
 
 `tests/agent/test_hostile_jobs.py`: `test_a_job_cannot_keep_its_shim_busy_on_its_neighbours_cores`, and
-`tests/agent/test_real_time.py`.
+`tests/agent/test_real_time.py`, whose `test_a_real_time_job_cannot_keep_its_shim_busy_on_its_neighbours_cores` is expected to fail.

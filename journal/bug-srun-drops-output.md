@@ -8,4 +8,4 @@ ended the passing of input without closing it.
 
 **The fix.** It waits until the pipe is ready, for output, messages and input. It costs nothing.
 
-**The test.** The two `test_srun_waits_for_` tests in `tests/slurm/test_srun_streams.py`.
+**The tests.** `test_srun_waits_for_a_full_pipe_that_does_not_block` and the one after it, in `tests/slurm/test_srun_streams.py`.

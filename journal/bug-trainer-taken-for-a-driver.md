@@ -13,6 +13,7 @@ Still open: such a trainer whose `except` lies deeper, as in a library, if a bus
 unsaved at its limit. An independent tester confirmed that, and the same for one that was started by a relative path and has changed its folder.
 `test_such_a_trainer_is_told_though_a_library_catches_the_interrupt` is expected to fail. The cost is real too: a driver that ends with
 `except KeyboardInterrupt: sys.exit(130)`, or has the word in a comment, loses its trainer's save, and the stop is shown as failed.
+`test_a_driver_that_only_names_the_interrupt_is_not_taken_for_the_trainer` is expected to fail for that.
 
 To read more text would only move the line. Take two parents that call a library, which waits for a busier child inside `try`, and on
 `KeyboardInterrupt` calls a function of the parent's. One's function saves the model. The other's only logs, since its child is the trainer. They

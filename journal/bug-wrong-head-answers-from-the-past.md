@@ -11,3 +11,4 @@ read in those 2 s can still be stale: only asking a second member for every read
 etcd, as from bad memory.
 
 **The test.** `test_a_member_with_a_wrong_bit_in_its_head_is_replaced` in `tests/store/test_running_damage.py`.
+`test_no_read_is_stale_before_such_a_member_is_replaced` is expected to fail.

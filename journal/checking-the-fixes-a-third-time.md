@@ -106,5 +106,5 @@ Of the 133 scripts for the bugs that reviews found, 130 show theirs mended at 05
 | `test_all`, a shutdown while saving | By reading: the test struck another trial's job, which had since been placed on that server. | It lists the processes first. |
 | `test_guards_and_ranges`, and two with a `FakeAgent` | A deadline of 0.5 s for a megabyte; an agent that sent no pings. | The tests were changed. |
 | `test_a_trap_keeps_the_save`, with `out=$(train)` | [A bug](bug-trap-misses-its-trainer-s-output.md), whose cause was found later. | Mended. |
-| `test_a_trap_has_all_of_its_grace...`, `test_srun_waits_for_room...` | Each failed once, and [had too little slack](two-tests-on-a-starved-core.md). | The tests were changed. |
+| `test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim`, `test_srun_waits_for_room_that_a_step_from_outside_has` | Each failed once, and [had too little slack](two-tests-on-a-starved-core.md). | The tests were changed. |
 | The tiny `ecmp` benchmark | A port was taken, while two runs of all the tests shared the machine. | Nothing. |

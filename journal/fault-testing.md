@@ -483,7 +483,7 @@ In the nine clusters that waive nothing:
 | holds, hangs, power | 1,495 timed loops while neighbours lied; 9 answers that showed a hang; 10 servers switched off |
 
 Stops and older epochs are thin here, and rest mostly on the simulation.
-[What is not covered](../docs/fault-testing.md#what-is-not-covered) has grown by this round's features.
+[What is not covered](../docs/fault-testing.md#what-is-not-covered) has grown with the newer features.
 
 ## An independent check of the latest start, saves and the new planner
 

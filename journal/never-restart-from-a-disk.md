@@ -49,7 +49,7 @@ state, nobody can tell, and only the agents' floors notice. (Later, an operator 
 
 ## What the model found
 
-`tests/scheduler/store/model.py` runs the real rules against crashes between any two steps, and
+`tests/store/model.py` runs the real rules against crashes between any two steps, and
 rolls a minority of disks back and forth. Sixty seeds passed. Ten thousand did not (6093bef):
 
 | members | runs that lost a write | why | remedy (532d64d) |
