@@ -22,6 +22,16 @@ The third run of 4c3e1ae had a noisy host. Without it, the p99 at 500 a second i
 So few runs cannot tell either from noise. The fall in the rate that was seen at 39023e9, below, did not show.
 
 `--parts starts failovers` took 628 s at 4c3e1ae, with a `start_p99_ms` of 112 and a `burst_s` of 1.35. At 8a6e9ae it was cut off at our limit of 660 s, and its output was lost.
+So `--parts failovers` ran there alone, on another such machine, and took 401 s. `starts` has no figure at 8a6e9ae. With one run each:
+
+| in s | 4c3e1ae | 8a6e9ae |
+| --- | --- | --- |
+| `failover_s` | 1.88 | 1.89 |
+| the slowest acknowledgement meanwhile | 2.7 | 3.8 |
+| `converged_s`, after a kill and after a pause | 1.7, 3.8 | 1.6, 4.2 |
+| `storm_s` | 6.9 | 9.0 |
+
+Neither disturbed a job. The storm took 2 s longer, but [earlier versions](scale-against-others.md) ranged from 5.3 to 11.1 s.
 The parts `overload`, `soak` and `dashboard` were not run.
 
 `bench/run sites --seeds 1 --processes 4` ran on its 24 random sites, on a busy machine, which does not change a simulated goodput.
