@@ -87,7 +87,7 @@ def test_but_one_whose_step_has_a_trainer_does(lab: Lab, client: Client, tmp_pat
     assert job.end().state == "succeeded"
 
 
-@pytest.mark.skipif(KERNEL < (6, 15), reason="it keeps no code of a reaped process")
+@pytest.mark.xfail(KERNEL < (6, 15), reason="it keeps no code of a reaped process")
 def test_a_script_whose_trainer_has_failed_waits_for_nobody_after_a_background_command(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:

@@ -8,6 +8,7 @@ from tests.gate.test_lightning_saving import handler_restored  # noqa: F401
 from tests.gate.test_lightning_settings import seed_forgotten  # noqa: F401
 from tests.gate.test_state_outside_checkpoints import (
     LIGHTNING,
+    STEPS,
     assert_no_stop_matters,
     train,
 )
@@ -75,6 +76,11 @@ def test_more_time_counts_only_if_the_time_had_run_out(
     assert (steps > 1) == goes_on
 
 
+def test_a_script_may_have_a_timer_of_its_own(tmp_path: Path) -> None:
+    habit = "import lightning\nclass Timer(lightning.Callback): pass\ncallbacks = [Timer()]"
+    assert train(tmp_path, LIGHTNING, habit, range(2, 3))[1] == STEPS + 1
+
+
 def test_a_limit_that_a_hook_sets_is_not_taken_for_more(tmp_path: Path) -> None:
     habit = """
 import lightning
@@ -140,6 +146,12 @@ class First(lightning.Callback):
 callbacks = [First()]
 def in_step(model): return model.noise
 """,
+    "a split that is drawn once": """
+rows = []
+def make(model):
+    rows[:] = rows or torch.randint(3, [3]).tolist()
+    return DataLoader(torch.utils.data.Subset(data, rows))
+""",
     "stages that are counted": """
 def make(model):
     model.stage = getattr(model, "stage", -1) + 1
@@ -157,7 +169,7 @@ TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is m
 
 
 @pytest.mark.parametrize(
-    "habit", [pytest.param(it, marks=[] if "drawn" in it else TOO_SOON) for it in RELOADS]
+    "habit", [pytest.param(it, marks=[] if "is drawn " in it else TOO_SOON) for it in RELOADS]
 )
 def test_a_stop_keeps_a_loader_that_each_epoch_makes_anew(tmp_path: Path, habit: str) -> None:
     start = """

@@ -42,7 +42,6 @@ class Progress:
         self._done = loop.batch_progress.current.processed if is_after_stop or is_mid_epoch else 0
         self._is_first_epoch = True
         self._draws_at_start: Any = saved and saved["draws_at_start"]
-        self._draws_before_reload: Any = saved and saved.get("draws_before_reload")
         self._draws_before_hooks: Any = None
         self._earlier_loaders: list[Any] = []
         self._earlier_draws: Any = None
@@ -55,8 +54,6 @@ class Progress:
             self._attributes = attributes_of(self._trainer, self._trusted)
             self._attributes.restore_before_hooks(self._saved or {})
         self._attributes.before_hooks()
-        if self._fit_loop._should_reload_train_dl:
-            self._draws_before_reload = get_draws([torch.default_generator])
         self._fit_loop.setup_data()
         if self._is_first_epoch and self._saved:
             self._draws_before_hooks = self._saved.get("draws_before_hooks", self._draws_at_start)
@@ -148,7 +145,6 @@ class Progress:
     def _results(self) -> Any:
         state = {
             "draws_before_reading_ahead": self._is_read_ahead() and self._earlier_draws,
-            "draws_before_reload": self._draws_before_reload,
             "draws_before_hooks": self._draws_before_hooks,
             "draws_at_start": self._draws_at_start,
             "draws": get_draws(self._generators()),
@@ -231,25 +227,6 @@ class Progress:
     def _metrics(self) -> dict[str, Any]:
         modules = self._trainer.lightning_module.named_modules()
         return {name: module for name, module in modules if _is_metric(module)}
-
-
-def before_reload(trainer: Any, saved: Any) -> None:
-    """Lightning is about to make the loaders of the epoch in which it resumes, which may draw.
-
-    Only they get that epoch's draws, since `on_train_start` is to find the script's own.
-    """
-    source, own = trainer.fit_loop._data_source, [torch.default_generator]
-
-    def make() -> Any:
-        del source.dataloader
-        draws = get_draws(own)
-        set_draws(own, saved["draws_before_reload"])
-        loaders = source.dataloader()
-        set_draws(own, draws)
-        return loaders
-
-    if saved.get("draws_before_reload") and trainer.fit_loop._should_reload_train_dl:
-        source.dataloader = make
 
 
 def attributes_of(trainer: Any, trusted: Collection[str]) -> Attributes:
