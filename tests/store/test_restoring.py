@@ -74,7 +74,11 @@ def test_the_replica_need_not_see_the_backup_and_stops_nothing_if_it_cannot_take
             assert await members.written() == [1, 2]
             assert (members.pid(A), members.pid(B)) == pids
 
-            with patch(check_clocks, side_effect=backup.unlink):  # once the command has read it
+            def delete() -> int:  # once the command has read it
+                backup.unlink()
+                return 0
+
+            with patch(check_clocks, side_effect=delete):
                 await operator.restore(backup, frozenset({C}))
             members.store = members.new_client()
             assert await members.written() == [1]
@@ -381,5 +385,22 @@ def test_a_site_s_own_etcd_is_backed_up_though_it_began_as_one_of_ours(tmp_path:
             own = structs.replace(members.site, store_endpoints=members.site.store_urls)
             async with operate(own) as operator:
                 await operator.back_up(tmp_path / "backup")
+
+    asyncio.run(story())
+
+
+def test_a_restore_from_a_machine_whose_clock_is_a_little_ahead_is_seen_to_be_done(
+    tmp_path: Path,
+) -> None:
+    ahead = SimpleNamespace(time=lambda: time.time() + 60, monotonic=time.monotonic)
+
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            await operator.back_up(tmp_path / "backup")
+            with (
+                patch("hocket.store.operator.time", ahead),
+                patch("hocket.store.operator.MOST_CLOCK_ERROR_S", 600),  # as a slow seed hides 5 s
+            ):
+                await operator.restore(tmp_path / "backup", frozenset())
 
     asyncio.run(story())

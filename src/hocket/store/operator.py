@@ -150,10 +150,10 @@ class Operator:
         with backup.open("rb") as file:
             await _check_backup(backup, f"nothing was done, because {backup}")
             digest = await asyncio.to_thread(digest_of, file)
-            await self._check_clocks()
+            behind_ms = await self._check_clocks()
             order = Order("restore", without, at_ms=_now_ms())
             await self._peers.give_backup(self._me, order, file)
-        if await self._await_store(order.at_ms) != digest:
+        if await self._await_store(order.at_ms, behind_ms) != digest:
             raise HocketError(
                 f"the store came back from other data than {backup}, because another restore or "
                 "a recovery was ordered at the same time; agree on one, and run that again"
@@ -274,14 +274,18 @@ class Operator:
             member.state, member.note = "failed", _STALLED
         return member
 
-    async def _check_clocks(self) -> None:
-        """Raises if the clocks disagree, since a restore's time decides which keys expire."""
-        for member in await self.members():
+    async def _check_clocks(self) -> int:
+        """Raises if the clocks disagree, since a restore's time decides which keys expire.
+
+        Returns how far the slowest is behind this machine's, in milliseconds.
+        """
+        for member in (members := await self.members()):
             if abs(error_s := member.clock_error_ms / 1000) > MOST_CLOCK_ERROR_S:
                 raise HocketError(
                     f"the clock of replica {member.replica} is {error_s:+.0f} s from this "
                     "machine's, so nothing was done; correct the clocks first"
                 )
+        return int(max(0, *(-member.clock_error_ms for member in members)))
 
     async def _current_endpoints(self) -> AsyncIterator[str]:
         """The members that have just applied a transaction of ours, and so all before it."""
@@ -304,7 +308,7 @@ class Operator:
         await self._peers.give(self._me, order)
         await self._await_store()
 
-    async def _await_store(self, restore_ms: int = 0) -> bytes | None:
+    async def _await_store(self, restore_ms: int = 0, behind_ms: int = 0) -> bytes | None:
         """Returns what it was last restored from.
 
         An earlier restore may end after this one was ordered, but its generation is lower.
@@ -319,7 +323,8 @@ class Operator:
                     found = {item.key: item.value for items in result.ranges for item in items}
                     mark = found.get(MARK_KEY, b"").partition(b" ")[0]
                     generation = int(mark) if mark.isdigit() else 0
-                    if generation >= restore_ms and (store.restored_s or 0) >= restore_ms // 1000:
+                    is_new = (store.restored_s or 0) >= (restore_ms - behind_ms) // 1000
+                    if generation >= restore_ms and is_new:
                         return found.get(SOURCE_KEY)
                     if report and report.is_settled:
                         raise HocketError(
