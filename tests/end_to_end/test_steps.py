@@ -286,3 +286,9 @@ def test_a_job_s_steps_get_each_signal_once(client: Client, stop: str) -> None:
 def first_attempt(client: Client, job: str) -> Iterator[Any]:
     eventually(lambda: (now := client.status(job)).attempt > 1 or now.finished_s)
     return client.read_log(job, attempt=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one Ctrl-D only ends the line")
+def test_piped_input_ends_in_a_terminal_though_its_last_line_does_not(client: Client) -> None:
+    words = "exec", running(client), "--terminal", "--", "timeout", "--foreground", "5", "cat"
+    assert hocket(*words, given=b"abc").returncode == 0

@@ -221,3 +221,38 @@ def at_epoch_end(model):
 """
     train(tmp_path, recipe, habit, range(2, 3))
     assert (tmp_path / "2").read_text() == ".."
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its last batch looks like any other")
+def test_a_stop_keeps_the_metrics_of_a_stream_that_is_shorter_than_its_length(
+    tmp_path: Path,
+) -> None:
+    habit = """
+class Stream(torch.utils.data.IterableDataset):
+    def __len__(self): return 5
+    def __iter__(self): return (Data()[at] for at in range(3))
+data = Stream()
+def in_step(model): return model.log("mean", torch.rand(()), on_epoch=True, on_step=False) or 0.0
+def at_epoch_end(model): model.a.bias.data.add_(model.trainer.callback_metrics["mean"])
+"""
+    expected = train(tmp_path / "whole", LOGGING, habit, range(0))
+    assert train(tmp_path / "stopped", LOGGING, habit, range(6, 7)) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the first `fit` is given the second's checkpoint")
+@pytest.mark.parametrize("step", [10, 16], ids=["other weights", "a crash"])
+def test_a_stop_in_a_second_fit_of_one_trainer_does_not_matter(tmp_path: Path, step: int) -> None:
+    recipe = LIGHTNING.replace("def on_train_epoch_start", "def unused")
+    recipe += "trainer.fit_loop.max_epochs = 6\ntrainer.fit(model, loader)\n"
+    expected = train(tmp_path / "whole", recipe, "", range(0))
+    assert train(tmp_path / "stopped", recipe, "", range(step, step + 1)) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next optimizer is given it")
+def test_a_parameter_that_a_hook_replaced_is_not_trained_after_a_stop(tmp_path: Path) -> None:
+    habit = """
+def at_epoch_end(model):
+    if model.current_epoch == 0: model.b.bias = torch.nn.Parameter(model.b.bias.data.clone())
+"""
+    expected = train(tmp_path / "whole", LIGHTNING, habit, range(0))
+    assert train(tmp_path / "stopped", LIGHTNING, habit, range(5, 6)) == expected

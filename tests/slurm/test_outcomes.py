@@ -232,3 +232,17 @@ def test_srun_syncs_its_own_output_files(client: Client) -> None:
         "srun('-n1 -o out -e /dev/null echo result'.split())"
     )
     assert output(client, submit(f"\n#SBATCH -n1\n{sys.executable} spy.py")) == ["synced 7"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its trap is taken for the save")
+@pytest.mark.parametrize("code", [1, 143])
+def test_a_script_with_a_trap_does_not_fail_if_its_limit_comes_after_its_training(
+    client: Client, code: int
+) -> None:
+    """It may finish within its save limit, as it would with no trap, or run again."""
+    Path("run").touch()  # as its trainer has left it
+    publish = "[ $HOCKET_ATTEMPT != 1 ] || for _ in $(seq 15); do sleep 1; done; touch published"
+    script = f"\n#SBATCH -n1\ntrap 'exit {code}' TERM\n{publish}"
+    job = submit(script, "--stoppable --checkpoint run --time-limit 3s --requeue-at-limit job.sh")
+    output(client, job)
+    assert Path("published").exists()

@@ -273,6 +273,53 @@ def test_the_trap_on_exit_does_not_take_a_stopped_trainer_for_a_finished_one(
     stop(scheduler, tmp_path, f"trap '[ {is_done} ] && touch published' EXIT; {script}")
 
 
+@traces
+@pytest.mark.parametrize("end", [stop, cancel])
+@pytest.mark.parametrize(
+    "script",
+    [
+        pytest.param(
+            'echo "$(TRAIN)" >published',
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="bash makes any call while a trap is due"
+            ),
+        ),
+        'out=$(TRAIN); echo "$out" >published',
+    ],
+    ids=["at once", "assigned first"],
+)
+def test_no_builtin_writes_what_a_stopped_trainer_printed(
+    scheduler: Scheduler, tmp_path: Path, end: Callable[..., object], script: str
+) -> None:
+    end(scheduler, tmp_path, "trap exit TERM; " + script.replace("TRAIN", f"LOG=2 {TRAIN}"))
+
+
+UNREAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reader is warned too")
+# It prints once its reader has gone, or has had ample time to.
+PRINTS = (
+    "import select; (p := select.poll()).register(1, 0); p.poll(patience_ms); os.write(1, b'.')"
+)
+
+
+@pytest.mark.parametrize(
+    ("script", "patience_ms"),
+    [
+        pytest.param("TRAIN | tee log", 10_000, marks=UNREAD),
+        pytest.param("out=$(TRAIN)", 10_000, marks=UNREAD),
+        pytest.param("trap exit TERM; out=$(TRAIN | tee log)", 10_000, marks=UNREAD),
+        pytest.param("trap exit TERM; grep -q . <<<$(TRAIN)", 10_000, marks=UNREAD),
+        ("TRAIN | (trap '' TERM; tee log)", 500),
+    ],
+)
+def test_a_cancelled_trainer_may_print_before_it_saves(
+    scheduler: Scheduler, tmp_path: Path, script: str, patience_ms: int
+) -> None:
+    prints = shlex.quote(PRINTS.replace("patience_ms", str(patience_ms)))
+    script = script.replace("TRAIN", f"LOG=2 {TRAIN} {prints}")
+    cancel(scheduler, tmp_path, f"{script}; touch published")
+    assert (tmp_path / "saves/weights").exists()
+
+
 NAMES = "trap 'cp -r $out kept; exit' TERM; out=$(LOG=2 TRAIN '{}')"
 
 

@@ -153,3 +153,25 @@ def test_or_if_that_was_away_for_long_enough_to_have_caused_the_crash(site: Driv
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has the same for both")
 def test_but_not_if_only_its_agent_was_away(site: Driver) -> None:
     assert after_a_long_silence(site).state == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an agent's restart")
+def test_a_script_runs_again_if_a_short_cut_made_it_crash(site: Driver) -> None:
+    job = fail_beside_a_silent_server(site)
+    site.report(1, job, TOLD)
+    site.wait(10)
+    site.report(2, job, TOLD)
+    assert site.state_of(job) == "queued"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no server is silent by then")
+def test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over(site: Driver) -> None:
+    script = Batch("#!/bin/sh\n", only_if_lost=True)
+    job = site.run(JobSpec(("script",), 16, process_per="job", batch=script, restarts=3), 0, 1)
+    site.do(commands.Detached(0, (1,)))
+    site.wait(34)
+    site.report(1, job)
+    site.wait(1)
+    site.report(0, job, CRASH)
+    site.report(1, job, TOLD)
+    assert site.state_of(job) == "queued"
