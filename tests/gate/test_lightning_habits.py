@@ -78,7 +78,9 @@ def test_more_time_counts_only_if_the_time_had_run_out(
 
 def test_a_script_may_have_a_timer_of_its_own(tmp_path: Path) -> None:
     habit = "import lightning\nclass Timer(lightning.Callback): pass\ncallbacks = [Timer()]"
-    assert train(tmp_path, LIGHTNING, habit, range(2, 3))[1] == STEPS + 1
+    own_loop = "trainer.fit_loop.__class__ = type('Own', (type(trainer.fit_loop),), {})\n"
+    recipe = LIGHTNING.replace("trainer.fit(", own_loop + "trainer.fit(")
+    assert train(tmp_path, recipe, habit, range(2, 3))[1] == STEPS + 1
 
 
 def test_a_limit_that_a_hook_sets_is_not_taken_for_more(tmp_path: Path) -> None:
