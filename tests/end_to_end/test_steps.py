@@ -288,7 +288,6 @@ def first_attempt(client: Client, job: str) -> Iterator[Any]:
     return client.read_log(job, attempt=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one Ctrl-D only ends the line")
 def test_piped_input_ends_in_a_terminal_though_its_last_line_does_not(client: Client) -> None:
     words = "exec", running(client), "--terminal", "--", "timeout", "--foreground", "5", "cat"
     assert hocket(*words, given=b"abc").returncode == 0

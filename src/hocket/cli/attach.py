@@ -74,11 +74,13 @@ def _read_input() -> Iterator[bytes]:
 
 
 def _send_input(step: Step, has_terminal: bool, is_typed: bool) -> None:
+    data = b"\n"
     for data in _watching_for_escape() if is_typed else _read_input():
         if not step.write(data):
             return
     if has_terminal:
-        step.write(b"\x04")
+        is_in_a_line = not data.endswith((b"\n", b"\r"))  # where the first only ends the line
+        step.write(b"\x04" * (1 + is_in_a_line))
     else:
         step.close_input()
 
