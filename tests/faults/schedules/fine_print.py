@@ -114,7 +114,8 @@ def reads_when_full(scene: Scene) -> None:
     faults.kill_replica(leader, "scheduler")
     faults.restart(rig.lab.replicas[leader])
     with suppress(Missed):  # the checker says so, if it never answers
-        expect("an answer", lambda: rig.challenger.change(leader).code != "unavailable")
+        no_answers = "unavailable", "unknown"  # the second is the dying process's last connection
+        expect("an answer", lambda: rig.challenger.change(leader).code not in no_answers)
     with faults.window("full store"):
         scene.wait(TIMEOUTS_S)
         if takes_a_job():
