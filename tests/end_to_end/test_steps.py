@@ -288,6 +288,9 @@ def first_attempt(client: Client, job: str) -> Iterator[Any]:
     return client.read_log(job, attempt=1)
 
 
-def test_piped_input_ends_in_a_terminal_though_its_last_line_does_not(client: Client) -> None:
-    words = "exec", running(client), "--terminal", "--", "timeout", "--foreground", "5", "cat"
-    assert hocket(*words, given=b"abc").returncode == 0
+@pytest.mark.parametrize("reader", ["cat", "read last; cat"])
+def test_piped_input_ends_in_a_terminal_though_its_last_line_does_not(
+    client: Client, reader: str
+) -> None:
+    words = "exec", running(client), "--terminal", "--", "timeout", "--foreground", "20"
+    assert hocket(*words, "sh", "-c", reader, given=b"abc").returncode == 0

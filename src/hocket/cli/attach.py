@@ -79,8 +79,8 @@ def _send_input(step: Step, has_terminal: bool, is_typed: bool) -> None:
         if not step.write(data):
             return
     if has_terminal:
-        is_in_a_line = not data.endswith((b"\n", b"\r"))  # where the first only ends the line
-        step.write(b"\x04" * (1 + is_in_a_line))
+        # Within a line the first only sends that on, and a reader of lines takes one as its end.
+        step.write(b"\x04" * (1 if data.endswith((b"\n", b"\r")) else 3))
     else:
         step.close_input()
 
