@@ -83,13 +83,17 @@ The store's times were not measured again for formats 3 and 4.
 - An agent is turned away if it has older credentials than its server last used. One that may be on another machine waits for a fence.
 - A replica of a restored site serves nothing until it has heard of most replicas' revocations.
 - Under Lightning and the Trainer, an epoch takes 1.2 to 1.6 s more with a million rows, and a stop saves what training has changed, caches too.
+- Lightning's callback refuses a step that draws from `dataloader_iter`, and a later epoch's resume in a generator.
+- After a restore more jobs are held: a script that was ending at its limit, and a gang that had started in part.
+- A replica whose address has once been missing from the issuing folder's list does not use its disk until an operator says so.
+- A submission in an outage gives up after 15 s in all. `cancel --name` is refused if it would reach an element of another name, and `--key ''` always.
 - Slurm's commands inside a job need `env -S`, which came with coreutils 8.30.
 
 ## Formats and protocols
 
 | | now | an upgrade |
 | --- | --- | --- |
-| the store's state | 4 | reads formats 1 to 3, and applies their entries by the rules of their time |
+| the store's state | 5 | reads formats 1 to 4, and applies their entries by the rules of their time |
 | the store's supervisors | 3 | needs the same release on every replica |
 | the agent protocol | 3 | needs replicas and agents upgraded together; jobs run on |
 | an agent's disk | 2 | adopts format 1, which an earlier release then refuses |
