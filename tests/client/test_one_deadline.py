@@ -1,5 +1,7 @@
 """A submission is several calls, which have the time of one. The clock here is made up."""
 
+import threading
+import time
 from pathlib import Path
 
 import msgspec
@@ -18,7 +20,9 @@ from tests.scheduler.served import Served
 SLOW_S = 2.0
 
 
-class Clock:
+class Clock(threading.local):
+    """Each thread has its own, since a client that an earlier test left behind may still sleep."""
+
     now_s = 0.0
 
     def monotonic(self) -> float:
@@ -26,6 +30,8 @@ class Clock:
 
     def sleep(self, for_s: float) -> None:
         self.now_s += for_s
+        if threading.current_thread() is not threading.main_thread():
+            time.sleep(for_s)
 
 
 @pytest.fixture
