@@ -1,7 +1,7 @@
 # Checking the fixes a fourth time
 
-This is the last check, after [the third](checking-the-fixes-a-third-time.md). In no run under faults was an acknowledged job lost, started twice or given another's slot,
-outside what a restore may forget. **But promises are still broken:** the README lists them. And our own fault run missed deadlines each time that it ran as a whole.
+This is the last check, after [the third](checking-the-fixes-a-third-time.md). In no run under faults was an acknowledged job lost, an attempt started twice or a slot shared,
+outside what a restore may forget. **But promises are still broken:** a `--requeue` script can get an attempt that it did not ask for, and the README lists the rest. And our own fault run missed deadlines each time that it ran as a whole.
 The code last changed at 9c3cce5. The machine has 32 cores.
 
 ## Our own fault run
@@ -10,9 +10,9 @@ The code last changed at 9c3cce5. The machine has 32 cores.
 | --- | --- | --- | --- | --- | --- | --- |
 | a0a88a0 | 83001 | all | 150 | 974 | 41,416 | **6**: 5 deadlines, 1 of the test |
 | a0a88a0 | 83002 | all | not read | 921 | 40,491 | **7** deadlines |
-| 9c3cce5 | 83003 | all | not read | 757 | 39,899 | **11**: 10 deadlines, and a flood that changed the leader twice |
+| 9c3cce5 | 83003 | all | not read | 757 | 39,899 | **11**: 10 deadlines, and a change of leader in a flood |
 | 9c3cce5 | 83003 | 3, 7 and 9 | 45 | 352 | 9,781 | 0 |
-| 9c3cce5 | 83003 | 0, 1, 11 and 14 | mostly 35 | 418 | 16,059 | 0 |
+| 9c3cce5 | 83003 | 0, 1, 11 and 14 | 35, but briefly 880 | 418 | 16,059 | 0 |
 
 Every schedule set its scene. The two commits differ in one line of `hocket exec`, and in the test below. The last two rows have every cluster that had a violation, with fewer
 beside it. They suggest that the machine is too small for the whole run, and do not cancel the other rows.
