@@ -50,5 +50,5 @@ of them with five replicas.
 
 - A replica that does not reach etcd's leader cannot catch up, or vote, until the link is mended or the
   lead moves. Its status says that a link is broken. Nothing moves the lead for its sake.
-  (That was [mended later](bug-stranded-learner.md).)
+  (That was [mended later](bugs/stranded-learner.md).)
 - Replicas that are joined only by one-way links stay down.

@@ -17,7 +17,7 @@ The code last changed at 9c3cce5. The machine has 32 cores.
 Every schedule set its scene. The two commits differ in one line of `hocket exec`, and in the test below. The last two rows have every cluster that had a violation, with fewer
 beside it. They suggest that the machine is too small for the whole run, and do not cancel the other rows.
 
-- **Deadlines.** No job ran for 15 to 37 s eighteen times, thirteen of them on the cluster that trusts its disks, whose [cold start](bug-cold-start-misses-its-deadline.md) has 15 s. Four answers took 7 to 8 s.
+- **Deadlines.** No job ran for 15 to 37 s eighteen times, thirteen of them on the cluster that trusts its disks, whose [cold start](bugs/cold-start-misses-its-deadline.md) has 15 s. Four answers took 7 to 8 s.
   We traced one: in `half-join` a replica took so long to rejoin that the schedule's next reboot left two of five, and the store rightly waited.
 - **Of the test.** `reads-when-full` took a dying replica's broken connection for its successor's answer. It now waits for a real one. An independent reader found that as strict.
 
@@ -47,14 +47,14 @@ It judged running clusters against [the checklist](../docs/checklist.md), at a l
 | commit | seed | kind | faults | jobs | violations |
 | --- | --- | --- | --- | --- | --- |
 | 8a6e9ae | 81001 | wide; clocks, fencing, lost writes | 102 | 1,137 | 1 of the check |
-| 8a6e9ae | 81002 | wide; 5 replicas, trusted disks, lost writes | 113 | 1,519 | **1**, [the wrong server blamed](bug-own-failure-runs-again.md) |
+| 8a6e9ae | 81002 | wide; 5 replicas, trusted disks, lost writes | 113 | 1,519 | **1**, [the wrong server blamed](bugs/own-failure-runs-again.md) |
 | 8a6e9ae | 81003 | wide; restores | 82 | 343 | 0 |
 | 8a6e9ae | 81004 | wide; an upgrade from 249946e | 87 | 842 | **1**, half a model, while the earlier release still ran |
 | 8a6e9ae | 81005 | plain; 5 replicas, lost writes | 132 | 1,587 | 1 of the check |
 | 8a6e9ae | 81006 | wide; long partitions | 55 | 1,314 | 12 of the check |
 | 8a6e9ae | 81010 to 81013 | core | 142 | 1,303 | 0; a planted bug was caught |
 | 8a6e9ae | | alike, three times | | 247 | **13** of that blame; 4 of the check |
-| f25dfa4 | 81020 | wide; fencing, lost writes | 83 | 1,274 | **2**, of [one job at its limit](bug-limit-after-training-fails-a-script.md) |
+| f25dfa4 | 81020 | wide; fencing, lost writes | 83 | 1,274 | **2**, of [one job at its limit](bugs/limit-after-training-fails-a-script.md) |
 | f25dfa4 | 81021, 81022, 81026 | wide; restores; trusted disks; an upgrade from 8a6e9ae | 240 | 2,477 | 0 |
 | f25dfa4 | 81023, 81024 | core, alike | 29 | 379 | 0 |
 | cb70c75 | 81027 | wide; vouching, blackouts | 81 | 692 | 0 |
@@ -62,7 +62,7 @@ It judged running clusters against [the checklist](../docs/checklist.md), at a l
 | 9c3cce5 | 84001 to 84003 | wide; fencing; restores; trusted disks | 268 | 2,568 | 0 |
 | 9c3cce5 | 84004 | core | 48 | 287 | 0 |
 | 9c3cce5 | 84005 | alike | | | **2** of that blame, after a silence of over 15 s |
-| 9c3cce5 | 84006 | the scenes of its finds | | | **1**, [a withdrawn job that was at work](bug-withdrawn-job-had-run.md) |
+| 9c3cce5 | 84006 | the scenes of its finds | | | **1**, [a withdrawn job that was at work](bugs/withdrawn-job-had-run.md) |
 
 Its scenes also found wrong exit codes for several servers, a submission that outlasted its 15 s, and replicas that listed the queue in different orders. Those are mended. A wrong clock still names the wrong rank.
 Its author loosened three checks after the alarms above: for the last line of a withdrawn gang's history, for a job placed on a server that had just rebooted, and for `/readyz`, which takes 5 s to doubt.
@@ -77,8 +77,8 @@ Its author loosened three checks after the alarms above: for the last line of a 
 ## Testers and reviews
 
 Two reviews read all that changed in `src` from 4c3e1ae to 8a6e9ae. They and the testers of the clients and the operator's tools found more bugs, most in Lightning's callback. Other testers then attacked the fixes,
-and found that many made some other case worse. Four were undone for that: for [a stream's first batch](bug-stream-loses-its-first-batch.md), [reloaded loaders](bug-reloaded-loader-differs.md),
-[forgotten gangs](bug-forgotten-gang-waits-for-a-dead-server.md) and [elements' names](bug-four-in-the-command-line.md). The last few small fixes were only read, and the last line by nobody else.
+and found that many made some other case worse. Four were undone for that: for [a stream's first batch](bugs/stream-loses-its-first-batch.md), [reloaded loaders](bugs/reloaded-loader-differs.md),
+[forgotten gangs](bugs/forgotten-gang-waits-for-a-dead-server.md) and [elements' names](bugs/four-in-the-command-line.md). The last few small fixes were only read, and the last line by nobody else.
 **The testers never ran out of bugs**, so expect more, above all in the callbacks. Seen once and not explained: in a script with two `fit`s, a stop at the first one's last step changed the weights.
 
 One review also judged every change to the fault tests since 4c3e1ae. No seed, deadline or old waiver changed. It accepted six changes that are looser or easier:

@@ -72,11 +72,11 @@ These are new. A *scene* is one small site, played at 4596831 unless the text sa
 
 The scenes of the finds needed mending first. Two set no trigger, and so passed, and two broke off at a race of their own.
 
-Of the last check's nine scenes, eight passed at e3b6fc4. **[The overrun](bug-silent-server-adds-two-seconds.md) is still there** (A5, A6): with a server off, a gang was gone after 31.1 s, where its limit and grace are 28.
+Of the last check's nine scenes, eight passed at e3b6fc4. **[The overrun](bugs/silent-server-adds-two-seconds.md) is still there** (A5, A6): with a server off, a gang was gone after 31.1 s, where its limit and grace are 28.
 
 ## Our own runs
 
-The plain check ran for 5 minutes each at 056d6de. After that the code changed in two places: [a restore](bug-restore-dropped-during-a-seed.md) and [a callback](bug-own-new-crashes-a-resume.md).
+The plain check ran for 5 minutes each at 056d6de. After that the code changed in two places: [a restore](bugs/restore-dropped-during-a-seed.md) and [a callback](bugs/own-new-crashes-a-resume.md).
 
 | seed | replicas | options | load | faults | violations |
 | --- | --- | --- | --- | --- | --- |
@@ -88,7 +88,7 @@ The plain check ran for 5 minutes each at 056d6de. After that the code changed i
 
 | commit | clusters | load | faults | violations |
 | --- | --- | --- | --- | --- |
-| 249946e | all; six gave up at once, since [the rigs were starved](bug-rigs-share-one-session.md) | up to 240 | 483 | 44. Of the 40 that it printed, 2 are half a model, 12 a pause of 5 s beside a silent server, and 3 a job that first ran in a later attempt. One is an older plan, one a flood's change of leader, and the rest are deadlines |
+| 249946e | all; six gave up at once, since [the rigs were starved](bugs/rigs-share-one-session.md) | up to 240 | 483 | 44. Of the 40 that it printed, 2 are half a model, 12 a pause of 5 s beside a silent server, and 3 a job that first ran in a later attempt. One is an older plan, one a flood's change of leader, and the rest are deadlines |
 | 85caf58 | 17, beside tests; one gave up, and many schedules missed their scene. We ended it after 13 minutes | about 300 | 432 | 57: 47 deadlines; 9 lines for one job that was shown as hung while its script ran on after its trainer; 1 power-off, just as we ended the run |
 | e350dee | 8, 13, 15 and 16 | about 50 | 165 | 0 |
 | 056d6de | 0, 4 and 9 | about 120 | 179 | 3: after `damaged-database`, `damaged-log` and `read-only-disk`, no job ran for 16 to 35 s, where 15 are allowed. In the first, the seed took 18 s |
@@ -101,10 +101,10 @@ Of the 133 scripts for the bugs that reviews found, 130 show theirs mended at 05
 
 | test | cause | what was done |
 | --- | --- | --- |
-| `test_all[limit-ending]` | [A bug](bug-ending-script-fails-a-save.md). | Mended. |
-| `test_all[late agent-starting]` | By reading: a trainer that left just as the guard was lifted had its stop shown as `lost`. | [Mended](bug-lifted-guard-loses-a-trainer.md). |
+| `test_all[limit-ending]` | [A bug](bugs/ending-script-fails-a-save.md). | Mended. |
+| `test_all[late agent-starting]` | By reading: a trainer that left just as the guard was lifted had its stop shown as `lost`. | [Mended](bugs/lifted-guard-loses-a-trainer.md). |
 | `test_all`, a shutdown while saving | By reading: the test struck another trial's job, which had since been placed on that server. | It lists the processes first. |
 | `test_guards_and_ranges`, and two with a `FakeAgent` | A deadline of 0.5 s for a megabyte; an agent that sent no pings. | The tests were changed. |
-| `test_a_trap_keeps_the_save`, with `out=$(train)` | [A bug](bug-trap-misses-its-trainer-s-output.md), whose cause was found later. | Mended. |
+| `test_a_trap_keeps_the_save`, with `out=$(train)` | [A bug](bugs/trap-misses-its-trainer-s-output.md), whose cause was found later. | Mended. |
 | `test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim`, `test_srun_waits_for_room_that_a_step_from_outside_has` | Each failed once, and [had too little slack](two-tests-on-a-starved-core.md). | The tests were changed. |
 | The tiny `ecmp` benchmark | A port was taken, while two runs of all the tests shared the machine. | Nothing. |

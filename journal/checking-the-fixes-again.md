@@ -43,14 +43,14 @@ Each was repeated on a small site, and passed with its trigger left out. Three c
 
 | lines | what happened | at d733e23 |
 | --- | --- | --- |
-| S10 | *Forgotten gang.* After a restore, a [gang that was starting](bug-forgotten-gang-never-begins.md) or a [script that had ended](bug-forgotten-script-keeps-its-servers.md) kept servers, and blocked releases, for ever. | mended |
-| A1, E8 | A script [lost from its time limit](bug-late-script-loses-its-time-limit.md) the time that its first agent was paused. | mended |
-| T5 | After a stop, [the wait for an agent](bug-wait-for-an-agent-uses-the-limit.md) was taken from the limit; and an `unconfirmed` stop [renewed it](bug-unconfirmed-stop-renews-the-limit.md). | both mended |
-| A9 | *Full disk.* A server with [a few KiB left](bug-nearly-full-disk-fails-gangs.md) failed gangs of which nothing had begun. In the run, a power cut had undone the check's own freeing of the disk. | mended |
+| S10 | *Forgotten gang.* After a restore, a [gang that was starting](bugs/forgotten-gang-never-begins.md) or a [script that had ended](bugs/forgotten-script-keeps-its-servers.md) kept servers, and blocked releases, for ever. | mended |
+| A1, E8 | A script [lost from its time limit](bugs/late-script-loses-its-time-limit.md) the time that its first agent was paused. | mended |
+| T5 | After a stop, [the wait for an agent](bugs/wait-for-an-agent-uses-the-limit.md) was taken from the limit; and an `unconfirmed` stop [renewed it](bugs/unconfirmed-stop-renews-the-limit.md). | both mended |
+| A9 | *Full disk.* A server with [a few KiB left](bugs/nearly-full-disk-fails-gangs.md) failed gangs of which nothing had begun. In the run, a power cut had undone the check's own freeing of the disk. | mended |
 | A2, A18 | *Container.* A job with an image fails if its agent's data folder is lost, since its files are there. | **still there** |
 | A5, A6 | *Overrun.* A gang outlives its limit and grace by 5 s if another of its servers is off. | **still there** |
 
-It also repeated another tester's find, that [a restore passed a quota](bug-restore-passes-a-quota.md) (Q5), and saw it mended.
+It also repeated another tester's find, that [a restore passed a quota](bugs/restore-passes-a-quota.md) (Q5), and saw it mended.
 
 ## The other violations
 
@@ -68,10 +68,10 @@ It also repeated another tester's find, that [a restore passed a quota](bug-rest
 
 | lead | verdict |
 | --- | --- |
-| Not repeated (U5) | [A bug](bug-revocation-in-an-outage.md), repeated by forcing its order. Mended, except on a site with its own etcd. |
-| Status | [A bug](bug-slow-status-blames-the-store.md): a command that was short of processor time blamed the store. Mended. That it was the cause in this run is inferred, since only the last answer was kept. |
-| Log (Q13) | [A bug](bug-log-of-a-removed-server.md). Mended. The check must now accept `not_found` for such a log. |
-| Traceback | [A harmless slip of aiohttp's](bug-traceback-as-a-server-closes.md), after the answer was sent. It is no longer logged. |
+| Not repeated (U5) | [A bug](bugs/revocation-in-an-outage.md), repeated by forcing its order. Mended, except on a site with its own etcd. |
+| Status | [A bug](bugs/slow-status-blames-the-store.md): a command that was short of processor time blamed the store. Mended. That it was the cause in this run is inferred, since only the last answer was kept. |
+| Log (Q13) | [A bug](bugs/log-of-a-removed-server.md). Mended. The check must now accept `not_found` for such a log. |
+| Traceback | [A harmless slip of aiohttp's](bugs/traceback-as-a-server-closes.md), after the answer was sent. It is no longer logged. |
 | Step | No bug. The step was from outside, and its server was told to save at 3490.34 s, so it got the signal, as [the page on steps](../docs/steps.md#from-inside-a-job) says. The trainers had to wait 1.1 s more for the other server, whose agent was restarting. The check takes a trainer's signal for the start of a stop, and should take the order to save. `test_a_step_from_outside_is_signalled_while_the_trainer_awaits_its_other_servers` forces that order. |
 
 ## At the last change of the code
@@ -86,7 +86,7 @@ We ran the plain check again at 99bd187, for 5 minutes each, beside the tests.
 | 73004 | 3 | lost writes | 124 | 1,451 | 0 |
 | 73005 | 5 | | 149 | 2,342 | 0 |
 
-Before that, other testers made four short runs at a high load, and one more of blackouts. Two found [a stall](bug-ending-gang-stands-still.md), one had an early
+Before that, other testers made four short runs at a high load, and one more of blackouts. Two found [a stall](bugs/ending-gang-stands-still.md), one had an early
 `--signal`, one was spoiled by a change of its code as it ran, and one had no violation.
 
 **`bench/run faults --seed 72001` has not passed as a whole.** Its 16 clusters were too many for the machine, which was also running tests.

@@ -55,13 +55,13 @@ for the plain checks, and all were caught. The run of seed 51004 hung in the che
 
 - **Shutdown (P13, T2, T5).** A job with `--requeue-at-limit` was saving at its time limit when its server was shut down. The shim cut the save to the grace, and
   reported the limit and not the shutdown. So the stop was shown as `killed`, and the job failed, where it should be `lost` and run again. With the order
-  forced, it happens at 3edf41f and at 4c3e1ae alike. [It has since been mended](bug-shutdown-fails-a-save-at-the-limit.md).
+  forced, it happens at 3edf41f and at 4c3e1ae alike. [It has since been mended](bugs/shutdown-fails-a-save-at-the-limit.md).
 - **Port (A17).** A gang's task ended on its first server, and the next job there got the same `MASTER_PORT` while the gang's other tasks still ran. Once,
   after an agent's restart, a task even started while another user's job had that address. It would have reached the wrong job, but these jobs send nothing.
-  [It has since been mended](bug-two-jobs-on-one-port.md).
+  [It has since been mended](bugs/two-jobs-on-one-port.md).
 - **Compiler (C4, P11).** The first six runs skipped the step of [deploying](../docs/deploying.md) that compiles the planner, and placed nothing for their first 64 to 84 s.
   In two of them an early outage excused that. With the step, the first job starts in about a second or less. It costs only time, but a start does wait for a cache.
-  [It is still open](bug-no-start-while-the-planner-loads.md).
+  [It is still open](bugs/no-start-while-the-planner-loads.md).
 - **Refusals (P8).** `--requeue-at-limit` without `--checkpoint` is now refused as `malformed`, which the check did not expect. The refusal is sound: it is explicit,
   no such job ran, and without a checkpoint nothing can show a save. Such jobs name a checkpoint in all other runs.
 - **Of the check.** Two gangs went back to the queue, unstarted, because a server was cut off or lost power. And one `srun` lost the end of a task's output, and said so, when its
@@ -86,7 +86,7 @@ From seed 51012, jobs with no checkpoint have recipes of their own, so that they
 **two missed deadlines** (P11), of 19 and 20 s where 15 are allowed. Both are open.
 
 - In `trusted-blackout`, the store took 4.7 s to start from a disk, and the planner 10.7 s more to load.
-- In `damaged-database`, the store tried two disks in turn, and verified each, in 6 and 11 s. [It has since been mended](bug-disks-tried-in-turn.md).
+- In `damaged-database`, the store tried two disks in turn, and verified each, in 6 and 11 s. [It has since been mended](bugs/disks-tried-in-turn.md).
 
 ## After the last fixes
 

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-The fixes in the files named `bug-*.md` were kept whatever they cost. Each file has its own cost. These are the sums, against 4c3e1ae.
+The fixes in the files named `bugs/*.md` were kept whatever they cost. Each file has its own cost. These are the sums, against 4c3e1ae.
 
 ## Speed, at 8a6e9ae
 
@@ -73,7 +73,7 @@ The store's times were not measured again for formats 3 and 4.
 - `--requeue-at-limit` needs `--checkpoint`, the planner stops no job without one, and `SaveOnSignal` refuses persistent workers.
 - Steering needs Linux 5.12. Firewalls between servers must allow ports 29800 to 29927, and 29937.
 - The shims of a job of several servers begin and end together. Each exit is reported about 0.4 s later, or 3 s if a peer is out of reach.
-  While a server is silent, a warning comes up to 5 s late, and some trainers [get none](bug-silent-shim-costs-the-warning.md).
+  While a server is silent, a warning comes up to 5 s late, and some trainers [get none](bugs/silent-shim-costs-the-warning.md).
 - There a script's next command comes a few tenths of a second after its trainer's exit, and waits while another server is silent. No debugger can attach to a wrapper.
 - A stop that did not save uses up the time limit too. Any stop may take up to 10 s longer, for the first look at its checkpoint.
 - After a restore, tenants with quotas wait for every server, and a dead server needs an operator's fence. A restore is dropped if it has not begun within a minute.

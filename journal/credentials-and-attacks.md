@@ -24,7 +24,7 @@ replica will do. So a replica can be reached at any address. A test has an agent
 would undo it, and a replica that has just started would not know it yet. The file must be copied to
 three machines. It voids what was issued to a name *before a time*, so a person whose key was stolen
 can keep her name. The time of issue is in the serial number. (A file alone proved too little:
-[it is now in the log as well](bug-old-disk-forgets-revocation.md).)
+[it is now in the log as well](bugs/old-disk-forgets-revocation.md).)
 
 ## What the review found
 

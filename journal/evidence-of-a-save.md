@@ -91,4 +91,4 @@ One window is left. A command that a script starts in the instant between our li
 for part of its trap. If that is the trainer, it is not signalled, and the stop is shown as killed.
 
 That window has since been closed by pausing the script first. An exit code alone has ceased to count
-([why](bug-unsaved-stop-shown-as-saved.md)), and every wrapper is now held ([how](bug-wrapper-publishes-half-a-model.md)).
+([why](bugs/unsaved-stop-shown-as-saved.md)), and every wrapper is now held ([how](bugs/wrapper-publishes-half-a-model.md)).

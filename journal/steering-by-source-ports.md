@@ -27,7 +27,7 @@ nftables can tie a table to the process that made it, so that a crash leaves not
 the whole answer to "leave no rule behind". But NAT ends when a namespace's last NAT chain goes. Flushing
 the rules under a steered job reset its connections. So a crash of the agent would have killed jobs,
 which must outlive it. The table stays as long as the job, and the next agent removes one whose job has
-ended. A firewall reload could still kill a steered job, until [that was mended](bug-firewall-reload-kills-steered-job.md).
+ended. A firewall reload could still kill a steered job, until [that was mended](bugs/firewall-reload-kills-steered-job.md).
 
 A socket knows only its port before NAT. After a restart the agent would probe that one, and report the
 wrong spine, so it asks connection tracking for the port on the wire.

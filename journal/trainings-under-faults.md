@@ -22,7 +22,7 @@ client. The two on a peer's word were run only on later code, where they showed 
 
 ## What they found that was new
 
-[A restore and an old disk together forgot a revocation](bug-restore-and-old-disk-forget-revocation.md). The first try showed nothing, since the log was
+[A restore and an old disk together forgot a revocation](bugs/restore-and-old-disk-forget-revocation.md). The first try showed nothing, since the log was
 told again within milliseconds. A tripwire now holds that commit up.
 
 Two kinds of violation were the test's own. A script ran in a folder on its agent's disk, which was wiped. Its next `srun` said so and failed, and the script,

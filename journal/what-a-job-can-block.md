@@ -36,7 +36,7 @@ file, since its keeper has it open for writing.
 | **a thread for each rank** | kept; copies are up to 0.25 s old |
 
 A process cannot finish dying while one of its threads waits for that lock. So a job could keep the agent
-from restarting, until [the shim took over the writing](bug-job-blocks-agent-restart.md).
+from restarting, until [the shim took over the writing](bugs/job-blocks-agent-restart.md).
 
 ## The shim
 
@@ -62,7 +62,7 @@ in for that with a log that blocks.) So there is also a rule that needs no list 
 - **A flood.** One process of a neighbour's, connecting in a loop, made 8 of 10 steps fail to start within 4 s, and the other two
   took 6 to 12 s. It also kept the shim busy on a whole core, as root. A job of one server now uses a Unix socket. A job of several has no
   neighbours, but can still be flooded over the network. A filter by source address would shut out servers with several
-  addresses, or with translated ones, and so was left out. [A later fix](bug-steps-port-flood.md) turns strangers away by their first bytes.
+  addresses, or with translated ones, and so was left out. [A later fix](bugs/steps-port-flood.md) turns strangers away by their first bytes.
 - **A closed connection.** A job that had used the port left it in `TIME_WAIT`, and the next job of several servers failed to
   start. Checking the port before taking jobs would let one job idle a server for a minute. A privileged port needs root, and an address for
   each server. Instead each shim binds the port with `SO_REUSEPORT` while its job runs, which only the same account can share.

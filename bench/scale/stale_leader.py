@@ -18,9 +18,9 @@ from hocket.lab.processes import is_alive
 from hocket.lab.reaper import Reaper
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
-from hocket.scheduler.core.presence import desired
-from hocket.scheduler.core.records import Ledger
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state.records import Ledger
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import Log, encode_entry
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.timeouts import RETRY_S, until

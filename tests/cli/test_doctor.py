@@ -9,7 +9,7 @@ import pytest
 from hocket.cli import doctor
 from hocket.cli.main import run
 from hocket.scheduler import service
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.site.power import Power
 from tests.scheduler.served import Served

@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from hocket.cli.main import run
-from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.replica import Replica
 from hocket.site.authenticator import revoke
 from hocket.site.identity import Identity

@@ -25,8 +25,8 @@ PROXIES_VARIABLE = "FAULTS_SERVERS_FOR_TWO_PROXIES"
 def _wire_replica(wires: Tripwires, name: str) -> None:
     from hocket.model.planning import Start
     from hocket.scheduler import service
-    from hocket.scheduler.core import admission
-    from hocket.scheduler.core.commands import Decided
+    from hocket.scheduler.core.jobs import admission
+    from hocket.scheduler.core.state.commands import Decided
     from hocket.scheduler.replication import compaction
     from hocket.scheduler.replication.log import Log, decode_entry
     from hocket.scheduler.transport import proxy_pool

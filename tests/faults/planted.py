@@ -15,8 +15,12 @@ from hocket.agent.core.state import AgentState
 from hocket.model.api import Done
 from hocket.model.messages import Desired, Exit
 from hocket.scheduler.api import server, site
-from hocket.scheduler.core import admission, commands, lifecycle, machine, presence
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.attempts import lifecycle
+from hocket.scheduler.core.jobs import admission
+from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.log import Log, decode_entry
 from hocket.store.managed.disk import Life

@@ -14,8 +14,9 @@ from hocket.agent.executor import runner
 from hocket.agent.executor.steps import ask_shim
 from hocket.model.api import Done
 from hocket.model.messages import AskStep
-from hocket.scheduler.core import commands, elements, machine
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state.state import State
 from tests.faults.planted import Bug
 
 Plant = Callable[[Path], Any]

@@ -8,8 +8,10 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from hocket.model.messages import Exit
-from hocket.scheduler.core import commands, lifecycle, machine
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.attempts import lifecycle
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.state import State
 from tests.faults.planted import Bug
 from tests.faults.planted_in_sharing import Plant, drop_from_specs, only_say_yes_to
 

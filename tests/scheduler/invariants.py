@@ -6,9 +6,9 @@ from copy import deepcopy
 
 from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
-from hocket.scheduler.core import elements
-from hocket.scheduler.core.snapshot import Loader
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.snapshot import Loader
+from hocket.scheduler.core.state.state import State
 
 
 def validate(state: State) -> None:

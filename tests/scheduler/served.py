@@ -36,7 +36,7 @@ from hocket.model.messages import (
     ToAgent,
 )
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
 from hocket.scheduler.service import ReplicaSettings, serve
 from hocket.site.create import create_site, local_replicas

@@ -13,7 +13,7 @@ from hocket.model.formats import STATE
 from hocket.model.plan import Plan, Turns
 from hocket.model.planning import Replan
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.replication.log import ENTRIES_SPARED, Log, Manifest
 from hocket.store.operator import operate
 from tests.scheduler.core.driver import OK, Driver

@@ -23,10 +23,11 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start, Stop
 from hocket.model.resources import Machine
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission, agenda, commands
-from hocket.scheduler.core.commands import Command
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.jobs import admission, agenda
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.commands import Command
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 from tests.scheduler.core.driver import OK, Driver, dated_key
 
 SERVERS = 6

@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from itertools import combinations, permutations
 
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 
 Claims = list[list[tuple[float, int]]]  # by server: when each task is killed, and its slots
 

@@ -16,11 +16,11 @@ from hocket.model.planning import Fact, Policy
 from hocket.model.spec import JobSpec
 from hocket.planner.planner import Planner
 from hocket.planner.policies import make_planner
-from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.commands import Command, Entry, Proposal
+from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state.commands import Command, Entry, Proposal
+from hocket.scheduler.core.state.state import State
 from tests.scheduler.core.driver import OK, START_S
 from tests.scheduler.invariants import loaded, validate
 

@@ -30,8 +30,8 @@ from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.server import HANDLERS
-from hocket.scheduler.core import snapshot
-from hocket.scheduler.core.commands import Cancel, Refused
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.commands import Cancel, Refused
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.replica import Replica

@@ -16,10 +16,10 @@ from hocket.model.frames import frame
 from hocket.model.messages import Desired, Ping
 from hocket.model.routes import JOBS
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import snapshot
-from hocket.scheduler.core.commands import Entry, Refused
-from hocket.scheduler.core.presence import check_still_silent
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.servers.presence import check_still_silent
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.commands import Entry, Refused
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import Log
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import Explain

@@ -5,8 +5,8 @@ import pytest
 from hocket.client import OutcomeUnknown, Unavailable
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core import machine
-from hocket.scheduler.core.commands import Entry, Submit
-from hocket.scheduler.core.state import Changes, State
+from hocket.scheduler.core.state.commands import Entry, Submit
+from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.replication import log_follower
 from tests.scheduler.served import Served, request
 from tests.waiting import eventually

@@ -3,7 +3,7 @@ from msgspec import msgpack
 from hocket.model.plan import Pin, Placement, Plan, Turns
 from hocket.model.planning import Replan, Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.planning.driver import _bounded
 from hocket.scheduler.replication.leadership import ENTRY_BYTES
 from tests.scheduler.core.driver import WHOLE, Driver

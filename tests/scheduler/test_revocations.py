@@ -9,7 +9,7 @@ import pytest
 
 from hocket.cli.main import run
 from hocket.model import api, routes
-from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.state import commands, snapshot
 from hocket.site.authenticator import read_revoked, revoke
 from hocket.site.authority import issue
 from hocket.site.create import export_site

@@ -11,19 +11,12 @@ from hocket.model.plan import Plan
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.planner import slots
-from hocket.scheduler.core import (
-    backoff,
-    checkpoints,
-    commands,
-    lifecycle,
-    machine,
-    pools,
-    presence,
-    transitions,
-    validator,
-)
-from hocket.scheduler.core.records import Server, Task
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.attempts import backoff, checkpoints, lifecycle, transitions, validator
+from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state.records import Server, Task
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica

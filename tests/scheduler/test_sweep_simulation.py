@@ -6,10 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.dependencies import Dependency
-from hocket.scheduler.core import commands, elements, holds, machine, validator
-from hocket.scheduler.core.array_index import ArrayIndex
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.attempts import holds, validator
+from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state.array_index import ArrayIndex
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 from tests.scheduler.simulation.sweeps import simulate_sweeps
 
 

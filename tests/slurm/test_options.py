@@ -9,7 +9,7 @@ from hocket.model.batch import Notice
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import JobSpec, to_spec
-from hocket.scheduler.core.recipes import recipe_of
+from hocket.scheduler.core.state.recipes import recipe_of
 from hocket.slurm.batch import batch_job, is_batch_script, job_fields, options_of, resized
 from hocket.slurm.options import time_limit_s
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Literal
 
 from hocket.model.formats import STATE
-from hocket.scheduler.core.commands import Entry
+from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.replication.log import Log
 from hocket.store import layout
 from hocket.store.client import Operation, Put, Range, Store

@@ -22,7 +22,7 @@ An agent's disk may be old or empty, so nothing rests on it. Instead:
    (the server was fenced, or a backup restored), it goes back to step 1.
 
 The launches of a job of several servers are at first on *standby*. The agent does not start such a
-launch, but says whether it could. `scheduler.core.standby` has the reason.
+launch, but says whether it could. `scheduler.core.attempts.standby` has the reason.
 """
 
 from typing import Annotated, Literal

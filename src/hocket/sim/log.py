@@ -1,6 +1,6 @@
 """What outlives a leader in a simulation: all that the live log and the replicas would hold.
 
-A new planner is briefed from this alone, in the order of `hocket.scheduler.core.briefing`.
+A new planner is briefed from this alone, in the order of `hocket.scheduler.core.attempts.briefing`.
 """
 
 from collections.abc import Iterator

@@ -20,9 +20,9 @@ from hocket.scheduler.agents import sessions
 from hocket.scheduler.agents.fencing import Fencing
 from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.api import site as site_routes
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.records import DEAD_REPLICA, PowerOrder, Server
-from hocket.scheduler.core.watchdog import PATIENCE_S
+from hocket.scheduler.core.servers.watchdog import PATIENCE_S
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.records import DEAD_REPLICA, PowerOrder, Server
 from hocket.scheduler.replication.peers import Greeting, Peers, RackFindings
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.identity import Identity

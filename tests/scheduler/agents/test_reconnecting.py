@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents.sessions import Sessions
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
 from tests.scheduler.core.driver import Driver
 
 

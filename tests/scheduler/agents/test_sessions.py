@@ -4,7 +4,7 @@ import pytest
 
 from hocket.model.messages import PING_EVERY_S, Status
 from hocket.scheduler.agents import sessions
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 
 

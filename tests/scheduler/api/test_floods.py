@@ -15,7 +15,7 @@ import pytest
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api import server, shares
 from hocket.scheduler.core import machine
-from hocket.scheduler.core.commands import Command, Refused
+from hocket.scheduler.core.state.commands import Command, Refused
 from hocket.scheduler.replica import Replica
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request

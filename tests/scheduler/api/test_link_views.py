@@ -2,7 +2,7 @@ import asyncio
 
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.link_views import LinkLoads
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 

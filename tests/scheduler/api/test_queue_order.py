@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock, Mock
 from hocket.model import api
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.job_lists import list_queue
-from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state.state import State
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import loaded
 

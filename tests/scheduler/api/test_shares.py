@@ -14,7 +14,7 @@ from aiohttp import web
 
 from hocket import web as dashboard
 from hocket.scheduler.api import server, shares
-from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.transport.rate_limiter import MOST_OF_ONE_IDENTITY
 from hocket.site.authenticator import revoke
 from hocket.site.authority import issue

@@ -9,10 +9,10 @@ from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, elements
-from hocket.scheduler.core.commands import Command, Entry, Proposal, Result
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state.commands import Command, Entry, Proposal, Result
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.invariants import validate
 

@@ -4,8 +4,8 @@ from hocket.model.api import Acknowledgement
 from hocket.model.mesh import Dimension
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission
-from hocket.scheduler.core.commands import (
+from hocket.scheduler.core.jobs import admission
+from hocket.scheduler.core.state.commands import (
     Cancel,
     Command,
     RemoveServer,

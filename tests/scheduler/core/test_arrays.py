@@ -6,10 +6,18 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import RELEASED_ATTEMPTS, Exit
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission, elements, snapshot
-from hocket.scheduler.core.arrays import MOST_QUEUED
-from hocket.scheduler.core.commands import Cancel, PutOnHold, Release, Restored, Submit, Update
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.jobs import admission
+from hocket.scheduler.core.jobs.arrays import MOST_QUEUED
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import elements, snapshot
+from hocket.scheduler.core.state.commands import (
+    Cancel,
+    PutOnHold,
+    Release,
+    Restored,
+    Submit,
+    Update,
+)
 from tests.scheduler.core.driver import OK, Driver, dated_key
 from tests.scheduler.invariants import contents, loaded, validate
 

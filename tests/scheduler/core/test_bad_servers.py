@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from hocket.model.messages import Exit
 from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.invariants import loaded
 

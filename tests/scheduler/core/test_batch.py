@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 CRASH = Exit("exited", 1, rank=0, failed_s=5.0)

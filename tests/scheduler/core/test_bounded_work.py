@@ -13,7 +13,7 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Status
 from hocket.model.resources import Machine, ServerSize
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
+from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import loaded
 

@@ -2,9 +2,10 @@ import pytest
 
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission, agenda, snapshot
-from hocket.scheduler.core.commands import Cancel, Release, Restored, Submit
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.jobs import admission, agenda
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.commands import Cancel, Release, Restored, Submit
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.invariants import loaded
 

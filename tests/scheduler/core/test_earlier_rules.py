@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from hocket.model.api import Done
 from hocket.model.formats import STATE
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.invariants import loaded

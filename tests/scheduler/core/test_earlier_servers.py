@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hocket.model.plan import Placement
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import earlier_servers
+from hocket.scheduler.core.attempts import earlier_servers
 from tests.scheduler.core.driver import Driver
 
 

@@ -7,7 +7,8 @@ import pytest
 
 from hocket.model.job_control import JobUpdate
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission, commands, state
+from hocket.scheduler.core.jobs import admission
+from hocket.scheduler.core.state import commands, state
 from tests.scheduler.core.driver import Driver
 
 WIDE = "\N{GRINNING FACE}"

@@ -3,8 +3,8 @@
 import pytest
 
 from hocket.model.messages import Meeting, TaskStatus
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_restores import RESTORED_S, register
 

@@ -10,7 +10,8 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Meeting, Status, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.model.steps import PORT_OFFSET
-from hocket.scheduler.core import commands, presence
+from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 PAIR, WHOLE_SERVER = JobSpec(("train",), accelerators=16), JobSpec(("train",), accelerators=8)

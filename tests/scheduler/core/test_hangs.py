@@ -4,8 +4,8 @@ import pytest
 
 from hocket.model.messages import Status, TaskStatus
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.core.servers.watchdog import Watchdog
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 REPORTED = JobSpec(("true",), accelerators=16, restarts=1)

@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from hocket.model.job_control import JobUpdate
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission, arrays, pacing, snapshot
-from hocket.scheduler.core.arrays import MOST_QUEUED
-from hocket.scheduler.core.commands import Cancel, PutOnHold, Release, Submit, Update
+from hocket.scheduler.core.jobs import admission, arrays, pacing
+from hocket.scheduler.core.jobs.arrays import MOST_QUEUED
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.commands import Cancel, PutOnHold, Release, Submit, Update
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_arrays import queued, sweep
 

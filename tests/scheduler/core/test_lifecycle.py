@@ -5,11 +5,11 @@ from hocket.model.messages import Exit, Peer
 from hocket.model.plan import Placement, Plan, Turns
 from hocket.model.planning import JobAdopted, JobGone, JobQueued, Replan, ServerChanged, Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.presence import desired
-from hocket.scheduler.core.records import Spent
-from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.servers.watchdog import Watchdog
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.records import Spent
 from tests.scheduler.core.driver import OK, START_S, WHOLE, Driver, dated_key
 
 PAIR = JobSpec(("train",), 16)

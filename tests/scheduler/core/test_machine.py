@@ -1,6 +1,7 @@
 import pytest
 
-from hocket.scheduler.core import commands, machine
+from hocket.scheduler.core import machine
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 
 

@@ -9,7 +9,7 @@ from hocket.agent.core.state import AgentState
 from hocket.agent.executor import disk
 from hocket.model.messages import MAX_RELEASED, Desired, Status
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import START_S, Driver
 
 

@@ -4,8 +4,8 @@ import pytest
 
 from hocket.model.api import NewServer
 from hocket.model.messages import TaskStatus
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.core.test_power_orders import order
 from tests.scheduler.core.test_restores import ONE, RESTORED_S, register

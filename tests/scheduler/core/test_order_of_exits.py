@@ -7,8 +7,8 @@ import pytest
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.records import Job
 from tests.scheduler.core.driver import OK, Driver
 
 CRASH = Exit("exited", 3, "RANK 0 exited with 3", rank=0, failed_s=1.0)

@@ -1,7 +1,7 @@
 from hocket.model.job_control import JobUpdate
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.core.packed_specs import KEPT_UNPACKED, LARGEST_JOB_BYTES
+from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state.packed_specs import KEPT_UNPACKED, LARGEST_JOB_BYTES
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import contents, loaded
 

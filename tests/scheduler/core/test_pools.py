@@ -6,8 +6,8 @@ from hocket.model.api import NewServer, PoolSettings, Problem
 from hocket.model.planning import RoomKept
 from hocket.model.pool import MOST_POOLS, Pool
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import FOUR_SERVERS, Driver
 from tests.scheduler.pooled_jobs import POOLS
 

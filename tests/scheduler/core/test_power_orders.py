@@ -3,7 +3,8 @@ import pytest
 from hocket.model.api import NewServer, Problem
 from hocket.model.messages import Status
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, power_orders, snapshot
+from hocket.scheduler.core.servers import power_orders
+from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import loaded
 

@@ -6,8 +6,8 @@ import pytest
 
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 SERVER = JobSpec(("true",), accelerators=8)

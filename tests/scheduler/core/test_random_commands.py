@@ -15,9 +15,10 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.api.job_lists import summary
-from hocket.scheduler.core import admission, agenda, arrays, commands, elements, snapshot
-from hocket.scheduler.core.commands import Command
+from hocket.scheduler.core.jobs import admission, agenda, arrays
 from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import commands, elements, snapshot
+from hocket.scheduler.core.state.commands import Command
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import OK, WHOLE, Driver
 from tests.scheduler.invariants import contents, loaded

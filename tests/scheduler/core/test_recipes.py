@@ -4,8 +4,8 @@ from hocket.model.job import RecipeStats
 from hocket.model.messages import Exit
 from hocket.model.planning import JobGone, JobQueued, RecipeLearned
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import recipes, snapshot
-from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.state import recipes, snapshot
 from tests.scheduler.core.driver import OK, Driver
 from tests.scheduler.invariants import loaded
 

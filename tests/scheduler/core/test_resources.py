@@ -11,9 +11,9 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.resources import Machine, ServerSize
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import WHOLE, Driver
 

@@ -11,9 +11,9 @@ from hocket.model.messages import Exit, Holding, Launch, Meeting, Status, TaskSt
 from hocket.model.planning import QuotaSet
 from hocket.model.spec import JobSpec, new_key
 from hocket.scheduler.api import steps
-from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import OK, START_S, Driver, dated_key
 from tests.scheduler.invariants import contents, loaded
 

@@ -4,8 +4,8 @@ import pytest
 
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import START_S, Driver
 
 LOST, WELL = Exit("lost"), Exit("exited", 0)

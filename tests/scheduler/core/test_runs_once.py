@@ -4,7 +4,7 @@ import pytest
 
 from hocket.model.messages import Exit
 from hocket.model.spec import Interactive, JobSpec
-from hocket.scheduler.core.presence import desired
+from hocket.scheduler.core.servers.presence import desired
 from tests.scheduler.core.driver import OK, Driver
 
 SCRIPT = JobSpec(("script",), 16, process_per="job", restarts=1)

@@ -2,9 +2,9 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import RecipeStats
 from hocket.model.planning import RecipeLearned
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, recipes, snapshot
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import commands, recipes, snapshot
+from hocket.scheduler.core.state.state import State
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import contents, loaded, validate
 

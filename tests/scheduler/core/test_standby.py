@@ -7,9 +7,9 @@ import pytest
 from hocket.model.messages import NOT_CHECKED_YET, Exit, Status
 from hocket.model.planning import Standing
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.presence import desired
-from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.servers.watchdog import Watchdog
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 PAIR = JobSpec(("train",), 16)

@@ -5,8 +5,8 @@ import pytest
 from hocket.model.messages import Exit
 from hocket.model.planning import JobQueued, Standing
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.core.briefing import briefing
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import START_S, Driver
 from tests.scheduler.invariants import loaded
 

@@ -15,10 +15,11 @@ from hocket.model.planning import (
     StoppableChanged,
 )
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import checkpoints, commands, snapshot
-from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.presence import desired
-from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.core.attempts import checkpoints
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.servers.watchdog import Watchdog
+from hocket.scheduler.core.state import commands, snapshot
 from tests.scheduler.core.driver import OK, START_S, Driver
 
 STOPPABLE = JobSpec(("train",), 16, stoppable=True, checkpoint="/run")

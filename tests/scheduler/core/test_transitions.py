@@ -3,8 +3,8 @@ from typing import get_args
 from hocket.model.api import FINISHED, JobState
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.records import StopCause
-from hocket.scheduler.core.transitions import ENDINGS, OVERRIDES, TRANSITIONS
+from hocket.scheduler.core.attempts.transitions import ENDINGS, OVERRIDES, TRANSITIONS
+from hocket.scheduler.core.state.records import StopCause
 from tests.scheduler.core.driver import Driver
 
 

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from hocket.model.api import PoolSettings
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
 from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import commands, snapshot
 from hocket.scheduler.replication.log import decode_entry
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import loaded

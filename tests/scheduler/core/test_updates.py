@@ -7,8 +7,8 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.plan import Placement, Plan
 from hocket.model.planning import JobGone, JobQueued, Standing, Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import elements
-from hocket.scheduler.core.commands import (
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.commands import (
     Cancel,
     Command,
     Decided,

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, presence
-from hocket.scheduler.core.verdicts import VERDICTS
+from hocket.scheduler.core.attempts.verdicts import VERDICTS
+from hocket.scheduler.core.servers import presence
+from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 SCRIPT = JobSpec(("job.sh",), 16, time_limit_s=1000, batch=Batch("srun x", only_if_lost=True))

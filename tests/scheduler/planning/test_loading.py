@@ -16,9 +16,9 @@ from hocket.model.planning import Replan, Standing, TimingSwitched
 from hocket.model.spec import JobSpec
 from hocket.planner.warm import warm_up_the_stand_in
 from hocket.scheduler import timeouts
-from hocket.scheduler.core import snapshot
-from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.commands import Command
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.commands import Command
 from hocket.scheduler.planning import driver, planner_process
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerProcess, PlannerReply, Round

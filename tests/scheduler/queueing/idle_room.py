@@ -8,7 +8,7 @@ import math
 from collections import defaultdict
 
 from hocket.model.planning import Decision, Standing, Start, Waiting
-from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state.records import Job
 from tests.scheduler.queueing.site import Site
 from tests.scheduler.sure_room import (
     claims_in,

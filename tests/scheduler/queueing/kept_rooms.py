@@ -3,7 +3,7 @@
 import math
 
 from hocket.model.planning import Decision, RoomKept, Start
-from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state.records import Job
 from tests.scheduler.queueing.site import Site
 from tests.scheduler.sure_room import claims_in, killed_s, open_to, pool_of, sure_room_s
 

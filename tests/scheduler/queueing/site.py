@@ -10,13 +10,13 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Launch, Status, TaskStatus
 from hocket.model.planning import Decision, Fact, Policy, Waiting
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, snapshot
-from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.job_facts import with_new_requests
+from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.presence import desired
-from hocket.scheduler.core.state import State
-from hocket.scheduler.core.watchdog import Watchdog
+from hocket.scheduler.core.servers.presence import desired
+from hocket.scheduler.core.servers.watchdog import Watchdog
+from hocket.scheduler.core.state import commands, snapshot
+from hocket.scheduler.core.state.job_facts import with_new_requests
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.planning.pools import planner_for
 from tests.scheduler.invariants import loaded
 

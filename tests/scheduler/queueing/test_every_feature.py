@@ -18,7 +18,7 @@ from hocket.planner.packing.selection import Selector
 from hocket.planner.policies.baselines import InOrder, StandIn
 from hocket.planner.policies.phased import Phased
 from hocket.planner.queueing.fair_share import FairShare
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.pools import Pools
 from tests.scheduler.queueing.idle_room import IdleRoom
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct

@@ -13,7 +13,8 @@ from hocket.model.cluster import Cluster
 from hocket.model.planning import Waiting
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import admission, commands
+from hocket.scheduler.core.jobs import admission
+from hocket.scheduler.core.state import commands
 from tests.scheduler.invariants import validate
 from tests.scheduler.pooled_jobs import POOLS
 from tests.scheduler.queueing import test_hostile_streams as hostile

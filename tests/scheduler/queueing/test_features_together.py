@@ -14,7 +14,7 @@ from hocket.model.planning import Waiting
 from hocket.model.pool import Pool
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.referee import Referee
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 

@@ -5,7 +5,7 @@ import pytest
 from hocket.model.cluster import Cluster
 from hocket.model.spec import JobSpec
 from hocket.planner.packing.forecast import FORECAST
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.pooled_jobs import POOLS
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_fair_share import fair_site, submit

@@ -15,7 +15,7 @@ from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
 from hocket.planner.planner import Planner
 from hocket.planner.queueing.promise import Promise, Promises
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.referee import Referee
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 

@@ -12,7 +12,7 @@ from hocket.model.job_control import JobUpdate
 from hocket.model.planning import Decision, Start
 from hocket.model.spec import JobSpec
 from hocket.planner.packing.window import DEPTH
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.referee import SLACK_S, Referee
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site
 

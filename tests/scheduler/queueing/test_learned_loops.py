@@ -9,7 +9,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.job import Report
 from hocket.model.planning import JobMeasured, Running
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.site import DAY_S, Conduct, Site
 
 

@@ -12,7 +12,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.planner import island_search
 from hocket.planner.island_search import IslandSearch, Want
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Site
 from tests.scheduler.queueing.test_features_together import all_but, servers_of, submit, take_down
 

@@ -15,7 +15,7 @@ from hocket.planner.compiled import Floats
 from hocket.planner.estimation.run_times import SAMPLES, RunTimes
 from hocket.planner.policies.phased import Phased
 from hocket.planner.stops import mover
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.planner.test_learning import seen
 from tests.scheduler.queueing.site import HOUR_S, Conduct, Site
 from tests.scheduler.queueing.test_hostile_streams import Adversary

@@ -24,7 +24,7 @@ from hocket.model.spec import JobSpec
 from hocket.planner.policies import make_planner
 from hocket.planner.queueing.promise import Promise
 from hocket.planner.queueing.queue import LONGEST_FRONT
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from hocket.scheduler.planning.pools import Pools
 from tests.scheduler.pooled_jobs import POOLS, in_any_pool
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct, Site

@@ -10,7 +10,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.messages import Status, TaskStatus
 from hocket.model.planning import Policy, Waiting
 from hocket.model.resources import Machine
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Site
 from tests.scheduler.queueing.test_features_together import TWINS, servers_of, submit
 

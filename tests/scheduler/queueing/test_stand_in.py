@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hocket.model.cluster import Cluster
 from hocket.model.messages import Exit, Launch
 from hocket.model.planning import Policy, Waiting
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Site
 from tests.scheduler.queueing.test_features_together import (
     FAIR,

@@ -17,7 +17,7 @@ from hocket.planner.islands import islands_of
 from hocket.planner.planner import Planner
 from hocket.planner.queueing.fair_share import FairShare
 from hocket.planner.stops.rooms import Leaving
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from tests.scheduler.pooled_jobs import POOLS
 from tests.scheduler.queueing.kept_rooms import KeptRooms
 from tests.scheduler.queueing.site import DAY_S, HOUR_S, Conduct

@@ -10,8 +10,8 @@ import pytest
 from msgspec import msgpack
 
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import snapshot
-from hocket.scheduler.core.commands import Submit
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.commands import Submit
 from hocket.scheduler.replication import compaction, leadership
 from hocket.scheduler.replication.log import Log, Manifest
 from hocket.scheduler.timeouts import DRAFT_STALLED_S

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.commands import Submit
+from hocket.scheduler.core.state.commands import Submit
 from hocket.scheduler.replication import log_follower
 from hocket.store.client import Put
 from tests.scheduler.simulation.world import World

@@ -12,8 +12,9 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents.sessions import Sessions
-from hocket.scheduler.core import commands, standby
-from hocket.scheduler.core.commands import Command, Proposal
+from hocket.scheduler.core.attempts import standby
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.commands import Command, Proposal
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.leadership import Leadership
 from hocket.scheduler.replication.peers import Forward, Peers

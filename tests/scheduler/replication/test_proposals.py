@@ -2,8 +2,8 @@ import asyncio
 
 from msgspec import Raw
 
-from hocket.scheduler.core.commands import HandOver
-from hocket.scheduler.core.state import Changes
+from hocket.scheduler.core.state.commands import HandOver
+from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.proposals import Proposals
 
 

@@ -9,10 +9,10 @@ from hocket.agent.core.events import Audit
 from hocket.model.messages import Launch
 from hocket.model.plan import Plan
 from hocket.model.planning import Start
-from hocket.scheduler.core import elements, snapshot
-from hocket.scheduler.core.commands import Decided, Entry
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import elements, snapshot
+from hocket.scheduler.core.state.commands import Decided, Entry
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
 from hocket.store.client import Put
 from hocket.store.layout import open_entry

@@ -12,7 +12,7 @@ from hocket.model import messages
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.messages import Desired, Exit, FromAgent, Launch, Pong, Status, ToAgent
 from hocket.scheduler.agents.sessions import Session, Sessions
-from hocket.scheduler.core.commands import Reported
+from hocket.scheduler.core.state.commands import Reported
 from hocket.scheduler.replica import Replica
 from tests.scheduler.simulation.checks import Checks
 from tests.scheduler.simulation.loops import Loop

@@ -17,8 +17,8 @@ from msgspec.structs import replace
 from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
 from hocket.model.planning import Standing, Start
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 from tests.scheduler.sure_room import claims_in, killed_s, pool_of, sure_room_s
 
 LAUNCH_S = 2.0  # from a placement to its processes, and from their end to the next placement

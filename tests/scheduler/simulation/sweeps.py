@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from hocket.model.job_control import JobUpdate
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import agenda, arrays, commands
-from hocket.scheduler.core.commands import Command
+from hocket.scheduler.core.jobs import agenda, arrays
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.commands import Command
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import compaction
 from tests.scheduler.simulation.checks import Checks

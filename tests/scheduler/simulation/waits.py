@@ -14,10 +14,10 @@ from hocket.model.arrays import element_id, parse_array, split_id
 from hocket.model.dependencies import parse_dependencies
 from hocket.model.messages import Launch
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands, elements
-from hocket.scheduler.core.commands import Command, Result
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import commands, elements
+from hocket.scheduler.core.state.commands import Command, Result
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 
 
 def jobs_of(job: str, spec: JobSpec) -> list[str]:

@@ -12,8 +12,8 @@ from hocket.model.api import Acknowledgement, StopSettings
 from hocket.model.cluster import Cluster
 from hocket.model.planning import Policy
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication import compaction
 from hocket.scheduler.timeouts import until

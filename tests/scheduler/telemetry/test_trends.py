@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 from hocket.scheduler.telemetry.trends import INTERVAL_S, TrendRecorder
 from tests.scheduler.core.driver import Driver
 from tests.scheduler.simulation.nodes import Node

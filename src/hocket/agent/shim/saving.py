@@ -18,8 +18,8 @@ No process is signalled until the wrappers above it are held. `stop` has the pha
 A script with a trap is itself the trainer if nothing in it has a handler. A shell runs a trap only
 after its present command, so that command may get the signal later. What the trap runs never does.
 
-`scheduler.core.checkpoints` has the table from these facts to the outcome of the stop. Standard
-library only, for the shim.
+`scheduler.core.attempts.checkpoints` has the table from these facts to the outcome of the stop.
+Standard library only, for the shim.
 """
 
 import re

@@ -13,11 +13,11 @@ from contextlib import suppress
 
 from hocket.model.spec import as_line
 from hocket.scheduler.agents.silences import Silences
-from hocket.scheduler.core import commands
-from hocket.scheduler.core.commands import Command, Refused, Result
-from hocket.scheduler.core.power_orders import obstacle
-from hocket.scheduler.core.records import DEAD_REPLICA, FORGOTTEN_REPLICA, PowerOrder, Server
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.servers.power_orders import obstacle
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.commands import Command, Refused, Result
+from hocket.scheduler.core.state.records import DEAD_REPLICA, FORGOTTEN_REPLICA, PowerOrder, Server
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, REQUEST_S, now_s
 from hocket.site.power import TIMEOUT_S, Power, PowerFailed

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from hocket.model.cluster import Cluster
 from hocket.model.messages import CheckRack, RackChecked
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import RackFindings
 
 CHECKS_A_SWEEP = 50

@@ -5,8 +5,8 @@ clocks that may be stepped. Time in which this replica was paused or out of touc
 since the server may have been trying to reach it.
 """
 
-from hocket.scheduler.core.state import Changes, State
-from hocket.scheduler.core.watchdog import SWEEP_S
+from hocket.scheduler.core.servers.watchdog import SWEEP_S
+from hocket.scheduler.core.state.state import Changes, State
 
 
 class Silences:

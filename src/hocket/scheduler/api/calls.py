@@ -14,9 +14,9 @@ from hocket.model.arrays import element_id, parse_array
 from hocket.model.planning import Policy
 from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
-from hocket.scheduler.core import elements
-from hocket.scheduler.core.commands import Command, Once, Refused
-from hocket.scheduler.core.records import Job
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.commands import Command, Once, Refused
+from hocket.scheduler.core.state.records import Job
 from hocket.scheduler.replica import Replica
 from hocket.site.authenticator import Authenticator
 from hocket.site.config import ReplicaAddress

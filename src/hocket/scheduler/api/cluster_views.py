@@ -9,8 +9,8 @@ from hocket.model import api
 from hocket.model.pool import Pool, PoolView
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
-from hocket.scheduler.core.records import Spent
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.records import Spent
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import RackFindings
 from hocket.scheduler.telemetry.trends import goodput

@@ -7,10 +7,10 @@ from hocket.model import api, routes
 from hocket.model.arrays import element_id, id_order, parse_array, split_id
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
-from hocket.scheduler.core import elements
-from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.core.records import PLACED, Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.records import PLACED, Job
+from hocket.scheduler.core.state.state import State
 
 SEARCHED_CHARACTERS = 4096  # of a job's name and command
 

@@ -16,12 +16,13 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
-from hocket.scheduler.core import commands, elements, pools, resources
-from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.core.earlier_servers import servers_of
-from hocket.scheduler.core.recipes import recipe_of
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.attempts import resources
+from hocket.scheduler.core.attempts.earlier_servers import servers_of
+from hocket.scheduler.core.state import commands, elements, pools
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.recipes import recipe_of
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import RECONNECTING_S
 

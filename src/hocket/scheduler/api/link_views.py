@@ -12,8 +12,8 @@ from hocket.model.flows import seen_link_shares
 from hocket.model.job import Outflows
 from hocket.model.plan import Turns
 from hocket.scheduler.api.shares import in_slices
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import LINK_LOADS_FRESH_S, now_s
 

@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
-from hocket.scheduler.core.commands import Refused, Revoke
+from hocket.scheduler.core.state.commands import Refused, Revoke
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import AskRevoked, PeerMessage, Questions, Revoked
 from hocket.site.authenticator import REREAD_S, Authenticator, revoked_in, write_revoked

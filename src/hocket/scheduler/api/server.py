@@ -24,7 +24,7 @@ from hocket.scheduler.api import job_lists, jobs, openapi, sharing, site, steps
 from hocket.scheduler.api.calls import Call, Services
 from hocket.scheduler.api.metrics import Metrics
 from hocket.scheduler.api.shares import Kind, Shares
-from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.replication.proposals import UNKNOWN
 from hocket.scheduler.timeouts import LAST_WORD_S, REQUEST_S, SENDING_S, now_s
 from hocket.site.identity import Credential

@@ -24,7 +24,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Itera
 from itertools import islice
 from typing import Any, Literal, TypeVar
 
-from hocket.scheduler.core.commands import Refused
+from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.timeouts import OVER_LIMIT_WAIT_S, now_s
 
 Item = TypeVar("Item")

@@ -8,7 +8,7 @@ from hocket.model.arrays import split_id
 from hocket.model.sharing import FairShareSettings, ShareList, ShareRow, Starts, TenantShares
 from hocket.model.usage import Use
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.core import commands
+from hocket.scheduler.core.state import commands
 
 handlers = Handlers()
 

@@ -7,9 +7,9 @@ from hocket.model.api import Problem
 from hocket.model.messages import AskStep, StepVerb
 from hocket.model.steps import Answer
 from hocket.scheduler.api.calls import Call, Handlers
-from hocket.scheduler.core.commands import Refused
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
 
 handlers = Handlers()
 

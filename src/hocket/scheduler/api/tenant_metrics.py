@@ -13,7 +13,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from hocket.model.spec import DEFAULT_TENANT
 from hocket.scheduler.api import cluster_views
 from hocket.scheduler.api.shares import in_slices
-from hocket.scheduler.core.state import Changes
+from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replica import Replica
 
 OTHERS = "(others)"  # no tenant can have this name

@@ -4,29 +4,22 @@ from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
-from hocket.scheduler.core import (
-    admission,
-    agenda,
+from hocket.scheduler.core import restore
+from hocket.scheduler.core.attempts import (
     backoff,
     bad_servers,
     checkpoints,
-    commands,
-    forgotten_keys,
     format_1,
     hangs,
-    job_control,
     lifecycle,
-    operations,
-    pools,
-    power_orders,
-    presence,
     resources,
-    restore,
-    updates,
     validator,
 )
-from hocket.scheduler.core.commands import Command, Entry, EntryOfFormat1, Refused, Result
-from hocket.scheduler.core.state import Changes, State
+from hocket.scheduler.core.jobs import admission, agenda, forgotten_keys, job_control, updates
+from hocket.scheduler.core.servers import operations, power_orders, presence
+from hocket.scheduler.core.state import commands, pools
+from hocket.scheduler.core.state.commands import Command, Entry, EntryOfFormat1, Refused, Result
+from hocket.scheduler.core.state.state import Changes, State
 
 DATE_SLACK_S = 1.0  # so that a date that was promised does not waver from one entry to the next
 ANSWERS_KEPT = 10_000  # for each role

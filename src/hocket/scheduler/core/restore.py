@@ -17,13 +17,13 @@ it has begun.
 from msgspec.structs import replace
 
 from hocket.model.arrays import id_order
-from hocket.scheduler.core import standby
-from hocket.scheduler.core.arrays import make_all
-from hocket.scheduler.core.commands import Restored, Unlisted
-from hocket.scheduler.core.holds import hold
-from hocket.scheduler.core.presence import disowned
-from hocket.scheduler.core.records import FORGOTTEN_REPLICA, PowerOrder
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.attempts import standby
+from hocket.scheduler.core.attempts.holds import hold
+from hocket.scheduler.core.jobs.arrays import make_all
+from hocket.scheduler.core.servers.presence import disowned
+from hocket.scheduler.core.state.commands import Restored, Unlisted
+from hocket.scheduler.core.state.records import FORGOTTEN_REPLICA, PowerOrder
+from hocket.scheduler.core.state.state import State
 
 FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken for a new server's
 

@@ -35,12 +35,12 @@ from hocket.model.planning import (
     Waiting,
 )
 from hocket.scheduler import timeouts
-from hocket.scheduler.core import arrays
-from hocket.scheduler.core.briefing import briefing
-from hocket.scheduler.core.commands import Decided
-from hocket.scheduler.core.job_facts import with_new_requests
-from hocket.scheduler.core.records import Job, Ledger
-from hocket.scheduler.core.state import Changes
+from hocket.scheduler.core.attempts.briefing import briefing
+from hocket.scheduler.core.jobs import arrays
+from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.job_facts import with_new_requests
+from hocket.scheduler.core.state.records import Job, Ledger
+from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replication.leadership import Leadership

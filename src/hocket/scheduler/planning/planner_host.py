@@ -19,7 +19,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.frames import frame
 from hocket.model.planning import WHOLE_QUEUE, JobAdopted, JobQueued, Policy
 from hocket.planner.warm import warm_up, warm_up_the_stand_in
-from hocket.scheduler.core.interning import interned_request
+from hocket.scheduler.core.state.interning import interned_request
 from hocket.scheduler.memory import tune_memory
 from hocket.scheduler.planning.planner_process import PlannerReply, Round
 from hocket.scheduler.planning.pools import planner_for

@@ -21,15 +21,15 @@ from typing import Protocol
 from msgspec import Raw, Struct, msgpack
 
 from hocket.model.formats import STATE, Decoder
-from hocket.scheduler.core.commands import (
+from hocket.scheduler.core.state.commands import (
     Entry,
     EntryBeforeFormat3,
     EntryBeforeFormat4,
     EntryBeforeFormat5,
     EntryOfFormat1,
 )
-from hocket.scheduler.core.snapshot import Loader
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.snapshot import Loader
+from hocket.scheduler.core.state.state import State
 from hocket.store.client import (
     Absent,
     Delete,

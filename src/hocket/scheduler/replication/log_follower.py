@@ -16,9 +16,9 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 from hocket.model.errors import HocketError
-from hocket.scheduler.core.commands import Entry
 from hocket.scheduler.core.machine import apply
-from hocket.scheduler.core.state import Changes, State
+from hocket.scheduler.core.state.commands import Entry
+from hocket.scheduler.core.state.state import Changes, State
 from hocket.scheduler.replication.log import Log, Manifest, decode_entry, position_of
 from hocket.scheduler.timeouts import RETRY_S, STORE_BEHIND_S, now_s
 from hocket.store.gateway import OutcomeUnknown

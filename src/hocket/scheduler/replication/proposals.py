@@ -12,8 +12,8 @@ from collections.abc import Callable
 from msgspec import Raw, msgpack
 
 from hocket.model.api import Problem
-from hocket.scheduler.core.commands import Command, Proposal, Result
-from hocket.scheduler.core.state import Changes
+from hocket.scheduler.core.state.commands import Command, Proposal, Result
+from hocket.scheduler.core.state.state import Changes
 
 UNKNOWN = Problem("unknown", "the request may or may not take effect; it is safe to look or retry")
 MOST_A_FORWARD = 128

@@ -13,8 +13,8 @@ from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
 from hocket.model.messages import Flows
 from hocket.model.planning import FlowsMeasured, JobAdopted
-from hocket.scheduler.core.records import Job
-from hocket.scheduler.core.state import Changes
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import FlowsSeen, Peers
 from hocket.scheduler.timeouts import FLOWS_AWAITED_S, now_s

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 
 from hocket.model.api import Goodput
 from hocket.model.trends import Interval, Trends
-from hocket.scheduler.core.state import State
+from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import Peers, Sums, TrendsSeen
 from hocket.scheduler.telemetry.loops import LoopTelemetry

@@ -1,14 +1,0 @@
-# A script whose `srun` outlasts a cut is not restarted
-
-**How it showed.** A sound `--requeue` script with `srun` in the foreground failed for good after its second server was cut off for 40 s,
-in 3 of 4 runs. An independent tester of [another fix](bug-cut-off-script-is-not-restarted.md) found it. Any such script fails if its
-trainers give up in a cut of under about 21 s: 6 s to notice a silence, and the 15 s for which it may be an agent's restart.
-
-**The cause.** The trainers give up, but `srun` waits for the task that it cannot reach. So the script exits only as the cut ends, in a race with that
-server's agent. If the agent is heard first, no server is silent, and the failure counts as the script's own.
-
-**Open.** Blaming any server that was silent a moment before would [restart scripts after their own failures](bug-own-failure-runs-again.md), since the log has
-the same for an agent that was away. The shim would have to report that a step's server was out of reach, which needs a new agent protocol. That was not built.
-
-**The tests.** `tests/scheduler/core/test_order_of_exits.py`: `test_a_script_runs_again_if_its_srun_fails_only_once_a_long_cut_is_over` and
-`test_a_script_runs_again_if_a_short_cut_made_it_crash` are expected to fail. They give the scheduler only what it is told today, so a fix must add that report to them.

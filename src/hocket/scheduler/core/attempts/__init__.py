@@ -1,0 +1,1 @@
+"""The life of an attempt, from its placement to its outcome."""

@@ -1,0 +1,56 @@
+"""The facts that bring a new planner up to date with the state, so that no job is planned again."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from copy import copy
+
+from hocket.model import planning
+from hocket.model.arrays import id_order
+from hocket.scheduler.core.attempts.lifecycle import lingering
+from hocket.scheduler.core.state.job_facts import introduce
+from hocket.scheduler.core.state.recipes import remembered
+from hocket.scheduler.core.state.records import Job, Ledger
+from hocket.scheduler.core.state.state import State
+
+
+def briefing(state: State) -> Iterator[planning.Fact]:
+    """The facts as of this call, however much later they are read."""
+    ledger = state.ledger
+    site: list[planning.Fact] = [
+        *remembered(state),
+        *([ledger.fair_share.fact()] if ledger.fair_share.on else []),
+        *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
+        *map(state.quota_fact, ledger.quotas),
+        *_sizes(state),
+        *(fact for job in state.placed() if job.partly_released for fact in lingering(state, job)),
+        *(
+            state.server_fact(number)
+            for number, server in enumerate(state.servers)
+            if not server.usable
+        ),
+    ]
+    queued = list(state.by_state["queued"].values())
+    return _facts(site, list(state.placed()), queued, copy(ledger))
+
+
+def _sizes(state: State) -> list[planning.Fact]:
+    alike = defaultdict[tuple[int, float], list[int]](list)
+    for number, server in enumerate(state.servers):
+        alike[server.planned_size].append(number)
+    return [planning.ServersSized(tuple(own), *size) for size, own in alike.items() if any(size)]
+
+
+def _facts(
+    site: list[planning.Fact], placed: list[Job], queued: list[Job], ledger: Ledger
+) -> Iterator[planning.Fact]:
+    yield from site
+    for job in placed:
+        yield from introduce(job, ledger)
+    # The last leader may have died between a switch and the plans that it calls for.
+    # And a planner adopts jobs as they are, so it must be told to time those of its stand-in.
+    stale = (job for job in placed if job.untimed or (job.plan.turns and not job.timing))
+    yield from (planning.TimingSwitched(job.id, job.timing) for job in stale)
+    if not ledger.timing:
+        yield planning.TimingSwitched(None, on=False)
+    for job in sorted(queued, key=lambda job: id_order(job.id)):
+        yield from introduce(job, ledger)

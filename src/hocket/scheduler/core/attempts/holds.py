@@ -1,0 +1,112 @@
+"""Held jobs: those that wait for something other than room, and so are not in the queue.
+
+A job is held for any of these, and is queued when none is left:
+
+    a hold by its user       until the user or an operator releases it
+    a hold by an operator    until an operator does
+    a restore                until an operator does, since it may have run: see `restore`
+    its `dependencies`       until those jobs have ended
+    its array                until `arrays` lets it in
+
+The planner does not know of a held job, so it earns nothing by waiting. It loses any promised
+start, and joins the back of the queue. Only a restore leaves it its age.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.model.api import Hold
+from hocket.model.messages import Status
+from hocket.model.planning import JobGone
+from hocket.scheduler.core.attempts import resources
+from hocket.scheduler.core.attempts.transitions import Event, move
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.job_facts import introduce
+from hocket.scheduler.core.state.plans import without_plan
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
+
+CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
+
+
+def hold(state: State, job: Job, why: Hold | None) -> Job:
+    """Holds a job that has no tasks. With no cause given, it is held for its array."""
+    if job.state == "queued" and not job.array:
+        state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))
+    job = replace(without_plan(_with(job, why)), room=(), standing=None, backoff_until_s=0.0)
+    job = replace(job, avoid=(), avoid_until_s=0.0, reason=why_held(state, job))
+    return move(state, job, "hold", f"is held, because {job.reason or 'its array is'}")
+
+
+def hold_cancelled(state: State, job: Job) -> None:
+    doubt, job = state.why_it_may_run(job.id), without_plan(_with(job, "restore"))
+    move(state, job, "hold", f"is cancelled, but held for now, because {doubt}")
+
+
+def reconsider(state: State, job: Job, event: str | None = None) -> None:
+    """Stores a held job that may have less to wait for, and queues it if that is nothing."""
+    if not job.cancelled:
+        job = replace(job, reason=why_held(state, job))
+    if job.is_ready:
+        state.follow_up(elements.array_of(state, state.put_job(job, event)))
+    elif job.reason:
+        state.put_job(job, event)
+    elif job.array:
+        state.follow_up(move(state, job, "release", event))
+    else:
+        enqueue(state, job, "release", event)
+
+
+def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
+    job = resources.with_fewest_slots(state, job)
+    job = replace(without_plan(job), reason="", revised=state.ledger.position)
+    state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
+
+
+def note_released(state: State, number: int, status: Status) -> None:
+    """Records that a server has already run jobs that an operator released.
+
+    The state does not know of those runs if the same backup has been restored a second time.
+    """
+    ledger = state.ledger
+    if state.servers[number].restored or status.untold_attempt < 1000 * ledger.restored_s:
+        ledger.untold_attempt = max(ledger.untold_attempt, status.untold_attempt)
+    for task in status.released:
+        job = state.jobs.get(task.job)
+        if job and not job.is_finished and task.attempt > job.attempt:
+            job = replace(job, released_to=number)
+            waits = job.state == "held" and not job.cancelled
+            state.put_job(replace(job, reason=why_held(state, job)) if waits else job)
+
+
+def may_have_run_untold(state: State, job: Job) -> bool:
+    """Whether it may be among the released jobs for which some server's list had no room.
+
+    Their attempts are numbered from the time of their restore, and a later job is none of them.
+    """
+    untold = state.ledger.untold_attempt
+    was_there = job.submitted_s < untold / 1000 + CLOCK_SLACK_S or (job.may_repeat and job.restored)
+    return job.attempt < untold and was_there
+
+
+def why_held(state: State, job: Job) -> str:
+    """Empty if nothing of its own holds it."""
+    reasons = [_why(state, job, why) for why in job.holds]
+    if job.awaits:
+        reasons.append(f"it waits for {words.listing([one.in_words for one in job.awaits], 4)}")
+    return ", and ".join(filter(None, [*reasons, job.unmet]))
+
+
+def _why(state: State, job: Job, why: Hold) -> str:
+    if why != "restore":
+        return f"{job.user if why == 'user' else 'an operator'} put it on hold"
+    if job.released_to is None and job.may_repeat:
+        return "its key may have made a job that a restore forgot"
+    if job.released_to is None:
+        return "it may have run since the backup that was restored"
+    server = state.server_name(job.released_to)
+    return f"it was released after an earlier restore, and started on {server}"
+
+
+def _with(job: Job, why: Hold | None) -> Job:
+    return job if why is None or why in job.holds else replace(job, holds=(*job.holds, why))

@@ -1,0 +1,169 @@
+"""Admitting a job that asks for cores, memory or an image. `model.resources` has the rule.
+
+The planner counts only slots, so a job is admitted by the smallest server of its pool. One server
+could then have such jobs refused for all. So a server that has far less than most is *undersized*:
+it does not count, and takes no jobs.
+"""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.model.arrays import id_order
+from hocket.model.plan import Placement
+from hocket.model.pool import Pool
+from hocket.model.resources import ServerSize
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.attempts import backoff
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
+
+LEAST_PART = 1 / 32  # of what most of its pool have; sound servers may differ sixteenfold
+
+
+def spare_slots(state: State, spec: JobSpec) -> int:
+    """The slots that a job must reserve beyond its accelerators. Refuses one that cannot fit."""
+    if not (spec.cores or spec.memory_gib):
+        return 0
+    pool = state.ledger.cluster.pool(spec.pool)
+    size = smallest(state, pool)
+    if (spec.cores and not size.cores) or (spec.memory_gib and not size.memory_gib):
+        raise Refused(
+            "impossible",
+            "no job can ask for cores or memory, since it is not known how much a server has; "
+            "an operator can say so with `hocket pool`",
+        )
+    if (slots := size.slots_for(spec)) > size.slots:
+        wanted = words.resources(spec.cores, spec.memory_gib)
+        has = words.resources(spec.cores and size.cores, spec.memory_gib and size.memory_gib)
+        where = f" of the pool {pool.name}" if len(state.ledger.cluster.pools) > 1 else ""
+        raise Refused(
+            "impossible", f"the job needs {wanted} and a server{where} has {has} for jobs"
+        )
+    return max(0, slots - spec.accelerators)
+
+
+def is_too_small(state: State, job: Job, placement: Placement) -> bool:
+    """Whether one of these servers cannot hold the job at all. The planner is about to hear so."""
+    spec = job.spec
+    if not (spec.cores or spec.memory_gib):
+        return False
+    size = ServerSize.of(state.ledger.cluster.pool(spec.pool))
+    sizes = (size.capped(*state.servers[number].planned_size) for number in placement.servers)
+    return not all(each.holds(spec.cores or 0, spec.memory_gib or 0.0) for each in sizes)
+
+
+def count_again(state: State, job: Job, placement: Placement) -> bool:
+    """Changes what a job asks of the planner, if these servers have shrunk too far for it.
+
+    It reserves more slots. In old entries, whose planner knew no sizes, it may instead avoid the
+    servers that it no longer fits. False if there is nothing more to try, so that the same
+    placement is never refused twice.
+    """
+    spec, cluster = job.spec, state.ledger.cluster
+    if not (spec.cores or spec.memory_gib) or state.changes.of_format_1:
+        return False
+    size = ServerSize.of(pool := cluster.pool(spec.pool))
+
+    def slots_on(number: int) -> int:
+        machine = state.servers[number].machine
+        return size.capped(machine.cores, machine.memory_gib).slots_for(spec)
+
+    if (slots := max(map(slots_on, placement.servers))) <= len(placement.slots):
+        return False
+    if slots <= size.slots:
+        job = replace(job, spare_slots=slots - spec.accelerators, standing=None, room=())
+    else:
+        of_pool = (n for n in range(cluster.servers) if cluster.pool_of(n) == pool)
+        new = [n for n in of_pool if n not in job.avoid and slots_on(n) > size.slots]
+        if not new:
+            return False
+        until_s = state.ledger.uptime_s + backoff.AVOID_S
+        job = replace(job, avoid=(*job.avoid, *new), avoid_until_s=until_s)
+    state.put_job(job)
+    return True
+
+
+def with_fewest_slots(state: State, job: Job) -> Job:
+    """A waiting job, without the spare slots that no server of its pool needs any longer.
+
+    A drained or fenced one counts, since a job that has to ask again loses its latest start.
+    """
+    if not job.spare_slots or state.changes.before_format_3:
+        return job
+    spec = job.spec
+    size = ServerSize.of(pool := state.ledger.cluster.pool(spec.pool))
+    for found in state.counters.of_pool[pool.name].by_found_size.keys() - _undersized(state, pool):
+        size = size.capped(*found)
+    return replace(job, spare_slots=min(job.spare_slots, size.slots_for(spec) - spec.accelerators))
+
+
+def note_growth(state: State) -> bool:
+    """After a repair, has the `agenda` count queued jobs' slots again, from the front."""
+    if not state.changes.has_grown or state.changes.before_format_3:
+        return False
+    jobs = [job for job in state.by_state["queued"].values() if job.spare_slots]
+    if not state.changes.before_format_4:  # a snapshot does not keep the order of that index
+        jobs.sort(key=lambda job: (job.queued_uptime_s, id_order(job.id)))
+    for job in reversed(jobs):
+        state.follow_up(job)
+    return True
+
+
+def give_back_slots(state: State, job: Job) -> None:
+    if job.state == "queued" and (fewest := with_fewest_slots(state, job)) != job:
+        state.changes.new_requests.append(state.put_job(fewest).id)
+
+
+def check_image(state: State, spec: JobSpec) -> None:
+    if not spec.image:
+        return
+    if not state.counters.of_pool[state.ledger.cluster.pool(spec.pool).name].with_runtime:
+        advice = "an operator names one in site.toml, as `container_runtime`"
+        raise Refused("impossible", f"no server of its pool has a container runtime; {advice}")
+
+
+def smallest(state: State, pool: Pool) -> ServerSize:
+    """What every server of the pool has at least: as declared, unless an agent has found less."""
+    size, undersized = ServerSize.of(pool), _undersized(state, pool)
+    for found in state.counters.of_pool[pool.name].by_size.keys() - undersized:
+        size = size.capped(*found)
+    return size
+
+
+def judge_sizes(state: State) -> None:
+    """Marks the servers that an entry has made undersized, and clears the others."""
+    cluster = state.ledger.cluster
+    for pool in map(cluster.pool, sorted(state.changes.resized)):
+        if not ((undersized := _undersized(state, pool)) or state.counters.undersized):
+            continue
+        for number, server in enumerate(state.servers):
+            if (server.size in undersized) != server.undersized and cluster.pool_of(number) == pool:
+                state.put_server(number, replace(server, undersized=not server.undersized))
+
+
+def _undersized(state: State, pool: Pool) -> set[tuple[int, float]]:
+    """Of the sizes in the pool. Neither a minority nor a pool's settings can raise the standard."""
+    by_size = state.counters.of_pool[pool.name].by_size
+    if len(by_size) < 2 or state.changes.of_format_1:
+        return set()
+    usual = ServerSize(0, int(_median(by_size, 0)), _median(by_size, 1))
+    usual = usual.capped(
+        usual.cores and pool.cores_per_server, usual.memory_gib and pool.memory_gib
+    )
+    return {
+        (cores, memory_gib)
+        for cores, memory_gib in by_size
+        if cores < LEAST_PART * usual.cores or 0 < memory_gib < LEAST_PART * usual.memory_gib
+    }
+
+
+def _median(by_size: Counter[tuple[int, float]], part: int) -> float:
+    """The lower one, if there are two."""
+    left = by_size.total() / 2
+    for size in sorted(by_size, key=lambda size: size[part]):
+        if (left := left - by_size[size]) <= 0:
+            return size[part]
+    return 0.0

@@ -1,0 +1,206 @@
+"""Every change of a job's state, as three tables.
+
+    queued -> starting -> running -> succeeded
+      ^           '---------'-> stopping -> failed, cancelled
+      '----------------------------'
+
+`TRANSITIONS` has the arrows. A job that is `stopping` also has a cause: `OVERRIDES` says which
+cause may replace which, and `ENDINGS` says where the job goes once all its tasks are gone.
+
+Every placement begins a new numbered *attempt*. A *restart* is an attempt that follows a failure,
+and only those count against the number that the user allowed. A job that waits for anything but
+room is `held`: see `holds`. An array's own record never runs, and has a table of its own.
+
+Only `move` changes a job's state, and only `stop` gives it a cause.
+These modules decide when an event happens:
+
+    place                       `validator`, on the planner's decision
+    run, and all of `ENDINGS`   `lifecycle`, on agents' reports
+    stop                        `exits`, `hangs`, `validator`, `operations` (a drain), `lifecycle`
+    cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `restore`
+"""
+
+from collections.abc import Callable
+from typing import Literal
+
+from msgspec.structs import replace
+
+from hocket.model.api import UNSAVED, JobState
+from hocket.model.planning import JobStopping
+from hocket.scheduler.core.attempts import checkpoints
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.records import Job, StopCause
+from hocket.scheduler.core.state.state import State
+
+Event = Literal["place", "run", "stop", "succeed", "fail", "cancel", "requeue", "hold", "release"]
+
+TRANSITIONS: dict[JobState, dict[Event, JobState]] = {
+    "queued": {"place": "starting", "cancel": "cancelled", "hold": "held"},
+    "starting": {
+        "run": "running",
+        "stop": "stopping",
+        "succeed": "succeeded",  # its command ran once, and needed no other server
+    },
+    "running": {"succeed": "succeeded", "stop": "stopping"},
+    "stopping": {
+        "stop": "stopping",  # for a new cause
+        "succeed": "succeeded",  # it had ended by itself when it was told to save
+        "fail": "failed",
+        "cancel": "cancelled",
+        "requeue": "queued",
+        "hold": "held",
+    },
+    "held": {"release": "queued", "cancel": "cancelled", "hold": "held"},
+    "succeeded": {},
+    "failed": {},
+    "cancelled": {},
+}
+
+OF_AN_ARRAY: dict[Event, JobState] = {
+    "hold": "held",
+    "release": "queued",
+    "succeed": "succeeded",
+    "fail": "failed",
+    "cancel": "cancelled",
+}
+
+# For each cause, the earlier ones that it may replace while the job is stopping.
+OVERRIDES: dict[StopCause, set[StopCause]] = {
+    "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint", "requeue"},
+    "requeue": {"time_limit", "failure", "checkpoint"},  # the script's own wish may be heard late
+    "time_limit": {"checkpoint", "failure"},  # other tasks crash when the first reaches its limit
+    "failure": {"withdrawal", "failure"},  # a task did start after all, or a better reason is known
+    "hang": set(),
+    "checkpoint": set(),
+    "withdrawal": set(),
+}
+
+# The last three put the job back in the queue. If it comes from a backup, they hold it instead.
+Ending = Literal[
+    "succeed",
+    "fail",
+    "cancel",
+    "hold",
+    "hold_cancelled",  # it becomes `cancelled` once it is known to run nowhere
+    "restart",  # uses one of its restarts, after a backoff
+    "renew",  # with a new time limit, at the back of the queue
+    "requeue",  # in its old place
+]
+Condition = Callable[[State, Job], bool]
+
+
+def _always(state: State, job: Job) -> bool:
+    return True
+
+
+def _may_restart(state: State, job: Job) -> bool:
+    return job.may_restart
+
+
+def _had_finished(state: State, job: Job) -> bool:
+    """Every task had exited with 0 before the signal to save reached it."""
+    return job.stops[-1].outcome == "finished"
+
+
+def _saved_to_go_on(state: State, job: Job) -> bool:
+    """A job that failed to save is not renewed, or it would repeat the same work for ever.
+
+    Nor is one whose limit came before it had started its work, twice in a row. Only format 1
+    accepted such a job with no checkpoint to look at, and took its clean exit for a save.
+    """
+    never_starts = [stop.outcome for stop in job.stops[-2:]] == ["unstarted"] * 2
+    never_starts &= not state.changes.of_format_1
+    if not job.spec.requeue_at_limit or never_starts:
+        return False
+    outcome = job.stops[-1].outcome
+    return outcome not in UNSAVED or (
+        outcome == "unconfirmed" and not state.changes.before_format_5
+    )
+
+
+def _had_little_time(state: State, job: Job) -> bool:
+    """Earlier attempts had used most of its limit, so this one may have had no time to start."""
+    had_little = job.limit_used_s > (job.time_left_s or 0.0)
+    return job.spec.requeue_at_limit and had_little and not state.changes.of_format_1
+
+
+def _may_have_run_again(state: State, job: Job) -> bool:
+    """Whether the job may have had a later attempt, which the restored backup does not know of."""
+    may_be_requeued = job.spec.stoppable or bool(job.spec.batch and job.spec.batch.requeue)
+    least = 1 if state.changes.before_format_5 else len(job.placement.servers)
+    may_be_withdrawn = job.started_tasks < least
+    return job.restored and (job.has_restarts_left or may_be_requeued or may_be_withdrawn)
+
+
+def _may_have_been_renewed(state: State, job: Job) -> bool:
+    """It was stopping in the backup, which may end before the exit with which it requeued."""
+    was_stopping = job.restored and job.stopped_uptime_s <= state.ledger.restored_uptime_s
+    may_requeue = bool(job.spec.batch and job.spec.batch.requeue)
+    return was_stopping and may_requeue and not state.changes.before_format_5
+
+
+def _may_still_be_running(state: State, job: Job) -> bool:
+    return _may_have_run_again(state, job) and state.why_it_may_run(job.id) is not None
+
+
+_AFTER_FAILURE: list[tuple[Condition, Ending]] = [
+    (_may_restart, "restart"),
+    (_may_have_run_again, "hold"),
+    (_always, "fail"),
+]
+
+# By the cause of the stop, if there was one. The first row whose condition holds applies.
+ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
+    None: [(_always, "succeed")],
+    "cancellation": [(_may_still_be_running, "hold_cancelled"), (_always, "cancel")],
+    "time_limit": [
+        (_saved_to_go_on, "renew"),
+        (_had_little_time, "renew"),
+        (_may_have_been_renewed, "hold"),
+        (_always, "fail"),
+    ],
+    "failure": _AFTER_FAILURE,
+    "hang": _AFTER_FAILURE,
+    "checkpoint": [(_had_finished, "succeed"), (_always, "requeue")],
+    "requeue": [(_always, "renew")],
+    "withdrawal": [(_always, "requeue")],
+}
+
+
+def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
+    """Changes a job's state and stores the job. The sentence goes into its history."""
+    moves = OF_AN_ARRAY if job.array else TRANSITIONS[job.state]
+    job = state.put_job(replace(job, state=moves[event]), sentence)
+    if job.is_element:
+        elements.tell_array(state, job)
+    if job.id in state.dependents and job.is_finished:
+        state.follow_up(job)
+    return job
+
+
+def may_stop(job: Job, cause: StopCause) -> bool:
+    return job.stop_cause is None or job.stop_cause in OVERRIDES[cause]
+
+
+def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
+    """Tells the agents to end this attempt, unless it is stopping for a cause that comes first."""
+    if not may_stop(job, cause):
+        return job
+    state.changes.servers.update(job.placement.servers)
+    if job.state != "stopping":
+        job = replace(job, stopped_uptime_s=state.ledger.uptime_s)
+        if not job.partly_released:
+            saving = cause == "checkpoint"
+            state.changes.facts.append(JobStopping(job.id, state.ledger.uptime_s, saving))
+    job = replace(job, stop_cause=cause, reason=reason)
+    doing = "is told to save a checkpoint" if cause == "checkpoint" else "is stopping"
+    return move(state, job, "stop", f"{doing}, because {reason}")
+
+
+def stop_to_save(state: State, job: Job, reason: str) -> Job:
+    return stop(state, checkpoints.begin(state, job, reason), "checkpoint", reason)
+
+
+def ending(state: State, job: Job) -> Ending:
+    """What becomes of a job whose last task is gone."""
+    return next(then for holds, then in ENDINGS[job.stop_cause] if holds(state, job))

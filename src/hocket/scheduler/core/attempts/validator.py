@@ -1,0 +1,219 @@
+"""The validator: checks each of the planner's decisions against the state, and applies it.
+
+A decision that fails the check goes back to the planner.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from hocket.model.messages import Peer
+from hocket.model.plan import Placement
+from hocket.model.planning import (
+    RecipeLearned,
+    Replan,
+    RoomKept,
+    Standing,
+    Start,
+    Stop,
+    StoppableChanged,
+    StopReason,
+)
+from hocket.scheduler.core.attempts import (
+    backoff,
+    checkpoints,
+    earlier_servers,
+    gang_ports,
+    resources,
+    transitions,
+)
+from hocket.scheduler.core.state import pools, recipes
+from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.job_facts import reintroduce
+from hocket.scheduler.core.state.plans import describe, put_plan
+from hocket.scheduler.core.state.records import Job, Task
+from hocket.scheduler.core.state.state import State
+
+PLACEMENTS_KEPT = 5  # of earlier attempts, only the servers are
+SERVERS_NAMED = 4
+CLOCK_SLACK_S = 10.0  # a planner dates a start from its decision, which is before the log's entry
+
+_STOP_REASONS: dict[StopReason, str] = {
+    "room": "its servers complete a good place for {other}",
+    "placement": "another place would lose less time to the network",
+    "priority": "{other} has a higher priority",
+}
+
+
+def carry_out(state: State, command: Decided) -> None:
+    if command.generation != state.ledger.generation:
+        return
+    if isinstance(command.decision, RecipeLearned):
+        recipes.remember(state, command.decision)
+        return
+    job = state.jobs.get(command.decision.job)
+    if job and command.seen is not None and command.seen < job.revised and job.state == "queued":
+        return  # the facts that take this job back from the planner are on their way
+    match command.decision, job:
+        case Start() as start, Job(state="queued") as job:
+            _start(state, job, start, command)
+        case Replan() as replan, Job(is_placed=True, partly_released=False) as job:
+            _replan(state, job, replan)
+        case Stop() as stop, Job(state="starting" | "running", partly_released=False) as job:
+            _stop(state, job, stop)
+        case RoomKept(_, servers), Job(state="queued") | Job(state="stopping") as job:
+            _keep_room(state, job, servers)
+        case Standing() as standing, Job(state="queued") as job:
+            state.put_job(replace(job, standing=standing))
+
+
+def objection(state: State, job: Job, placement: Placement) -> str | None:
+    """Why the job cannot be put there."""
+    cluster, spec, accelerators = state.ledger.cluster, job.spec, job.accelerators
+    pool = cluster.pool(spec.pool)
+    servers, slots = set(placement.servers), set(placement.slots)
+    if not len(servers) == len(placement.servers) == pool.servers_for(accelerators):
+        return "it has the wrong number of servers"
+    if not len(slots) == len(placement.slots) == accelerators // len(servers):
+        return "it has the wrong number of slots"
+    if not all(0 <= slot < pool.accelerators_per_server for slot in slots):
+        return "it names a slot that does not exist"
+    for number in placement.servers:
+        if not (0 <= number < cluster.servers and state.servers[number].usable):
+            return f"server {number} is not usable"
+        if not pools.may_use(cluster, spec, number):
+            return f"server {number} is of another pool, or the job excludes it"
+        for task in state.servers[number].tasks:
+            if not slots.isdisjoint(task.slots):
+                return f"job {task.job} holds those slots on server {number}"
+    return None
+
+
+def _over_quota(state: State, job: Job) -> str | None:
+    tenant = job.spec.tenant
+    if tenant in state.ledger.quotas and state.quotas_in_doubt:
+        return f"the tenant {tenant} may hold its quota on {state.unheard_server()}"
+    room = state.ledger.quotas.get(tenant, math.inf) - state.held_by[tenant]
+    room -= state.held_by_orphans[tenant]
+    return f"the tenant {tenant} would be over its quota" if job.accelerators > room else None
+
+
+def _start(state: State, job: Job, start: Start, command: Decided) -> None:
+    ledger, placement = state.ledger, start.placement
+    if start.standing not in (None, job.standing):
+        job = state.put_job(replace(job, standing=start.standing))
+    if reason := objection(state, job, placement) or _over_quota(state, job):
+        _hand_back(state, job, reason)
+        return
+    is_too_small = command.knew_sizes and resources.is_too_small(state, job, placement)
+    if is_too_small or resources.count_again(state, job, placement):
+        _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
+        return
+    if backoff.steer_away(state, job, placement):
+        _hand_back(state, state.jobs[job.id], "jobs keep failing on one of those servers")
+        return
+    if not job.placements:
+        state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
+    job = checkpoints.resume(state, job)
+    if command.keeps_servers and len(job.placements) == PLACEMENTS_KEPT:
+        job = earlier_servers.with_oldest_noted(state, job)
+    attempt = job.attempt + 1
+    has_phases = len(placement.servers) > 1 and not state.changes.of_format_1
+    peers = []
+    for node_rank, number in enumerate(placement.servers):
+        server = state.servers[number]
+        port = server.first_port + min(placement.slots)
+        peers.append(Peer(number, server.address, port, ledger.cluster.rack_of[number]))
+        task = Task(job.id, attempt, node_rank, placement.slots)
+        tasks = (*server.tasks, replace(task, standby="asked") if has_phases else task)
+        state.put_server(number, replace(server, tasks=tasks))
+    first = placement.servers[0]
+    placed = replace(
+        job,
+        reason="",
+        attempt=attempt,
+        withdrawn=job.withdrawn + (job.stop_cause == "withdrawal" and command.counts_withdrawals),
+        placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
+        peers=tuple(peers),
+        gang_port=gang_ports.take(state, job.id, first, command.more_ports) if has_phases else 0,
+        placed_s=ledger.at_s,
+        placed_uptime_s=ledger.uptime_s,
+        late_launch_s=0.0,
+        counted_s=None,
+        crashed_s=None,
+        first_failed=None,
+        started_tasks=0,
+        gone_tasks=0,
+        stalled_tasks=0,
+        exit_code=None,
+        failed=None,
+        stop_cause=None,
+        room=(),
+        loss=0.0,
+        partly_released=False,
+        freed_accelerator_s=0.0,
+        version=max(job.version + 1, ledger.first_version),
+        plan=start.plan,
+        profile=start.profile,
+        untimed=command.while_loading,
+    )
+    sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
+    transitions.move(state, placed, "place", sentence)
+    if job.spec.stoppable:  # see `checkpoints.tell_planner`
+        state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
+
+
+def _stop(state: State, job: Job, stop: Stop) -> None:
+    if reason := _objection_to_stop(state, job):
+        _hand_back(state, job, f"it may not be stopped: {reason}")
+        _give_up_room(state, stop.for_job)
+    else:
+        other = f"job {stop.for_job}" if stop.for_job else "another job"
+        transitions.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
+
+
+def _keep_room(state: State, job: Job, servers: tuple[int, ...]) -> None:
+    if not all(pools.may_use(state.ledger.cluster, job.spec, number) for number in servers):
+        servers = ()
+        state.changes.facts.append(RoomKept(job.id, ()))
+    state.put_job(replace(job, room=servers))
+
+
+def _give_up_room(state: State, name: str | None) -> None:
+    """Stops keeping servers for a job, since it cannot have the rest of those that it needs."""
+    if name and (job := state.jobs.get(name)) and job.room:
+        state.put_job(replace(job, room=()))
+        state.changes.facts.append(RoomKept(name, ()))
+
+
+def _objection_to_stop(state: State, job: Job) -> str | None:
+    ledger = state.ledger
+    if failed := ledger.failed_save(job):
+        return f"job {failed}, of the same recipe, failed to save"
+    was_allowed = state.changes.of_format_1 and ledger.stops and job.is_stoppable
+    if not (was_allowed or ledger.planner_may_stop(job)):
+        return "its user or the site does not allow that"
+    if job.gone_tasks:
+        return "it is ending by itself"
+    if ledger.uptime_s - job.placed_uptime_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
+        return "it has only just started"
+    return None
+
+
+def _hand_back(state: State, job: Job, reason: str) -> None:
+    state.changes.notes.append(f"Job {job.id} goes back to the planner, because {reason}.")
+    state.changes.facts += reintroduce(job, state.ledger)
+
+
+def _replan(state: State, job: Job, replan: Replan) -> None:
+    job = replace(job, profile=replan.profile, untimed=False)
+    if replan.plan == job.plan:
+        state.put_job(job)
+    else:
+        put_plan(state, job, replan.plan)
+
+
+def _names(state: State, placement: Placement) -> str:
+    names = ", ".join(map(state.server_name, placement.servers[:SERVERS_NAMED]))
+    more = len(placement.servers) - SERVERS_NAMED
+    return f"{names} and {more} more" if more > 0 else names

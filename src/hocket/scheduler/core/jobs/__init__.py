@@ -1,0 +1,1 @@
+"""What people ask of jobs: submissions, arrays, dependencies, holds and updates."""

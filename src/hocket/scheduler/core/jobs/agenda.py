@@ -1,0 +1,32 @@
+"""The agenda: what follows from a change to a job, done a bounded amount in each entry.
+
+One job's end may end a chain of 100,000 others, which would hold up every replica for seconds. So
+the jobs and arrays that need a follow-up are listed in the ledger, and each entry works on the list
+for a while. Users take turns. Usually the entry that made the work also finishes it.
+"""
+
+from hocket.scheduler.core.attempts import resources
+from hocket.scheduler.core.jobs import arrays, dependencies
+from hocket.scheduler.core.state.state import State
+
+STEPS_AN_ENTRY = 400  # each changes about one job
+
+
+def work(state: State) -> None:
+    """Called before an entry's commands and after each of them."""
+    ledger = state.ledger
+    position, steps = state.agenda_steps
+    steps = steps if position == ledger.position else 0
+    while ledger.agenda and steps < STEPS_AN_ENTRY:
+        own = ledger.agenda.pop(user := next(iter(ledger.agenda)))
+        job = state.jobs.get(own.popitem()[0])
+        if own:
+            ledger.agenda[user] = own
+        before = state.changes.side_effects
+        if job and not (job.is_finished or job.array):
+            resources.give_back_slots(state, job)
+        elif job and (dependencies if job.is_finished else arrays).advance(state, job):
+            state.follow_up(job)
+        state.changes.side_effects += 1
+        steps += state.changes.side_effects - before
+    state.agenda_steps = ledger.position, steps

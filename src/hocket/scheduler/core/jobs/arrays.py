@@ -1,0 +1,83 @@
+"""What moves an array along: its elements enter the queue, in order, until all have ended.
+
+Only a few are in the queue at a time, since the planner looks no further among jobs that are alike.
+The next enters as one is placed, and takes the array's place in the queue, just as if all had been
+there from the start. That is fair only if it waited behind its like, so each priority has its own
+few. And an element that had to wait for the array's limit is queued as of now.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.model.arrays import MOST_ELEMENTS, Indices, element_id
+from hocket.scheduler.core.attempts import holds, lifecycle
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.array_index import turn
+from hocket.scheduler.core.state.array_progress import Dropped
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
+
+MOST_QUEUED = 100  # of one array and priority
+
+
+def advance(state: State, array: Job) -> bool:
+    """Queues one element, or ends the array, if it is time to. Returns whether it did."""
+    index, unmade, limit = state.arrays[array.id], array.progress.unmade, elements.limit_of(array)
+    if not (len(index) or unmade.count):
+        _end(state, array)
+        return True
+    waiting = index.ready[:1] + ([turn(array, unmade.first)] if unmade.count else [])
+    if array.state == "held" or not waiting or (limit and state.admitted(array.id) >= limit):
+        return False
+    minus_priority, next_index = min(waiting)
+    if index.queued_at[-minus_priority] >= MOST_QUEUED:
+        return False
+    ahead = len(index) - len(index.ready) + sum(array.progress.ended.values())
+    since_s = state.ledger.uptime_s if limit and ahead >= limit else array.queued_uptime_s
+    job = elements.find(state, element_id(array.id, next_index))
+    job = replace(job, queued_uptime_s=max(since_s, job.queued_uptime_s))
+    holds.enqueue(state, job, "release", "is queued")
+    return True
+
+
+def backlogs(state: State) -> dict[str, int]:
+    """By an array's last queued element, how many more are kept out only by `MOST_QUEUED`."""
+    found = {}
+    for name, index in state.arrays.items():
+        if len(queued := index.by_state["queued"]) >= MOST_QUEUED:
+            array = state.jobs[name]
+            room = (elements.limit_of(array) or MOST_ELEMENTS) - state.admitted(name)
+            waiting = len(index.ready) + array.progress.unmade.count
+            found[element_id(name, max(queued))] = min(waiting, max(0, room))
+    return found
+
+
+def make_all(state: State, array: Job) -> None:
+    for index in array.progress.unmade:
+        elements.find(state, element_id(array.id, index))
+
+
+def drop_unmade(state: State, array: Job, reason: str) -> Job:
+    """Cancels the elements that have no record, which then never get one."""
+    if (unmade := array.progress.unmade).count:
+        dropped = Dropped(unmade, state.ledger.at_s, state.ledger.uptime_s, reason)
+        progress = replace(array.progress, unmade=Indices(), dropped=dropped)
+        array = replace(array, array=progress.with_ended("cancelled", unmade.count))
+    state.follow_up(array)
+    return state.put_job(array)
+
+
+def _end(state: State, array: Job) -> None:
+    """An array succeeds only if every element did."""
+    ended, first = array.progress.ended, array.progress.first_failed
+    of_all = f"of its {words.count(sum(ended.values()), 'element')}"
+    if array.cancelled or array.unmet:
+        lifecycle.finish(state, replace(array, reason=array.unmet or array.reason), "cancel")
+    elif failed := ended.get("failed"):
+        reason = f"{failed:,} {of_all} failed, and job {first} was the first"
+        lifecycle.finish(state, replace(array, reason=reason), "fail")
+    elif cancelled := ended.get("cancelled"):
+        reason = f"{cancelled:,} {of_all} {'was' if cancelled == 1 else 'were'} cancelled"
+        lifecycle.finish(state, replace(array, reason=reason), "cancel")
+    else:
+        lifecycle.finish(state, replace(array, reason="", exit_code=0), "succeed")

@@ -1,0 +1,76 @@
+"""Dependencies: a job is held until the jobs that it names have ended as it asked.
+
+It can name only jobs that exist when it is submitted, so there are no cycles. A job is not
+forgotten until all that wait for it have been told of its end. Only an end counts: a job that is
+restarted or stopped to save has not ended, and an array ends with its last element.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model.dependencies import Dependency, parse_dependencies
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.attempts import holds, lifecycle
+from hocket.scheduler.core.jobs import arrays
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
+
+DEPENDENCIES_A_STEP = 16  # looking through so many costs as much as a step of the `agenda`
+
+
+def of(spec: JobSpec) -> tuple[Dependency, ...]:
+    return parse_dependencies(spec.dependency) if spec.dependency else ()
+
+
+def check(state: State, spec: JobSpec, user: str | None) -> None:
+    """With a user, it refuses other users' jobs, whose outcomes are not that user's to see."""
+    for dependency in of(spec):
+        if user not in (None, elements.shown(state, dependency.job).user):
+            raise Refused("forbidden", f"job {dependency.job} is another user's")
+
+
+def begin(state: State, job: Job) -> None:
+    """Tells a new job of those that have ended already."""
+    others = [elements.find(state, one.job) for one in job.awaits]
+    if ended := [other for other in others if other.is_finished]:
+        _tell(state, job, ended)
+
+
+def advance(state: State, ended: Job) -> bool:
+    """Tells one job that waits for this one, if any does. Returns whether it did."""
+    if not (dependents := state.dependents.get(ended.id)):
+        return False
+    job = state.jobs[next(iter(dependents))]
+    state.changes.side_effects += len(job.awaits) // DEPENDENCIES_A_STEP
+    _tell(state, job, [ended])
+    return True
+
+
+def give_up(state: State, job: Job, reason: str) -> None:
+    """Ends a job whose dependency can never be met.
+
+    Not while a restore holds it: the backup may be wrong about that, and the job may be running.
+    """
+    job = replace(job, awaits=(), unmet=reason)
+    if job.array:
+        array = arrays.drop_unmade(state, replace(job, reason=reason), reason)
+        for element in elements.made(state, array, ["held"]):
+            state.changes.side_effects += 1
+            give_up(state, element, reason)
+    elif "restore" in job.holds:
+        holds.reconsider(state, job)
+    else:
+        lifecycle.cancel(state, job, reason)
+
+
+def _tell(state: State, job: Job, ended: list[Job]) -> None:
+    by_id = {other.id: other for other in ended}
+    for one in job.awaits:
+        if (other := by_id.get(one.job)) and not one.is_met(other.state == "succeeded"):
+            outcome = "was cancelled" if other.state == "cancelled" else other.state
+            give_up(state, job, f"its dependency can never be met: job {other.id} {outcome}")
+            return
+    awaits = tuple(one for one in job.awaits if one.job not in by_id)
+    job = replace(job, awaits=awaits, queued_uptime_s=state.ledger.uptime_s)
+    holds.reconsider(state, job, None if awaits else "has had its dependencies met")

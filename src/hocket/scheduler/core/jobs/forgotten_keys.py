@@ -1,0 +1,53 @@
+"""Keys after a restore: one that the state does not know may have made a job that it forgot.
+
+    the key                                       its job
+    names another restore than the last, or none  is refused
+    names the last restore                        is new, since the key was made after that
+    names nothing, and is dated before it         is refused
+    is any other                                  is held, until an operator trusts such keys again
+
+The client's own keys name a restore, so no clock has any part in judging them. A later date proves
+nothing, since the clock that gave it may have been fast.
+"""
+
+from hocket.model.api import Done
+from hocket.model.spec import key_date_s, key_restored_s
+from hocket.scheduler.core.state.commands import Refused, TrustKeys
+from hocket.scheduler.core.state.records import Ledger
+from hocket.scheduler.core.state.state import State
+
+ROUNDING_S = 1.0  # of the time of a restore
+
+
+def check(state: State, key: str) -> None:
+    ledger = state.ledger
+    if (restored_s := key_restored_s(key)) is not None and not state.changes.of_format_1:
+        is_older = restored_s != ledger.restored_s
+    else:
+        is_older = (
+            date_s := key_date_s(key)
+        ) is not None and date_s <= ledger.restored_s + ROUNDING_S
+    if is_older:
+        why = "is from before the store was restored, so it may have made a job"
+        raise Refused("key_expired", f"the key {key} {why}")
+
+
+def may_repeat(ledger: Ledger, key: str) -> bool:
+    """Whether a key that has passed `check` may all the same be older than the last restore."""
+    return ledger.keys_in_doubt and key_restored_s(key) is None
+
+
+def why_one_may_run(state: State) -> str | None:
+    """Why a job that the state has forgotten, and whose key is not known, may still be running."""
+    for number, orphans in sorted(state.orphans.items()):
+        if state.servers[number].restored and (lost := [j for j in orphans if j not in state.jobs]):
+            return f"job {lost[0]}, which the backup lacks, runs on {state.server_name(number)}"
+    unheard = state.unheard_server()
+    return unheard and f"a job that the backup lacks may be running on {unheard}"
+
+
+def trust(state: State, _: TrustKeys) -> Done:
+    if state.ledger.keys_in_doubt and (doubt := why_one_may_run(state)):
+        raise Refused("conflict", f"keys cannot be trusted yet, because {doubt}")
+    state.ledger.keys_in_doubt = False
+    return Done("New jobs are no longer held for their keys. Those that are held need a release.")

@@ -1,0 +1,90 @@
+"""Changes to the priority, time limit and name of a job that waits.
+
+A job that asks for more, a higher priority or a longer limit, is treated as if it had just been
+submitted: it goes to the back of the queue. Otherwise a user could park jobs to gather age, or keep
+the first place for ever. One that asks for less keeps its age.
+
+The planner may have just decided to start the job as it was. A longer limit or a lower priority
+could then break the promise to the first job, so the job is marked as `revised`, and the validator
+drops that decision.
+"""
+
+import math
+
+from msgspec.structs import asdict, replace
+
+from hocket.model import words
+from hocket.model.api import PENDING, Done
+from hocket.model.job_control import JobUpdate
+from hocket.scheduler.core.jobs import admission, job_control
+from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.commands import Refused, Update
+from hocket.scheduler.core.state.job_facts import reintroduce
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
+
+
+def update(state: State, command: Update) -> Done:
+    job, change = job_control.pending(state, command.job, command.by, "updated"), command.change
+    if change == JobUpdate():
+        raise Refused("malformed", "give a priority, a time limit or a name")
+    waiting = job_control.reached(state, job, PENDING) if job.array else []
+    if change.priority is not None and command.limited:
+        admission.check_priority(state, job.spec.tenant, change.priority)
+    for each in job, *waiting:
+        if change.time_limit_s is not None and change.time_limit_s <= each.limit_used_s:
+            used = words.duration(each.limit_used_s)
+            raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
+    if change.name is not None and not state.changes.of_format_1:
+        more_bytes = sum(_growth_bytes(each, change.name) for each in (job, *waiting))
+        if job.array:
+            more_bytes += job.progress.unmade.count * _growth_bytes(job, change.name)
+        if more_bytes > 0:
+            admission.check_room(state, job.user, more_bytes)
+    event = f"was given {_in_words(change)} by {command.by}"
+    lost_place = _change(state, elements.find(state, job.id), change, event)
+    for element in waiting:
+        _change(state, element, change, None)
+    sequel = " It asked for more, so it goes to the back of the queue." * lost_place
+    return Done(f"Job {job.id} has {_in_words(change)}.{sequel}")
+
+
+def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> bool:
+    old, ledger = job.spec, state.ledger
+    new = replace(old, **{name: it for name, it in asdict(change).items() if it is not None})
+    if new == old:
+        return False
+    first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name)
+    size_bytes = job.size_bytes + (0 if state.changes.of_format_1 else _growth_bytes(job, new.name))
+    job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
+    is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
+    if asks_more := is_longer or new.priority > old.priority:
+        job = replace(job, queued_uptime_s=ledger.uptime_s)
+    if is_revised := asks_more or new.priority < old.priority:
+        job = replace(job, standing=None, room=(), revised=ledger.position)
+    job = state.put_job(job, event)
+    if job.is_element:  # its priority bears on which element is queued next
+        state.follow_up(elements.array_of(state, job))
+    if job.state == "queued" and not job.array:
+        if is_revised:
+            state.changes.facts += reintroduce(job, ledger)
+        elif new.time_limit_s != old.time_limit_s:
+            state.changes.new_requests.append(job.id)
+    return asks_more
+
+
+def _growth_bytes(job: Job, name: str) -> int:
+    """A job keeps the name that it was submitted with, beside any other."""
+    old = job.spec.name
+    first = job.as_submitted.name if job.as_submitted else old
+    return (name != first) * admission.text_bytes(name) - (old != first) * admission.text_bytes(old)
+
+
+def _in_words(change: JobUpdate) -> str:
+    """Without the name, which a job's history would keep many times over."""
+    parts = (
+        change.priority is not None and f"priority {change.priority}",
+        change.time_limit_s and f"a time limit of {words.duration(change.time_limit_s)}",
+        change.name is not None and "a new name",
+    )
+    return words.listing([part for part in parts if part])

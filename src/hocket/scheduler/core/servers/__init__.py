@@ -1,0 +1,1 @@
+"""What agents report, what operators change, and what happens when a server is silent."""

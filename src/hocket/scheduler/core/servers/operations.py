@@ -1,0 +1,229 @@
+"""What operators change: servers, links, tenants, timing and the leader."""
+
+from itertools import islice
+from typing import TypeVar
+
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.model.api import Done
+from hocket.model.planning import LinkChanged, TimingSwitched
+from hocket.scheduler.core.attempts import bad_servers, gang_ports, transitions
+from hocket.scheduler.core.servers.presence import account_for, disowned
+from hocket.scheduler.core.state import commands, elements, pools
+from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.records import FORGOTTEN_REPLICA, Server
+from hocket.scheduler.core.state.state import State
+
+MOST_TENANTS = 1_000  # with a quota, with a priority limit, with shares, or with members
+
+Setting = TypeVar("Setting")
+
+
+def bootstrap(state: State, command: commands.Bootstrap) -> None:
+    if state.servers:
+        return
+    state.ledger.cluster = command.cluster
+    for number in range(command.cluster.servers):
+        state.put_server(number, Server())
+    state.ledger.generation += 1
+
+
+def drain(state: State, command: commands.Drain) -> Done:
+    server, name = state.servers[command.server], state.server_name(command.server)
+    if command.reason is None:
+        state.put_server(command.server, bad_servers.cleared(replace(server, drained=None)))
+        return Done(f"{name} is no longer drained.")
+    state.put_server(command.server, replace(server, drained=command.reason))
+    jobs = len({task.job for task in server.tasks}.union(server.orphans))
+    rest = f"still has {words.count(jobs, 'job')}" if jobs else "is idle"
+    if server.unheard:
+        rest = "may still run jobs, since its agent has not been heard after the restore"
+    return Done(f"{name} takes no new jobs, and {rest}.")
+
+
+def move_jobs(state: State, command: commands.MoveJobs) -> Done:
+    server, name = state.servers[command.server], state.server_name(command.server)
+    if server.usable:
+        raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
+    jobs = [state.jobs[task.job] for task in server.tasks]
+    for job in jobs:
+        has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in ("killed", "failed")
+        would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
+        if job.is_stoppable and not (job.stop_cause or job.gone_tasks or would_lose_work):
+            transitions.stop_to_save(state, job, f"{name} is being drained")
+    staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
+    leaving = words.count(len(jobs) - len(staying), "job")
+    staying += server.orphans if server.restored else ()
+    rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
+    return Done(f"{leaving} will leave {name}{rest}.")
+
+
+def add_server(state: State, command: commands.AddServer) -> Done:
+    cluster, new = state.ledger.cluster, command.server
+    names = tuple(map(cluster.server_name, range(cluster.servers)))
+    taken = (name for name, server in zip(names, state.servers, strict=True) if not server.removed)
+    if new.name in taken or new.name.isdigit():
+        raise Refused("conflict", f"{new.name} is a number, or already the name of a server")
+    if new.rack > cluster.racks:
+        raise Refused("impossible", f"the next new rack is number {cluster.racks}")
+    pool = pools.named(cluster, new.pool)
+    pool_numbers = (*(cluster.pool_numbers or [0] * cluster.servers), cluster.pools.index(pool))
+    link_gbps = cluster.link_gbps
+    if new.rack == cluster.racks:
+        gbps = max(link_gbps[-2 * cluster.spines :]) if new.link_gbps is None else new.link_gbps
+        link_gbps += (gbps,) * 2 * cluster.spines
+    elif new.link_gbps is not None:
+        raise Refused("conflict", f"rack {new.rack} already has its links")
+    state.ledger.cluster = replace(
+        cluster,
+        rack_of=(*cluster.rack_of, new.rack),
+        link_gbps=link_gbps,
+        server_names=(*names, new.name),
+    ).with_pools(cluster.pools, pool_numbers)
+    # A restore may have forgotten this server, along with the jobs that run on it.
+    orders = (
+        order for n in sorted(state.with_power_orders) for order in state.servers[n].power_orders
+    )
+    forgotten = tuple(islice((one for one in orders if one.replica == FORGOTTEN_REPLICA), 1))
+    added = Server(restored=bool(state.ledger.restored_s), power_orders=forgotten)
+    state.put_server(cluster.servers, added)
+    state.ledger.unlisted = tuple(n for n in state.ledger.unlisted if n != cluster.servers)
+    state.ledger.generation += 1
+    in_pool = f" and the pool {pool.name}" if len(cluster.pools) > 1 else ""
+    return Done(f"{new.name} is server {cluster.servers}, in rack {new.rack}{in_pool}.")
+
+
+def remove_server(state: State, command: commands.RemoveServer) -> Done:
+    server, name = state.servers[command.server], state.server_name(command.server)
+    if server.tasks or server.orphans:
+        raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
+    if server.unheard:
+        raise Refused("conflict", f"{name} has not reported since the restore; if off, fence it")
+    if command.minds_ports and (gangs := gang_ports.meeting_at(state, command.server)):
+        why = f"job {gangs[0].id} runs on elsewhere, and still has its port there"
+        raise Refused("conflict", f"{name} cannot be removed yet, since {why}")
+    orders = [one for one in server.power_orders if one.replica != FORGOTTEN_REPLICA]
+    if command.minds_power_orders and orders:  # it could be added again, and would not have them
+        advice = "wait, or if a replica died at that, see `hocket server reclaim`"
+        raise Refused("conflict", f"a power command may still switch {name} off; {advice}")
+    account_for(state, command.server, replace(disowned(state, server), removed=True))
+    return Done(f"{name} is removed, and its agent is no longer let in.")
+
+
+def set_link(state: State, command: commands.SetLink) -> Done:
+    ledger, link = state.ledger, command.link
+    if command.gbps is None:
+        ledger.link_gbps.pop(link, None)
+    else:
+        ledger.link_gbps[link] = command.gbps
+    gbps = ledger.link_gbps.get(link, ledger.cluster.link_gbps[link])
+    state.changes.facts.append(LinkChanged(link, gbps))
+    what = f"carries {gbps:g} Gbit/s" if gbps else "is down"
+    return Done(f"The link {ledger.cluster.link_name(link)} {what}.")
+
+
+def set_quota(state: State, command: commands.SetQuota) -> Done:
+    quotas, tenant = state.ledger.quotas, command.tenant
+    _set_for_tenant(quotas, tenant, command.accelerators)
+    state.changes.facts.append(state.quota_fact(tenant))
+    return Done(f"The tenant {tenant} may hold {quotas.get(tenant, 'any number of')} accelerators.")
+
+
+def set_priority_limit(state: State, command: commands.SetPriorityLimit) -> Done:
+    ledger, tenant = state.ledger, command.tenant
+    _set_for_tenant(ledger.priority_limits, tenant, command.priority or None)
+    who = "its members" if tenant in ledger.members else "anyone, since it has no members"
+    return Done(f"Priorities up to {command.priority} in the tenant {tenant} are open to {who}.")
+
+
+def set_members(state: State, command: commands.SetMembers) -> Done:
+    _set_for_tenant(state.ledger.members, command.tenant, command.users or None)
+    return Done(f"The tenant {command.tenant} is for {', '.join(command.users) or 'anyone'}.")
+
+
+def set_shares(state: State, command: commands.SetShares) -> Done:
+    kept, tenant = state.ledger.fair_share, command.tenant
+    _set_for_tenant(kept.shares, tenant, command.shares)
+    state.changes.facts.append(kept.fact())
+    but = "" if kept.on else ", but fair share is off"
+    return Done(f"The tenant {tenant} has {words.count(command.shares or 1, 'share')}{but}.")
+
+
+def set_fair_share(state: State, command: commands.SetFairShare) -> Done:
+    kept = replace(state.ledger.fair_share, **to_builtins(command.settings))
+    state.ledger.fair_share = kept
+    state.changes.facts.append(kept.fact())
+    half_life, max_wait = words.duration(kept.half_life_s), words.duration(kept.max_wait_s)
+    return Done(
+        f"Fair share is {'on' if kept.on else 'off'}. Usage halves every {half_life}, and a "
+        f"user's next job may be passed over for {max_wait}."
+    )
+
+
+def _set_for_tenant(settings: dict[str, Setting], tenant: str, setting: Setting | None) -> None:
+    if setting is None:
+        settings.pop(tenant, None)
+    elif tenant in settings or len(settings) < MOST_TENANTS:
+        settings[tenant] = setting
+    else:
+        raise Refused("conflict", f"there are already {MOST_TENANTS} tenants")
+
+
+def switch_timing(state: State, command: commands.SwitchTiming) -> Done:
+    word = "on" if command.on else "off"
+    if command.job is None:
+        state.ledger.timing = command.on
+    elif (job := elements.find(state, command.job)).is_finished:
+        raise Refused("conflict", f"job {job.id} has finished")
+    elif job.array:
+        raise Refused("conflict", f"job {job.id} is an array; name one of its elements")
+    else:
+        state.put_job(replace(job, timing=command.on), f"had its timing switched {word}")
+    state.changes.facts.append(TimingSwitched(command.job, command.on))
+    return Done(f"Timing is {word} for {f'job {command.job}' if command.job else 'the cluster'}.")
+
+
+def set_stops(state: State, command: commands.SetStops) -> Done:
+    ledger, on, min_run_s = state.ledger, command.settings.on, command.settings.min_run_s
+    if on not in (None, ledger.stops):
+        ledger.stops = bool(on)
+        ledger.generation += 1
+    if min_run_s not in (None, ledger.cluster.min_run_s):
+        ledger.cluster = replace(ledger.cluster, min_run_s=min_run_s)
+        ledger.generation += 1
+    if command.settings.most_save_limit_s is not None:
+        ledger.most_save_limit_s = command.settings.most_save_limit_s
+    if command.settings.most_grace_s is not None:
+        ledger.most_grace_s = command.settings.most_grace_s
+    least, save_limit, grace = map(
+        words.duration, (ledger.cluster.min_run_s, ledger.most_save_limit_s, ledger.most_grace_s)
+    )
+    stops = f"may stop jobs that allow it, once they have run for {least}"
+    return Done(
+        f"The planner {stops if ledger.stops else 'stops no jobs'}. "
+        f"A new job may ask for a save limit of {save_limit}, and a grace of {grace}."
+    )
+
+
+def set_max_delay(state: State, command: commands.SetMaxDelay) -> Done:
+    ledger = state.ledger
+    if command.max_delay_s != ledger.cluster.max_delay_s:
+        ledger.cluster = replace(ledger.cluster, max_delay_s=command.max_delay_s)
+        ledger.generation += 1
+    return Done(
+        f"Packing may delay the first job in the queue by {words.duration(command.max_delay_s)}."
+    )
+
+
+def revoke(state: State, command: commands.Revoke) -> None:
+    known = state.ledger.revoked_ms
+    if news := {name: ms for name, ms in command.revoked_ms.items() if ms > known.get(name, -1)}:
+        state.ledger.revoked_ms = known | news  # a new one, by which replicas see the change
+
+
+def hand_over(state: State, command: commands.HandOver) -> Done:
+    if command.to != state.ledger.leader:
+        state.ledger.successor = command.to
+    return Done(f"Replica {command.to} is asked to lead.")

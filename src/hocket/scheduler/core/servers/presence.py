@@ -1,0 +1,329 @@
+"""What agents report and are told, and how a server becomes silent, comes back or is fenced.
+
+A server is silent while its `replica` is None. `model.messages` has the theory.
+"""
+
+from msgspec.structs import replace
+
+from hocket.model.api import Done
+from hocket.model.arrays import split_id
+from hocket.model.messages import Desired, Exit, Launch, Status, TaskStatus
+from hocket.model.resources import ServerSize
+from hocket.scheduler.core.attempts import (
+    checkpoints,
+    exits,
+    gang_ports,
+    hangs,
+    holds,
+    lifecycle,
+    standby,
+)
+from hocket.scheduler.core.state.commands import Detached, Fence, Refused, Reported, Unintelligible
+from hocket.scheduler.core.state.plans import own_part
+from hocket.scheduler.core.state.records import Job, Server, Task
+from hocket.scheduler.core.state.state import State
+
+_FENCED = Exit("lost", detail="its server was fenced")
+
+
+def desired(state: State, number: int) -> Desired:
+    server, ledger = state.servers[number], state.ledger
+    launches = tuple(_launch(state, task) for task in server.tasks)
+    spared = tuple(job for job in server.orphans if _may_finish(state, server, job))
+    stamp, width = (
+        (ledger.epoch, ledger.position),
+        ledger.cluster.pool_of(number).accelerators_per_server,
+    )
+    return Desired(*stamp, number, server.incarnation, launches, spared, accelerators=width)
+
+
+def _may_finish(state: State, server: Server, job_id: str) -> bool:
+    """Of an orphan. One that only serves steps never ends by itself, but with its command."""
+    job = state.jobs.get(job_id)
+    was_released = job and job.attempt >= 1000 * state.ledger.restored_s
+    if not server.restored or was_released or (job and job.cancelled):
+        return False
+    meeting = server.orphans_meeting
+    if not (meeting and meeting.follows and meeting.server < len(state.servers)):
+        return True
+    return (first := state.servers[meeting.server]).unheard or job_id in first.orphans
+
+
+def why_a_rival(server: Server, status: Status | None, issued_ms: int) -> str:
+    """Why this agent may be on another machine than the server's, and so proves no task gone."""
+    if issued_ms < server.issued_ms:
+        return "newer credentials are in use; if it is the right machine, issue new ones for it"
+    if status is None or server.fenced is not None:
+        return ""
+    is_reissued = 0 < server.issued_ms < issued_ms and not server.unheard
+    if server.address in ("", status.address) and not is_reissued:
+        return ""
+    if server.unheard:  # the log does not know its jobs, and one that runs any was given them
+        runs_some = any(task.exit is None for task in status.tasks)
+        knows_some = any(seen for _, seen in _pair(server, _with_finished(server, status)))
+        may_miss_some = not (runs_some or knows_some)  # other ends may be from long ago
+    else:
+        misses_tasks = any(seen is None for _, seen in _pair(server, status))
+        misses_orphans = server.restored and not _orphans(server, status) >= set(server.orphans)
+        is_another = server.launch_table not in ("", status.launch_table)
+        may_miss_some = is_another and (misses_tasks or misses_orphans)
+    if may_miss_some:
+        return f"jobs may still run at {server.address}; if that machine is off, fence the server"
+    return ""
+
+
+def _launch(state: State, task: Task) -> Launch:
+    job, cluster = state.jobs[task.job], state.ledger.cluster
+    steered = cluster.routing == "probed"
+    spec = replace(job.spec, time_limit_s=job.time_left_s) if job.limit_used_s else job.spec
+    is_over = task.started and exits.command_has_ended(state, job)
+    save = checkpoints.may_still_save(job, is_over)
+    return Launch(
+        job=job.id,
+        attempt=job.attempt,
+        withdrawn=job.withdrawn,
+        node_rank=task.node_rank,
+        key=job.key,
+        user=job.user,
+        spec=spec,
+        slots=task.slots,
+        peers=job.peers,
+        gang_port=job.gang_port,
+        taken_ports=gang_ports.of_others(state, job, job.peers[task.node_rank].server),
+        version=job.version,
+        plan=own_part(job.plan, job.peers[task.node_rank].server),
+        stop=job.state == "stopping" or is_over,
+        spines=cluster.spines if steered or not cluster.paths_known else 0,
+        steered=steered,
+        flows_seen=cluster.flows_seen,
+        save=save,
+        hold=save and checkpoints.awaits_a_hold(job),
+        spare_slots=job.spare_slots,
+        standby=bool(task.standby) or standby.awaits_its_peers(job, task),
+        lost_peers=job.lost_peers,
+        all_held=bool(job.held_tasks) and not (save or checkpoints.awaits_a_hold(job)),
+        finished_peers=_finished_peers(state, job),
+        awaits_peers=standby.processes_must_wait(job, task.node_rank),
+        size=ServerSize.of(cluster.pool(spec.pool)),
+    )
+
+
+def _finished_peers(state: State, job: Job) -> tuple[int, ...]:
+    """Any other end of a task would have stopped the job, unless a restore has forgotten it."""
+    if not _outlasts_a_task(job):
+        return ()
+    servers = enumerate(job.placement.servers)
+    gone = (node_rank for node_rank, number in servers if not state.servers[number].task_of(job.id))
+    return tuple(node_rank for node_rank in gone if node_rank not in job.lost_peers)
+
+
+def _outlasts_a_task(job: Job) -> bool:
+    return bool(job.gone_tasks) and job.state in ("starting", "running") and not job.spec.runs_once
+
+
+def lacks_a_finished_peer(state: State, launch: Launch) -> bool:
+    """`Changes` leaves this out, or a wide job's end would cost a message per pair of tasks."""
+    job, known = state.jobs.get(launch.job), len(launch.finished_peers) + len(launch.lost_peers)
+    return job is not None and _outlasts_a_task(job) and known < job.gone_tasks
+
+
+def has_news(server: Server, replica: int, status: Status) -> bool:
+    """Whether reporting this status would change the state."""
+    if status.incarnation != server.incarnation:
+        is_current = status.replaces == server.incarnation and not server.removed
+        return is_current and (not status.incomplete or status.problem != server.problem)
+    progress = any(seen and _differs(task, seen) for task, seen in _pair(server, status))
+    progress = progress or standby.as_reported(server, status) != server.tasks
+    orphans_gone = bool(server.orphans) and not _orphans(server, status).issuperset(server.orphans)
+    return server.replica != replica or progress or orphans_gone or status.problem != server.problem
+
+
+def _differs(task: Task, seen: TaskStatus) -> bool:
+    has_changed = task.stalled != bool(seen.stalled_s) or seen.held > task.held
+    return bool(seen.exit) or not task.started or has_changed
+
+
+def report(state: State, command: Reported) -> None:
+    """Applies an agent's status: registers a new agent, and notes which tasks began or ended."""
+    number, status = command.server, command.status
+    server = state.servers[number]
+    if not has_news(server, command.replica, status):
+        return
+    if command.issued_ms and why_a_rival(server, status, command.issued_ms):
+        return
+    state.changes.in_any_order = command.in_any_order
+    if status.problem and status.problem != server.problem:
+        state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
+    server = replace(server, problem=status.problem, incomplete=status.incomplete)
+    if status.incomplete:
+        state.put_server(number, replace(server, tasks=standby.as_reported(server, None)))
+        return
+    booted = status.incarnation != server.incarnation  # the agent is new; the machine may not be
+    # With the same launch table as before, a task that is not listed never began, and still may.
+    lists_all_begun = status.launch_table == server.launch_table != ""
+    was_unheard = server.unheard
+    if booted:
+        _note_forgotten_replacement(state, command)
+        _revoke_older_credentials(state, command)
+        status = _with_finished(state.servers[number], status)
+        server = replace(_register(state, number, status), issued_ms=command.issued_ms)
+    if booted or server.replica != command.replica:
+        server = replace(server, connected_s=state.ledger.uptime_s)
+    orphans = tuple(filter(_orphans(server, status).__contains__, server.orphans))
+    restored = server.restored and bool(orphans)
+    server = replace(server, tasks=standby.as_reported(server, status))
+    account_for(
+        state, number, replace(server, replica=command.replica, orphans=orphans, restored=restored)
+    )
+    for task, seen in _pair(server, status):
+        if seen is None:
+            if booted and (task.started or not lists_all_begun):
+                lifecycle.task_not_found(state, number, task, was_unheard)
+            continue
+        if not task.started and (seen.exit is None or seen.exit.cause == "exited"):
+            lifecycle.task_started(state, number, task)
+        if seen.exit:
+            lifecycle.task_gone(state, number, task, seen.exit, command.losses.get(task.job, 0.0))
+        else:
+            _note_progress(state, number, task, seen)
+    standby.start_those_ready(state, number)
+
+
+def _note_forgotten_replacement(state: State, command: Reported) -> None:
+    """If this machine took over before the restore, the old one's report since proved nothing."""
+    server = state.servers[command.server]
+    is_another = server.launch_table not in ("", command.status.launch_table)
+    if is_another and server.issued_ms < command.issued_ms < 1000 * state.ledger.restored_s:
+        state.put_server(command.server, replace(server, restored=True))
+
+
+def _revoke_older_credentials(state: State, command: Reported) -> None:
+    """They are turned away from now on in any case, but a revocation outlasts a restore."""
+    is_newer = 0 < state.servers[command.server].issued_ms < command.issued_ms
+    name, known = f"server-{command.server}", state.ledger.revoked_ms
+    if is_newer and not state.changes.before_format_4:
+        state.ledger.revoked_ms = known | {name: max(command.issued_ms - 1, known.get(name, -1))}
+
+
+def _with_finished(server: Server, status: Status) -> Status:
+    """Adds the exits that a restore has forgotten, or the job's other tasks would be killed."""
+    missing = {(task.job, task.attempt) for task, seen in _pair(server, status) if seen is None}
+    ends = [one for one in status.finished if one.exit and (one.job, one.attempt) in missing]
+    return replace(status, tasks=(*status.tasks, *ends)) if server.restored else status
+
+
+def _note_progress(state: State, number: int, task: Task, seen: TaskStatus) -> None:
+    if task.started and task.stalled != bool(seen.stalled_s):
+        hangs.task_stalled(state, number, task, seen.stalled_s)
+    if seen.held > task.held:
+        lifecycle.task_held(state, number, task.job)
+
+
+def account_for(state: State, number: int, server: Server) -> None:
+    """Stores a server that reported or was fenced, and ends cancellations that waited for it."""
+    old = state.servers[number]
+    holdings = tuple(each for each in server.holdings if each.job in server.orphans)
+    state.put_server(number, server := replace(server, holdings=holdings))
+    if (old.orphans, old.unheard) != (server.orphans, server.unheard):  # see `_may_finish`
+        state.changes.servers.update(state.orphans_ports.get(number, ()))
+    for gone in (
+        old.orphans if old.orphans != server.orphans and not state.changes.of_format_1 else ()
+    ):
+        if (array := split_id(gone)[0]) in state.arrays:  # it may have room for another element
+            state.follow_up(state.jobs[array])
+    if not state.unheard:
+        lifecycle.finish_held(state, state.by_state["held"] if old.unheard else old.orphans)
+
+
+def _register(state: State, number: int, status: Status) -> Server:
+    server = state.servers[number]
+    if server.restored or not state.changes.before_format_4:  # a fence may have come between
+        holds.note_released(state, number, status)
+    orphans = _orphans(server, status)
+    state.changes.notes.append(
+        f"The agent of {state.server_name(number)} registered as {status.incarnation}, "
+        f"with {len(status.tasks)} tasks of which {len(orphans)} are orphans."
+    )
+    return replace(
+        server,
+        incarnation=status.incarnation,
+        address=status.address,
+        first_port=status.first_port,
+        launch_table=status.launch_table,
+        machine=status.machine,
+        problem=status.problem,
+        incomplete=False,
+        orphans=tuple(sorted(orphans)),
+        orphans_meeting=status.meeting if orphans and server.restored else None,
+        holdings=status.holdings if server.restored else (),
+        fenced=None,
+    )
+
+
+def _pair(server: Server, status: Status) -> list[tuple[Task, TaskStatus | None]]:
+    seen = {(task.job, task.attempt): task for task in status.tasks}
+    return [(task, seen.get((task.job, task.attempt))) for task in server.tasks]
+
+
+def _orphans(server: Server, status: Status) -> set[str]:
+    """The jobs that the agent lists and the log does not.
+
+    Ended ones count too, or job 1 of an earlier site could be taken for this site's job 1.
+    """
+    listed = {(task.job, task.attempt) for task in status.tasks}
+    return {job for job, _ in listed - {(task.job, task.attempt) for task in server.tasks}}
+
+
+def detach(state: State, command: Detached) -> None:
+    silent = [number for number in command.servers if number in state.attached[command.replica]]
+    for number in silent:
+        server = replace(state.servers[number], replica=None, silent_since_s=state.ledger.uptime_s)
+        tasks = standby.as_reported(server, None)
+        state.put_server(number, replace(server, power_failure="", tasks=tasks))
+    if silent:
+        more = f" and {len(silent) - 1} more" if silent[1:] else ""
+        state.changes.notes.append(
+            f"Nothing will be placed on {state.server_name(silent[0])}{more} for now, "
+            f"because replica {command.replica} no longer hears from there."
+        )
+
+
+def note_sign_of_life(state: State, command: Unintelligible) -> None:
+    """A server whose agent connects is on. So its silence begins anew, which puts off a fence."""
+    why = "not switched off, because its agent still connects; does it run another release?"
+    for number in command.servers:
+        if (server := state.servers[number]).state == "silent":
+            since_s = state.ledger.uptime_s
+            state.put_server(number, replace(server, silent_since_s=since_s, power_failure=why))
+
+
+def check_still_silent(state: State, number: int, incarnation: str, since_s: float) -> Server:
+    server, name = state.servers[number], state.server_name(number)
+    if server.incarnation != incarnation:
+        raise Refused("conflict", f"{name} has just registered or been fenced; look again")
+    if server.replica is not None or server.silent_since_s != since_s:
+        raise Refused("conflict", f"{name} is not off, since its agent has just been heard")
+    return server
+
+
+def fence(state: State, command: Fence) -> Done:
+    number, name = command.server, state.server_name(command.server)
+    server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
+    account_for(state, number, replace(disowned(state, server), fenced=command.reason))
+    for task in server.tasks:
+        lifecycle.task_lost(state, number, task, _FENCED)
+    return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")
+
+
+def disowned(state: State, server: Server) -> Server:
+    """The server under an incarnation that no agent has, so that earlier reports are ignored."""
+    void = f"void {state.ledger.epoch} {state.ledger.position}"
+    return replace(
+        server,
+        incarnation=void,
+        launch_table="",
+        replica=None,
+        orphans=(),
+        holdings=(),
+        restored=False,
+    )

@@ -1,0 +1,74 @@
+"""The watchdog: the commands that the leader proposes when something has lasted too long.
+
+None of them frees a slot on which a task may have begun.
+"""
+
+from collections.abc import Collection, Iterator
+from itertools import chain
+
+from hocket.scheduler.core.attempts.hangs import is_due_for_restart
+from hocket.scheduler.core.attempts.lifecycle import launch_obstacle
+from hocket.scheduler.core.state.commands import (
+    AbortGang,
+    Command,
+    Detached,
+    PartialRelease,
+    RestartHung,
+)
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
+
+SWEEP_S = 1.0  # how often a leader that is in touch looks
+PATIENCE_S: dict[type[Command], float] = {
+    PartialRelease: 1.0,
+    Detached: 1.0,  # for the agents of a replica that the leader cannot reach
+    AbortGang: 15.0,
+    RestartHung: 10.0,  # long enough for a server with a stale report to correct it or go silent
+}
+
+
+class Watchdog:
+    def __init__(self) -> None:
+        self._since_s: dict[Command, float] = {}
+        self._looked_s = 0.0
+
+    def overdue(self, state: State, lost_replicas: Collection[int], now_s: float) -> list[Command]:
+        if now_s - self._looked_s >= 2 * SWEEP_S:
+            self._since_s.clear()  # servers cannot be blamed for the scheduler's own absence
+        self._looked_s = now_s
+        self._since_s = {
+            remedy: self._since_s.get(remedy, now_s) for remedy in _remedies(state, lost_replicas)
+        }
+        due = [
+            remedy
+            for remedy, since_s in self._since_s.items()
+            if now_s - since_s >= PATIENCE_S[type(remedy)]
+        ]
+        self._since_s.update(dict.fromkeys(due, now_s))
+        return due
+
+
+def _is_saving(state: State, job: Job) -> bool:
+    """Whether the job is still saving.
+
+    If so it is not partly released, since its tasks may exit at different times and the planner
+    expects all its servers back together.
+    """
+    in_time = state.ledger.uptime_s - job.stopped_uptime_s < job.spec.save_limit_s
+    heard = all(state.servers[number].replica is not None for number in job.placement.servers)
+    return job.stop_cause == "checkpoint" and in_time and heard
+
+
+def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]:
+    for replica in lost_replicas:
+        if servers := state.attached[replica]:
+            yield Detached(replica, tuple(sorted(servers)))
+    for job_id in sorted(state.partly_gone):
+        if not _is_saving(state, state.jobs[job_id]):
+            yield PartialRelease(job_id, state.jobs[job_id].attempt)
+    for job in map(state.jobs.__getitem__, sorted(state.hung)):
+        if is_due_for_restart(state, job):
+            yield RestartHung(job.id, job.attempt)
+    for job in chain(state.by_state["starting"].values(), state.by_state["stopping"].values()):
+        if launch_obstacle(state, job):
+            yield AbortGang(job.id, job.attempt, awaits_exits=True)

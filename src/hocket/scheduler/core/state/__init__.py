@@ -1,0 +1,1 @@
+"""The records, their indexes, the log's commands and snapshots."""

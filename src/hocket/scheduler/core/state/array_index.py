@@ -1,0 +1,39 @@
+"""An index of one array's unfinished elements, of those that have records."""
+
+from bisect import bisect_left, insort
+from collections import Counter, defaultdict
+
+from hocket.model.api import JobState
+from hocket.scheduler.core.state.records import PLACED, Job
+
+
+class ArrayIndex:
+    def __init__(self) -> None:
+        self.by_state: defaultdict[JobState, set[int]] = defaultdict(set)  # indices
+        self.queued_at: Counter[int] = Counter()  # by priority
+        self.ready: list[tuple[int, int]] = []  # the turns of those held only for their array
+
+    def __len__(self) -> int:
+        return sum(map(len, self.by_state.values()))
+
+    @property
+    def admitted(self) -> int:
+        """How many count against the array's limit."""
+        return len(self.by_state["queued"]) + sum(len(self.by_state[name]) for name in PLACED)
+
+    def note(self, old: Job | None, new: Job) -> None:
+        if old:
+            self.by_state[old.state].remove(old.index)
+            self.queued_at[old.spec.priority] -= old.state == "queued"
+            if old.is_ready:
+                del self.ready[bisect_left(self.ready, turn(old, old.index))]
+        if not new.is_finished:
+            self.by_state[new.state].add(new.index)
+            self.queued_at[new.spec.priority] += new.state == "queued"
+            if new.is_ready:
+                insort(self.ready, turn(new, new.index))
+
+
+def turn(job: Job, index: int) -> tuple[int, int]:
+    """Elements join the queue by priority, and then by index."""
+    return -job.spec.priority, index

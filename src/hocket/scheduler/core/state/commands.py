@@ -1,0 +1,363 @@
+"""The commands that the log holds.
+
+A command is a request, not a result. Every replica judges it against the same state when its entry
+is applied, so one that arrives late or twice is refused or does nothing, the same way everywhere.
+"""
+
+from msgspec import Struct
+
+from hocket.model.api import (
+    Acknowledgement,
+    Done,
+    NewServer,
+    PoolSettings,
+    Problem,
+    ProblemCode,
+    StateFilter,
+    StopSettings,
+)
+from hocket.model.cluster import Cluster
+from hocket.model.job_control import JobUpdate
+from hocket.model.messages import Status
+from hocket.model.planning import Decision
+from hocket.model.sharing import FairShareSettings
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.records import PowerOrder
+
+
+class _Command(Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Bootstrap(_Command, frozen=True):
+    """Sets the cluster, from the first leader's file. From then on only the log's copy counts."""
+
+    cluster: Cluster
+
+
+class Restored(_Command, frozen=True):
+    """The store was restored from a backup, so everything after the last entry is forgotten."""
+
+    at_s: int
+    switches_off: bool = False  # the site has a power command
+
+
+class TrustKeys(_Command, frozen=True):
+    """Ends the doubt about keys that a restore began. See `forgotten_keys`."""
+
+
+class Unlisted(_Command, frozen=True):
+    """These servers' agents have called since a restore, and the state has no such servers."""
+
+    servers: tuple[int, ...]
+
+
+class Submit(_Command, frozen=True):
+    user: str
+    key: str
+    spec: JobSpec
+    limited: bool = False  # true for anyone but an operator: the tenant's priority limit applies
+    recipe: str = ""  # worked out by the replica that took the submission, to spare the others
+
+
+class Cancel(_Command, frozen=True):
+    job: str
+    by: str
+    only: StateFilter | None = None  # if it is in this state
+
+
+class PutOnHold(_Command, frozen=True):
+    job: str
+    by: str
+
+
+class Release(_Command, frozen=True):
+    job: str
+    by: str
+    by_user: bool = False  # and not by an operator
+
+
+class Update(_Command, frozen=True):
+    job: str
+    by: str
+    change: JobUpdate
+    limited: bool = False  # as in `Submit`
+
+
+class Requeue(_Command, frozen=True):
+    job: str
+    by: str
+
+
+class SwitchTiming(_Command, frozen=True):
+    job: str | None  # none: the whole cluster
+    on: bool
+
+
+class SetStops(_Command, frozen=True):
+    settings: StopSettings
+
+
+class SetMaxDelay(_Command, frozen=True):
+    max_delay_s: float
+
+
+class SetFairShare(_Command, frozen=True):
+    settings: FairShareSettings
+
+
+class SetShares(_Command, frozen=True):
+    tenant: str
+    shares: int | None
+
+
+class Decided(_Command, frozen=True):
+    generation: int  # of the planner that decided
+    decision: Decision
+    seen: int | None = None  # the position in the log up to which it had been told the facts
+    knew_sizes: bool = False  # it keeps jobs off servers that are too small; earlier ones did not
+    more_ports: bool = False  # see `gang_ports.take`; false only in older entries
+    keeps_servers: bool = False  # see `earlier_servers`; likewise
+    counts_withdrawals: bool = False  # likewise false only there
+    while_loading: bool = False  # so best-fit stood in, which gives no turns
+
+
+class AbortGang(_Command, frozen=True):
+    """Stops a job that is stuck starting, because one of its servers is silent or unready."""
+
+    job: str
+    attempt: int
+    awaits_exits: bool = False  # which show whether any process began; false only in older entries
+
+
+class RestartHung(_Command, frozen=True):
+    """Stops a job that has been hung for a while, so that it can be restarted."""
+
+    job: str
+    attempt: int
+
+
+class PartialRelease(_Command, frozen=True):
+    """Frees the servers of a job's finished tasks for other jobs, while its other tasks linger."""
+
+    job: str
+    attempt: int
+
+
+class Reported(_Command, frozen=True):
+    server: int
+    replica: int  # the one that its agent is connected to
+    status: Status
+    losses: dict[str, float] = {}  # by exited job, the share of its time lost to the network
+    in_any_order: bool = False  # see `exits.shows_the_limit`; false only in older entries
+    issued_ms: int = 0  # the date of its agent's credentials; likewise 0
+
+
+class Detached(_Command, frozen=True):
+    """This replica no longer hears these servers' agents, so the servers become silent."""
+
+    replica: int
+    servers: tuple[int, ...]
+
+
+class Unintelligible(_Command, frozen=True):
+    """These servers' agents connect, but say nothing that can be read or registered."""
+
+    servers: tuple[int, ...]
+
+
+class Fence(_Command, frozen=True):
+    server: int
+    incarnation: str  # the one that the operator saw, so that a late fence spares a newer agent
+    reason: str
+    silent_since_s: float = 0.0  # likewise, so that it spares a server that came back meanwhile
+
+
+class OrderPowerOff(_Command, frozen=True):
+    """A replica is about to switch a silent server off, if the limits in its settings allow."""
+
+    server: int
+    incarnation: str
+    silent_since_s: float
+    replica: int
+    most_at_once: int
+    most_an_hour: int
+
+
+class ClosePowerOrder(_Command, frozen=True):
+    """The power command that an order allowed has ended, or will never run."""
+
+    server: int
+    order: PowerOrder
+
+
+class AbandonPowerOrder(_Command, frozen=True):
+    """An operator vouches that the process which opened this order is dead, and not paused."""
+
+    server: int
+    order: PowerOrder
+
+
+class PowerOffFailed(_Command, frozen=True):
+    server: int
+    silent_since_s: float
+    why: str
+
+
+class Drain(_Command, frozen=True):
+    server: int
+    reason: str | None  # none: undrain
+
+
+class MoveJobs(_Command, frozen=True):
+    """Stop the jobs on a drained server that can save a checkpoint."""
+
+    server: int
+
+
+class AddServer(_Command, frozen=True):
+    server: NewServer
+
+
+class SetPool(_Command, frozen=True):
+    name: str
+    settings: PoolSettings
+
+
+class RemoveServer(_Command, frozen=True):
+    server: int
+    minds_ports: bool = False  # see `gang_ports`; false only in older entries
+    minds_power_orders: bool = False  # likewise
+
+
+class SetLink(_Command, frozen=True):
+    link: int
+    gbps: float | None  # none: as built
+
+
+class SetQuota(_Command, frozen=True):
+    tenant: str
+    accelerators: int | None
+
+
+class SetPriorityLimit(_Command, frozen=True):
+    tenant: str
+    priority: int
+
+
+class SetMembers(_Command, frozen=True):
+    tenant: str
+    users: tuple[str, ...]
+
+
+class Revoke(_Command, frozen=True):
+    """What a replica found in its `revoked.toml`, or remembers, and the log lacks."""
+
+    revoked_ms: dict[str, int]
+
+
+class HandOver(_Command, frozen=True):
+    to: int
+
+
+class Once(_Command, frozen=True):
+    """Wraps a change so that it takes effect once, however often its request is retried.
+
+    Otherwise a late retry could undo what somebody did after the first try.
+    """
+
+    role: str  # answers are kept by role, so that users cannot push out those of operators
+    call: bytes  # a digest of the request, the same for all its retries
+    command: "Command"
+    by: str = ""  # and then by person, so that a flood pushes out only its sender's
+
+
+Command = (
+    Bootstrap
+    | Restored
+    | TrustKeys
+    | Unlisted
+    | Submit
+    | Cancel
+    | PutOnHold
+    | Release
+    | Update
+    | Requeue
+    | SwitchTiming
+    | SetStops
+    | SetMaxDelay
+    | Decided
+    | AbortGang
+    | RestartHung
+    | PartialRelease
+    | Reported
+    | Detached
+    | Unintelligible
+    | Fence
+    | OrderPowerOff
+    | ClosePowerOrder
+    | AbandonPowerOrder
+    | PowerOffFailed
+    | Drain
+    | MoveJobs
+    | AddServer
+    | RemoveServer
+    | SetPool
+    | SetLink
+    | SetQuota
+    | SetPriorityLimit
+    | SetMembers
+    | SetFairShare
+    | SetShares
+    | Revoke
+    | HandOver
+    | Once
+)
+
+
+class Proposal(Struct, frozen=True, array_like=True):
+    ticket: int  # lets the replica that proposed it find its result
+    command: Command
+
+
+class Entry(Struct, frozen=True, array_like=True):
+    epoch: int
+    position: int
+    leader: int
+    at_s: float  # the date, by the leader's wall clock
+    proposals: tuple[Proposal, ...] = ()
+    counted_s: float | None = None  # see `Leadership.uptime_s`; older entries have only a date
+
+    @property
+    def uptime_s(self) -> float:
+        return self.at_s if self.counted_s is None else self.counted_s
+
+
+class EntryBeforeFormat5(Entry, frozen=True):
+    pass
+
+
+class EntryBeforeFormat4(EntryBeforeFormat5, frozen=True):
+    pass
+
+
+class EntryBeforeFormat3(EntryBeforeFormat4, frozen=True):
+    pass
+
+
+class EntryOfFormat1(EntryBeforeFormat3, frozen=True):
+    """It is applied by the rules of its time: see `format_1`."""
+
+
+Result = Acknowledgement | Done | Problem | None
+
+
+class Refused(Exception):
+    """A command is rejected. It must be raised before the command has changed anything."""
+
+    def __init__(self, code: ProblemCode, message: str) -> None:
+        super().__init__(message)
+        self.problem = Problem(code, message)
+
+
+Found = Bootstrap  # its name before version 0.2

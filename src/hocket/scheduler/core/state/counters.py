@@ -1,0 +1,57 @@
+"""Totals over the servers, kept up with each change so that no view has to count them."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from hocket.model.api import ServerState
+from hocket.model.pool import Pool
+from hocket.scheduler.core.state.records import Server
+
+
+@dataclass
+class PoolCounters:
+    by_state: Counter[ServerState] = field(default_factory=Counter)  # servers
+    busy_slots: int = 0
+    free_slots: int = 0  # on usable servers
+    # Servers by the cores and memory that their agents found, but for those drained or fenced.
+    by_size: Counter[tuple[int, float]] = field(default_factory=Counter)
+    by_found_size: Counter[tuple[int, float]] = field(default_factory=Counter)  # with those
+    with_runtime: int = 0  # servers that can run containers
+
+
+class ServerCounters:
+    """Servers by state, and slots by rack and by pool. Removed servers are left out."""
+
+    def __init__(self) -> None:
+        self.by_state: Counter[ServerState] = Counter()
+        self.undersized = 0
+        self.servers_of_rack: Counter[int] = Counter()
+        self.up_of_rack: Counter[int] = Counter()
+        self.slots_of_rack: Counter[int] = Counter()
+        self.busy_slots_of_rack: Counter[int] = Counter()
+        self.of_pool: defaultdict[str, PoolCounters] = defaultdict(PoolCounters)
+
+    @property
+    def free_slots(self) -> int:
+        return sum(pool.free_slots for pool in self.of_pool.values())
+
+    def count(self, server: Server, rack: int, pool: Pool, sign: int) -> None:
+        if server.removed:
+            return
+        state, busy_slots = server.state, server.busy_slots
+        own, width = self.of_pool[pool.name], pool.accelerators_per_server
+        self.by_state[state] += sign
+        self.undersized += sign * server.undersized
+        self.servers_of_rack[rack] += sign
+        self.up_of_rack[rack] += sign * (state == "up")
+        self.slots_of_rack[rack] += sign * width
+        self.busy_slots_of_rack[rack] += sign * busy_slots
+        own.by_state[state] += sign
+        own.busy_slots += sign * busy_slots
+        own.free_slots += sign * server.usable * (width - busy_slots)
+        own.with_runtime += sign * bool(server.machine.container_runtime)
+        for size, counts in (server.size, own.by_size), (server.found_size, own.by_found_size):
+            if size:
+                counts[size] += sign
+                if not counts[size]:
+                    del counts[size]

@@ -1,0 +1,103 @@
+"""An array's elements, which get their records only when they need them.
+
+An array is one `Job`, which never runs: it holds the key, the dependencies and the counts, and its
+elements are copied from it. An element is *unmade* until it enters the queue, or somebody asks
+for a change to it alone. So a submission costs the same whatever its size. To a reader an unmade
+element looks like any other job.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from hocket.model.api import FINISHED, JobState
+from hocket.model.arrays import element_id, split_id
+from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.state import State
+
+
+def shown(state: State, job_id: str) -> Job:
+    return known(state, job_id) or state.job(job_id)
+
+
+def known(state: State, job_id: str) -> Job | None:
+    """Any job, as people see it. An element that waits only for its array has the array's state."""
+    job = state.jobs.get(job_id) or _unmade(state, job_id)
+    if not (job and job.is_ready):
+        return job
+    array = array_of(state, job)
+    return replace(job, state=array.state, reason=array.reason or _why_not_queued(state, array))
+
+
+def find(state: State, job_id: str) -> Job:
+    """Any job, so that it can be changed. An element is made if need be."""
+    if job_id in state.jobs or (job := _unmade(state, job_id)) is None:
+        return state.job(job_id)
+    if job.is_finished:
+        return job
+    array = array_of(state, job)
+    unmade = array.progress.unmade.without(job.index)
+    state.put_job(replace(array, array=replace(array.progress, unmade=unmade)))
+    return state.put_job(job)
+
+
+def array_of(state: State, element: Job) -> Job:
+    return state.jobs[split_id(element.id)[0]]
+
+
+def made(state: State, array: Job, states: Iterable[JobState]) -> list[Job]:
+    """An array's elements that have records and are in these unfinished states, in order."""
+    by_state = state.arrays[array.id].by_state
+    indices = sorted(index for name in states for index in by_state[name])
+    return [state.jobs[element_id(array.id, index)] for index in indices]
+
+
+def counts(state: State, array: Job) -> dict[JobState, int]:
+    """How many of an array's elements are shown in each state."""
+    found = Counter(array.progress.ended)
+    if (index := state.arrays.get(array.id)) is not None:
+        found.update({name: len(some) for name, some in index.by_state.items()})
+        found["held"] -= len(index.ready)
+        found[array.state] += len(index.ready) + array.progress.unmade.count
+    return {name: found[name] for name in state.by_state if found[name]}
+
+
+def limit_of(array: Job) -> int | None:
+    limit = (array.spec.array or "").partition("%")[2]  # asked too often to read all its ranges
+    return int(limit) if limit else None
+
+
+def tell_array(state: State, element: Job) -> None:
+    """Keeps an array's record up with an element whose state has changed."""
+    array = array_of(state, element)
+    progress = array.progress
+    if element.is_placed and progress.started_s is None:
+        state.put_job(replace(array, array=replace(progress, started_s=state.ledger.at_s)))
+    elif element.state in FINISHED:
+        if element.state == "failed" and not progress.first_failed:
+            progress = replace(progress, first_failed=element.id)
+            array = replace(array, exit_code=element.exit_code)
+        state.put_job(replace(array, array=progress.with_ended(element.state, 1)))
+    state.follow_up(array)
+
+
+def _unmade(state: State, job_id: str) -> Job | None:
+    array_id, index = split_id(job_id)
+    if index is None or (array := state.jobs.get(array_id)) is None or not array.array:
+        return None
+    job = replace(array, id=job_id, array=None, state="held", reason="", history=())
+    job = replace(job, holds=(), awaits=(), unmet="", exit_code=None, as_submitted=None)
+    job = replace(job, may_repeat=False)
+    if index in array.array.unmade:
+        return job
+    if (dropped := array.array.dropped) and index in dropped.indices:
+        job = replace(job, state="cancelled", cancelled=True, reason=dropped.reason)
+        return replace(job, finished_s=dropped.at_s, finished_uptime_s=dropped.uptime_s)
+    return None
+
+
+def _why_not_queued(state: State, array: Job) -> str:
+    if (limit := limit_of(array)) and state.admitted(array.id) >= limit:
+        return f"its array runs only {limit:,} at once"
+    return "earlier elements of its array go first"

@@ -1,0 +1,48 @@
+"""What a planner is told about one job."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from hocket.model.job import Request
+from hocket.model.planning import Fact, JobAdopted, JobGone, JobQueued, JobStopping, RoomKept
+from hocket.scheduler.core.state.records import Job, Ledger
+from hocket.scheduler.core.state.state import State
+
+
+def introduce(job: Job, ledger: Ledger) -> list[Fact]:
+    """The facts that make a job known to a planner. There are none for a held or finished job."""
+    facts: list[Fact] = []
+    if job.state == "queued" and not job.backoff_until_s:
+        facts.append(JobQueued(_request(job, ledger)))
+        if job.standing:
+            facts.append(job.standing)
+    elif job.is_placed and not job.partly_released:
+        request, launched_s = _request(job, ledger), job.launched_uptime_s
+        facts.append(JobAdopted(request, job.placement, launched_s, job.plan, job.profile))
+        if job.state == "stopping":
+            saving = job.stop_cause == "checkpoint"
+            facts.append(JobStopping(job.id, job.stopped_uptime_s, saving))
+    if facts and job.room:
+        facts.append(RoomKept(job.id, job.room))
+    return facts
+
+
+def reintroduce(job: Job, ledger: Ledger) -> list[Fact]:
+    """The facts that make a planner forget a job and learn it afresh, if it has the job wrong."""
+    return [JobGone(job.id, ledger.uptime_s, finished=False), *introduce(job, ledger)]
+
+
+def with_new_requests(state: State, names: Iterable[str]) -> list[Fact]:
+    """The facts for jobs whose request changed while they were queued.
+
+    They are sent only between rounds, when no start can be on its way. One may have landed since.
+    """
+    jobs = filter(None, map(state.jobs.get, names))
+    known = (job for job in jobs if job.state in ("queued", "starting", "running"))
+    return [fact for job in known for fact in reintroduce(job, state.ledger)]
+
+
+def _request(job: Job, ledger: Ledger) -> Request:
+    stoppable = ledger.planner_may_stop(job)
+    return replace(job.request, stoppable=stoppable, mesh=job.mesh(ledger.cluster))

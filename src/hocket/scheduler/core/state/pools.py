@@ -1,0 +1,78 @@
+"""Pools in the state: adding and changing them, and whether one could ever hold a job."""
+
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from hocket.model import hostlist, words
+from hocket.model.api import Done
+from hocket.model.cluster import Cluster
+from hocket.model.pool import MOST_POOLS, Pool
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.commands import Refused, SetPool
+from hocket.scheduler.core.state.state import State
+
+
+def named(cluster: Cluster, name: str | None) -> Pool:
+    try:
+        return cluster.pool(name)
+    except KeyError:
+        known = words.listing([pool.name for pool in cluster.pools], MOST_POOLS)
+        raise Refused("impossible", f"there is no pool {name}, only {known}") from None
+
+
+def may_use(cluster: Cluster, spec: JobSpec, server: int) -> bool:
+    if not 0 <= server < cluster.servers or cluster.pool_of(server) != cluster.pool(spec.pool):
+        return False
+    return not spec.exclude or cluster.server_name(server) not in hostlist.excluded(spec.exclude)
+
+
+def check_fit(state: State, spec: JobSpec) -> None:
+    """Refuses a job that its pool could not hold with every server up and idle."""
+    cluster = state.ledger.cluster
+    pool = named(cluster, spec.pool)
+    excluded = _excluded_from(state, pool, spec.exclude) if spec.exclude else 0
+    servers = state.counters.of_pool[pool.name].by_state.total() - excluded
+    if spec.accelerators > (most := servers * pool.accelerators_per_server):
+        where = f"the pool {pool.name}" if len(cluster.pools) > 1 else "the cluster"
+        but = f" without the {words.count(excluded, 'server')} that it excludes" if excluded else ""
+        needs = words.count(spec.accelerators, "accelerator")
+        raise Refused("impossible", f"the job needs {needs} and {where} has {most}{but}")
+    try:
+        spec.mesh_between_servers(pool.accelerators_per_server)
+    except ValueError as error:
+        raise Refused("impossible", str(error)) from None
+
+
+def excluded_names(exclude: str) -> frozenset[str]:
+    try:
+        return hostlist.excluded(exclude)
+    except ValueError as error:
+        raise Refused("malformed", f"exclude: {error}") from None
+
+
+def _excluded_from(state: State, pool: Pool, exclude: str) -> int:
+    """Names of other pools' servers and of removed ones are let by. Others must be mistyped."""
+    names = excluded_names(exclude)
+    if unknown := names.difference(state.server_numbers):
+        raise Refused("impossible", f"exclude: there is no server {min(unknown)}")
+    numbers, cluster = map(state.server_numbers.__getitem__, names), state.ledger.cluster
+    return sum(not state.servers[n].removed and cluster.pool_of(n) == pool for n in numbers)
+
+
+def set_pool(state: State, command: SetPool) -> Done:
+    cluster, name = state.ledger.cluster, command.name
+    pools, width = {p.name: p for p in cluster.pools}, command.settings.accelerators_per_server
+    if name not in pools:
+        if width is None:
+            raise Refused("conflict", f"{name} is a new pool, so give its accelerators per server")
+        if len(pools) >= MOST_POOLS:
+            raise Refused("conflict", f"there are already {MOST_POOLS} pools")
+        pools[name] = Pool(name, width, cluster.server_gbps)
+    elif width not in (None, pools[name].accelerators_per_server):
+        raise Refused("conflict", "a pool's accelerators per server cannot change; add a new pool")
+    pool = pools[name] = replace(pools[name], **to_builtins(command.settings))
+    state.ledger.cluster = cluster.with_pools(list(pools.values()), cluster.pool_numbers)
+    state.changes.resized.add(name)
+    state.changes.has_grown = True
+    state.ledger.generation += state.ledger.cluster != cluster
+    return Done(f"Each server of the pool {name} has {pool.description}.")

@@ -1,0 +1,339 @@
+"""The state, its indexes, and the record of what an entry changed."""
+
+import heapq
+from collections import Counter, OrderedDict, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import chain
+from typing import get_args
+
+from msgspec.structs import replace
+
+from hocket.model.api import JobEvent, JobState
+from hocket.model.arrays import split_id
+from hocket.model.planning import Fact, QuotaSet, ServerChanged, ServersSized
+from hocket.scheduler.core.state.array_index import ArrayIndex
+from hocket.scheduler.core.state.commands import Refused, Result
+from hocket.scheduler.core.state.counters import ServerCounters
+from hocket.scheduler.core.state.interning import interned
+from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
+from hocket.scheduler.core.state.records import PLACED, Job, Ledger, Server
+
+HISTORY_EVENTS = 40
+FREE_EVENTS = 5  # of a job's history; any more count towards its size
+ARRAY_EVENTS = 10  # none of which counts, since an array's size is that of each of its elements
+EVENT_BYTES = 120  # beside its text
+WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only their free events
+
+
+@dataclass
+class Changes:
+    results: dict[int, Result] = field(default_factory=dict)  # by ticket
+    servers: set[int] = field(default_factory=set)  # whose desired state may differ
+    facts: list[Fact] = field(default_factory=list)
+    new_requests: list[str] = field(default_factory=list)  # queued jobs whose request changed
+    ended: list[str] = field(default_factory=list)  # jobs whose attempt is over
+    waits_s: list[tuple[str, float]] = field(default_factory=list)  # of first placements; by tenant
+    notes: list[str] = field(default_factory=list)  # what happened and why, as sentences
+    # By user and recipe, whose failed save came or went: the job that knows, if there is just one.
+    saves: dict[tuple[str, str], str] = field(default_factory=dict)
+    resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
+    has_grown: bool = False  # the smallest server of some pool may have
+    before_format_5: bool = False
+    before_format_4: bool = False
+    before_format_3: bool = False
+    of_format_1: bool = False  # then the rules of that time apply: see `format_1`
+    in_any_order: bool = False  # as the entry's `Reported` says
+    side_effects: int = 0  # about how many jobs it changed that no command named
+
+
+class State:
+    def __init__(self, ledger: Ledger | None = None) -> None:
+        self.ledger = ledger or Ledger()
+        self.jobs: dict[str, Job] = {}
+        self.servers: list[Server] = []
+        self.changes = Changes()
+
+        self.by_state: dict[JobState, dict[str, Job]] = {name: {} for name in get_args(JobState)}
+        self.by_key: defaultdict[str, dict[str, str]] = defaultdict(dict)  # by user, then key
+        self.finished: OrderedDict[str, None] = OrderedDict()  # oldest first
+        self.finished_of: dict[str, OrderedDict[str, None]] = defaultdict(OrderedDict)  # by user
+        self.server_numbers: dict[str, int] = {}  # by name: the latest server to have had it
+        # An array is in `jobs` and `by_key`. Its elements are in `jobs` and `by_state`.
+        self.arrays: dict[str, ArrayIndex] = {}  # that are unfinished
+        self.unmade: Counter[JobState] = Counter()  # elements, by the state of their array
+        self.dependents: dict[str, OrderedDict[str, None]] = {}  # by the job that they wait for
+        self.agenda_steps = 0, 0  # an entry's position, and how many were taken in it
+        self.held_by_restore: set[str] = set()  # jobs
+        self.partly_gone: set[str] = set()  # jobs that could be partly released
+        self.hung: set[str] = set()  # jobs
+        self.alarms: list[tuple[float, str]] = []  # a heap of queued jobs' `alarm_s`, some outdated
+        self.set_aside: set[int] = set()  # servers
+        self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
+        self.unheard: set[int] = set()  # servers
+        self.silent: set[int] = set()  # servers
+        self.with_power_orders: set[int] = set()  # servers
+        self.orphans: dict[int, tuple[str, ...]] = {}  # by server, where there are any
+        self.orphans_ports: dict[int, dict[int, int]] = {}  # by their server, then by who tells
+        self.orphaned_elements: dict[str, Counter[str]] = {}  # by array: on how many servers
+        self.counters = ServerCounters()
+        self.held_by: Counter[str] = Counter()  # accelerators, by tenant
+        self.held_by_orphans: Counter[str] = Counter()  # and those that a restore forgot
+        self.queued_for: Counter[str | None] = Counter()  # jobs, by the pool that they name
+        self.active_bytes = 0
+        self.active_bytes_of: Counter[str] = Counter()  # by user
+        self.finished_bytes = 0
+        self.finished_bytes_of: Counter[str] = Counter()  # by user
+
+    @property
+    def accelerators(self) -> int:
+        return self.counters.slots_of_rack.total()
+
+    def job(self, job_id: str) -> Job:
+        if job := self.jobs.get(job_id):
+            return job
+        raise Refused("not_found", f"there is no job {job_id}, or it finished long ago")
+
+    def count(self, name: JobState) -> int:
+        """The jobs in a state, with the elements of arrays that have no records yet."""
+        return len(self.by_state[name]) + self.unmade[name]
+
+    def queued(self) -> Iterator[Job]:
+        """The queued jobs, and then the arrays that have queued elements with no records yet."""
+        arrays = (self.jobs[name] for name in self.arrays)
+        waiting = (each for each in arrays if each.state == "queued" and each.progress.unmade.count)
+        return chain(self.by_state["queued"].values(), waiting)
+
+    def placed(self) -> Iterator[Job]:
+        for name in PLACED:
+            yield from self.by_state[name].values()
+
+    def orphaned_on(self, job_id: str) -> set[int]:
+        """The servers that run a task of this job which the log does not know."""
+        return {number for number, jobs in self.orphans.items() if job_id in jobs}
+
+    def why_it_may_run(self, job_id: str) -> str | None:
+        """Why an attempt that the restored backup does not know of may still be running."""
+        if servers := self.orphaned_on(job_id):
+            return f"it still runs on {self.server_name(min(servers))}"
+        return (server := self.unheard_server()) and f"it may be running on {server}"
+
+    def unheard_server(self) -> str | None:
+        """A server on which anything may be running since a restore, and why, in words."""
+        if self.ledger.unlisted:
+            why = "whose agent calls, but which the backup lacks; add it again"
+            return f"server {self.ledger.unlisted[0]}, {why}"
+        if self.unheard:
+            name = self.server_name(min(self.unheard))
+            return f"{name}, which has not reported or been fenced since the restore"
+        return None
+
+    def admitted(self, array: str) -> int:
+        """How many elements count against an array's limit, orphans among them."""
+        orphans = () if self.changes.of_format_1 else self.orphaned_elements.get(array, ())
+        return self.arrays[array].admitted + len(orphans)
+
+    def put_job(self, job: Job, event: str | None = None) -> Job:
+        """Store a job that is new or not yet finished, and add the event to its history."""
+        if event:
+            job = self._with_event(job, event)
+            self.changes.notes.append(f"Job {job.id} {event}.")
+        old = self.jobs.get(job.id)
+        job = _stored(job)
+        if old is None:
+            job = self._admit(job)
+        elif old.size_bytes != job.size_bytes:
+            self._count_active(old, -1)
+            self._count_active(job, +1)
+        self.jobs[job.id] = job
+        if job.array:
+            self._index_array(old, job)
+        else:
+            self._index_by_state(old, job)
+        if job.state == "held" or (old and old.state == "held"):
+            self._index_waits(old, job)
+        if job.is_finished:
+            self._count_active(job, -1)
+            self.finished[job.id] = self.finished_of[job.user][job.id] = None
+            self._count_finished(job, +1)
+        if job.is_placed and job.gone_tasks and not job.partly_released:
+            self.partly_gone.add(job.id)
+        else:
+            self.partly_gone.discard(job.id)
+        (self.hung.add if job.is_hung else self.hung.discard)(job.id)
+        if job.alarm_s and (old is None or old.alarm_s != job.alarm_s):
+            heapq.heappush(self.alarms, (job.alarm_s, job.id))
+        if more := job.held_accelerators - (old.held_accelerators if old else 0):
+            self.held_by[job.spec.tenant] += more
+            if old:  # or else it comes from a snapshot, whose ledger has counted it
+                holder = self.ledger.cluster.pool(job.spec.pool).name, job.spec.tenant, job.user
+                self.ledger.fair_share.hold(holder, more, self.ledger.uptime_s)
+        return job
+
+    def forget(self, job: Job) -> None:
+        del self.jobs[job.id], self.finished[job.id], self.finished_of[job.user][job.id]
+        if not job.array:
+            del self.by_state[job.state][job.id]
+        if not job.is_element:
+            del self.by_key[job.user][job.key]
+        self._count_finished(job, -1)
+
+    def follow_up(self, job: Job) -> None:
+        """Puts on the `agenda` an array, a job that others await, or one with spare slots."""
+        self.ledger.agenda.setdefault(job.user, {})[job.id] = None
+
+    def put_server(self, number: int, server: Server) -> None:
+        if number == len(self.servers):
+            self.servers.append(Server(removed=True))
+            self.server_numbers[self.server_name(number)] = number
+        old, self.servers[number] = self.servers[number], server
+        if old.replica is not None:
+            self.attached[old.replica].discard(number)
+        if server.replica is not None:
+            self.attached[server.replica].add(number)
+        for index, belongs in (
+            (self.unheard, server.unheard),
+            (self.silent, server.state == "silent"),
+            (self.with_power_orders, server.power_orders),
+            (self.set_aside, server.set_aside),
+        ):
+            (index.add if belongs else index.discard)(number)
+        if server.orphans != old.orphans:
+            self._count_orphans(old, -1)
+            self._count_orphans(server, +1)
+        self._index_orphans_port(number, old, server)
+        if server.holdings != old.holdings:
+            self._count_holdings(old, server)
+        self.orphans.pop(number, None)
+        if server.orphans:
+            self.orphans[number] = server.orphans
+        rack, pool = self.ledger.cluster.rack_of[number], self.ledger.cluster.pool_of(number)
+        self.counters.count(old, rack, pool, -1)
+        self.counters.count(server, rack, pool, +1)
+        if server.size != old.size:
+            self.changes.resized.add(pool.name)
+        if old.found_size and old.found_size not in self.counters.of_pool[pool.name].by_found_size:
+            self.changes.has_grown = True
+        self.changes.servers.add(number)
+        if server.planned_size != old.planned_size:
+            self.changes.facts.append(ServersSized((number,), *server.planned_size))
+        if server.usable != old.usable:
+            self.changes.facts.append(self.server_fact(number))
+
+    def quota_fact(self, tenant: str) -> QuotaSet:
+        """The planner knows nothing of orphans, so it gets only what they leave."""
+        quota = self.ledger.quotas.get(tenant)
+        if quota and self.quotas_in_doubt:
+            return QuotaSet(tenant, 0)
+        return QuotaSet(tenant, quota and max(0, quota - self.held_by_orphans[tenant]))
+
+    @property
+    def quotas_in_doubt(self) -> bool:
+        """A server that has not reported since a restore may be running any tenant's jobs."""
+        return self.ledger.counts_quotas_anew and bool(self.unheard or self.ledger.unlisted)
+
+    def server_fact(self, number: int) -> ServerChanged:
+        server = self.servers[number]
+        if server.state != "silent" or not replace(server, replica=0).usable:
+            return ServerChanged(number, server.usable)
+        return ServerChanged(number, False, server.silent_since_s)
+
+    def server_name(self, number: int) -> str:
+        return self.ledger.cluster.server_name(number)
+
+    def _with_event(self, job: Job, event: str) -> Job:
+        history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
+        if self.changes.of_format_1:
+            return replace(job, history=history)
+        if job.array:
+            return replace(job, history=history[-ARRAY_EVENTS:])
+        if self.active_bytes_of[job.user] > WHOLE_SHARE_BYTES:
+            history = history[-FREE_EVENTS:]
+        event_bytes = sum(EVENT_BYTES + len(each.what) for each in history[FREE_EVENTS:])
+        size_bytes = job.size_bytes - job.event_bytes + event_bytes
+        return replace(job, history=history, size_bytes=size_bytes, event_bytes=event_bytes)
+
+    def _admit(self, job: Job) -> Job:
+        self._count_active(job, +1)
+        if not job.is_element:
+            self.by_key[job.user][job.key] = job.id
+        elif (array := self.jobs.get(split_id(job.id)[0])) and array.spec == job.spec:
+            return replace(job, stored_spec=array.stored_spec)
+        return interned(job)
+
+    def _index_by_state(self, old: Job | None, job: Job) -> None:
+        self.by_state[job.state][job.id] = job
+        if old and old.state != job.state:
+            del self.by_state[old.state][job.id]
+        if old and old.state == "queued":
+            self.queued_for[old.spec.pool] -= 1
+        if job.state == "queued":
+            self.queued_for[job.spec.pool] += 1
+        if job.is_element and (index := self.arrays.get(split_id(job.id)[0])) is not None:
+            index.note(old, job)
+
+    def _index_array(self, old: Job | None, array: Job) -> None:
+        for record, sign in (old, -1), (array, +1):
+            if record:
+                self.unmade[record.state] += (more := sign * record.progress.unmade.count)
+                self.queued_for[record.spec.pool] += more * (record.state == "queued")
+                self._count_active(record, more)
+        if array.is_finished:
+            self.arrays.pop(array.id, None)
+        elif old is None:
+            self.arrays[array.id] = ArrayIndex()
+
+    def _index_waits(self, old: Job | None, job: Job) -> None:
+        (self.held_by_restore.add if "restore" in job.holds else self.held_by_restore.discard)(
+            job.id
+        )
+        if old is None:
+            for one in job.awaits:
+                self.dependents.setdefault(one.job, OrderedDict())[job.id] = None
+        elif old.awaits is not job.awaits:
+            for other in {one.job for one in old.awaits} - {one.job for one in job.awaits}:
+                del self.dependents[other][job.id]
+                if not self.dependents[other]:
+                    del self.dependents[other]
+
+    def _count_holdings(self, old: Server, server: Server) -> None:
+        for sign, holdings in (-1, old.holdings), (+1, server.holdings):
+            for each in holdings:
+                self.held_by_orphans[each.tenant] += sign * each.accelerators
+        tenants = {each.tenant for each in (*old.holdings, *server.holdings)}
+        self.changes.facts += map(self.quota_fact, sorted(tenants & self.ledger.quotas.keys()))
+
+    def _index_orphans_port(self, number: int, old: Server, server: Server) -> None:
+        if old.orphans and (meeting := old.orphans_meeting):
+            del self.orphans_ports[meeting.server][number]
+            if not self.orphans_ports[meeting.server]:
+                del self.orphans_ports[meeting.server]
+        if server.orphans and (meeting := server.orphans_meeting):
+            self.orphans_ports.setdefault(meeting.server, {})[number] = meeting.port
+
+    def _count_orphans(self, server: Server, sign: int) -> None:
+        for job in server.orphans:
+            array, index = split_id(job)
+            if index is not None:
+                counts = self.orphaned_elements.setdefault(array, Counter())
+                counts[job] += sign
+                if not counts[job]:
+                    del counts[job]
+                if not counts:
+                    del self.orphaned_elements[array]
+
+    def _count_active(self, job: Job, times: int) -> None:
+        self.active_bytes += times * job.size_bytes
+        self.active_bytes_of[job.user] += times * job.size_bytes
+
+    def _count_finished(self, job: Job, sign: int) -> None:
+        self.finished_bytes += sign * job.size_bytes
+        self.finished_bytes_of[job.user] += sign * job.size_bytes
+
+
+def _stored(job: Job) -> Job:
+    """The job with its spec packed while it is queued. An array's elements share theirs instead."""
+    spec = job.spec
+    if job.state == "queued" and not spec.array and job.size_bytes <= LARGEST_JOB_BYTES:
+        return replace(job, stored_spec=pack(spec)) if job.stored_spec is spec else job
+    return job if job.stored_spec is spec else interned(replace(job, stored_spec=spec))
