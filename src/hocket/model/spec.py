@@ -7,6 +7,7 @@ import time
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, ValidationError, convert
+from msgspec.structs import replace
 
 from hocket.model import file_patterns, parallelism
 from hocket.model.arrays import parse_array
@@ -34,6 +35,7 @@ _BOUNDS = {">=": "at least", ">": "more than", "<=": "at most", "<": "less than"
 
 Name = Annotated[str, Meta(pattern=_NAME, max_length=128)]
 Text = Annotated[str, Meta(pattern=_TEXT, max_length=32_768)]
+LongText = Annotated[str, Meta(pattern=_TEXT, max_length=131_072)]  # Linux's bound on a variable
 Line = Annotated[str, Meta(pattern=_LINE, max_length=256)]
 FilePath = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=1024)]
 Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
@@ -47,6 +49,7 @@ ProcessPer = Literal["auto", "accelerator", "server", "job"]
 
 DEFAULT_TENANT = "default"  # for a member of some tenants, it stands for the first of them
 MOST_PRIORITY = 1000
+MOST_VARIABLES = 8192
 ABANDONED_AFTER_S = 120.0
 
 Priority = Annotated[int, Meta(ge=-MOST_PRIORITY, le=MOST_PRIORITY)]
@@ -85,7 +88,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     accelerators: Count = 1  # up to one server's worth, or a whole number of servers
     name: Line = ""
     process_per: ProcessPer = "auto"  # a server if the command is a launcher, else an accelerator
-    env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}
+    env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}  # set on purpose, and shown
     workdir: Text | None = None  # none: a folder that the agent makes
     pattern: Pattern | None = None  # short for a simple `mesh`
     stages: Count = 1  # the rows of a grid
@@ -130,6 +133,11 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     memory_gib: Annotated[float, Meta(ge=1 / 64, le=1e6)] | None = None  # likewise
     image: Image | None = None  # it runs in a container of this, by the site's runtime
     batch: Batch | None = None  # a Slurm script, which runs in place of the command
+    # The submitter's environment. It may hold secrets, so it is never shown, and is dropped when
+    # the job has finished. None: `Client.submit` sends the caller's.
+    login_env: Annotated[dict[Variable, LongText], Meta(max_length=MOST_VARIABLES)] | None = None
+    pass_env: Annotated[tuple[Variable, ...], Meta(max_length=512)] = ()  # of those, asked by name
+    login_digest: Line = ""  # set by the client; stands for `login_env` when a key is sent again
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
@@ -171,6 +179,24 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
         ):
             if getattr(self, field):
                 raise ValueError(f"an interactive job cannot set `{field}`")
+
+    @property
+    def chosen_env(self) -> dict[str, str]:
+        """The variables that the user set on purpose. Unlike a login's, they beat an image's."""
+        login = self.login_env or {}
+        return {name: login[name] for name in self.pass_env if name in login} | self.env
+
+    @property
+    def whole_env(self) -> dict[str, str]:
+        return (self.login_env or {}) | self.env
+
+    def without_secrets(self) -> "JobSpec":
+        """What is kept of a finished job, and what is compared when its key is sent again."""
+        return self if self.login_env is None else replace(self, login_env=None)
+
+    def as_shown(self) -> "JobSpec":
+        """What the API gives back."""
+        return replace(self, login_env=None, login_digest="")
 
     @property
     def lasting_checkpoint(self) -> str | None:

@@ -104,7 +104,7 @@ def batch_variables(
         "HOCKET_EARLIER_RUNS": launch.earlier_runs,  # for srun, since scripts unset Slurm's
         STEPS_VARIABLE: folder / STEPS_FILE,
         REQUEUE_VARIABLE: folder / REQUEUE_FILE if batch.requeue else None,
-        EXPORTED_VARIABLE: ",".join(spec.env),
+        EXPORTED_VARIABLE: ",".join(spec.whole_env),
         "CUDA_VISIBLE_DEVICES": ",".join(devices),
         **dict.fromkeys(["SLURM_JOB_ID", "SLURM_JOBID"], number),
         **dict.fromkeys(["SLURM_JOB_NODELIST", "SLURM_NODELIST"], hosts),
