@@ -9,6 +9,7 @@ MOST_SCRIPT_LETTERS = 65_536
 
 REQUEUE_VARIABLE = "HOCKET_REQUEUE_FILE"  # the job writes to it, to go back to the queue
 STEPS_VARIABLE = "HOCKET_SRUN_FILE"  # in which the job's sruns count their steps and lock GPUs
+REFUSALS_VARIABLE = "HOCKET_REFUSALS_FILE"  # srun notes a refused step there, which fails the job
 EXPORTED_VARIABLE = "HOCKET_EXPORTED"  # the names of the variables that were submitted
 TORCHRUN_VARIABLE = "HOCKET_TORCHRUN_NAMES"  # those of torchrun's that Hocket gave this process
 

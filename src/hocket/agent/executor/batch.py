@@ -11,6 +11,7 @@ from pathlib import Path
 from hocket.agent.executor.environment import NO_SECOND_LAUNCHER, default_variables
 from hocket.agent.shim.batch_folder import (
     COMMANDS_FOLDER,
+    REFUSALS_FILE,
     REQUEUE_FILE,
     SCRIPT_FILE,
     STEPS_FILE,
@@ -20,6 +21,7 @@ from hocket.agent.shim.batch_folder import (
 from hocket.model.arrays import HIGHEST_INDEX, parse_array, split_id
 from hocket.model.batch import (
     EXPORTED_VARIABLE,
+    REFUSALS_VARIABLE,
     REQUEUE_VARIABLE,
     STEPS_VARIABLE,
     TORCHRUN_VARIABLE,
@@ -103,6 +105,7 @@ def batch_variables(
         PYTHON_VARIABLE: sys.executable,
         "HOCKET_EARLIER_RUNS": launch.earlier_runs,  # for srun, since scripts unset Slurm's
         STEPS_VARIABLE: folder / STEPS_FILE,
+        REFUSALS_VARIABLE: folder / REFUSALS_FILE,
         REQUEUE_VARIABLE: folder / REQUEUE_FILE if batch.requeue else None,
         EXPORTED_VARIABLE: ",".join(spec.whole_env),
         "CUDA_VISIBLE_DEVICES": ",".join(devices),

@@ -1,9 +1,9 @@
 """The folder that a batch job gets in its /dev/shm. Standard library only, for the shim.
 
-It has the job's script, a link for each of Slurm's commands, a file that its sruns share, and one
-to which `scontrol requeue` writes. So a job needs neither credentials nor a scheduler to ask for
-that. The job owns the three files, but cannot change the folder, so root can safely look into it
-and remove it.
+It has the job's script, a link for each of Slurm's commands, a file that its sruns share, one to
+which `scontrol requeue` writes, and one in which `srun` notes a step that it refused. So a job
+needs neither credentials nor a scheduler for those. The job owns the files, but cannot change the
+folder, so root can safely look into it and remove it.
 """
 
 import os
@@ -12,6 +12,8 @@ from pathlib import Path
 from typing import TypedDict
 
 SCRIPT_FILE, STEPS_FILE, REQUEUE_FILE, COMMANDS_FOLDER = "script", "steps", "requeue", "bin"
+REFUSALS_FILE = "refusals"
+_MOST_REFUSAL_BYTES = 200
 
 
 class NoticeOrders(TypedDict):
@@ -35,7 +37,8 @@ def make_batch_folder(batch: BatchOrders, owner: tuple[int, int] | None) -> None
         each.chmod(0o755)  # whatever the agent's umask
     for name, target in batch["commands"].items():
         (folder / COMMANDS_FOLDER / name).symlink_to(target)
-    for name, text in (SCRIPT_FILE, batch["script"]), (STEPS_FILE, ""), (REQUEUE_FILE, ""):
+    files = {SCRIPT_FILE: batch["script"], STEPS_FILE: "", REQUEUE_FILE: "", REFUSALS_FILE: ""}
+    for name, text in files.items():
         (folder / name).touch(0o700)
         (folder / name).write_text(text, "utf-8")
         if owner:
@@ -53,3 +56,12 @@ def asks_for_requeue(batch: BatchOrders | None) -> bool:
         if batch and batch["may_requeue"]:
             return Path(batch["folder"], REQUEUE_FILE).lstat().st_size > 0
     return False
+
+
+def refused_step(batch: BatchOrders | None) -> str:
+    """Why `srun` first refused a step of this job, or else the empty string."""
+    with suppress(OSError):
+        if batch and batch["script"]:  # in a shell, the user saw the refusal
+            with Path(batch["folder"], REFUSALS_FILE).open("rb") as file:
+                return file.readline(_MOST_REFUSAL_BYTES).decode(errors="replace").strip()
+    return ""
