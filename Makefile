@@ -62,7 +62,17 @@ podman:
 		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends $(CONTAINER_PACKAGES); } >/dev/null; \
 	} || echo "There is no Podman, so the tests of --image are skipped: sudo apt-get install $(CONTAINER_PACKAGES)"
 
-test-tools: setup .venv/torch .venv/submitit browser network-tools fence-agents podman
+# Slurm's options are compared with a real Slurm. It is only unpacked, so no sbatch gets on the PATH.
+SLURM_PACKAGES := slurmctld slurmd slurm-client munge
+.venv/slurm: | .venv/ready
+	@( rm -rf $@.new && mkdir $@.new && cd $@.new && \
+		{ apt-cache show slurmd || apt-get update -qq; } && \
+		apt-get download -qq $$(apt-get install --simulate --reinstall --no-install-recommends $(SLURM_PACKAGES) | awk '/^Inst/ {print $$2}') && \
+		for package in *.deb; do dpkg --extract $$package . && rm $$package || exit; done && \
+		for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name ] || ln -s $$name-wlm usr/sbin/$$name; done \
+	) >/dev/null 2>&1 && mv $@.new $@ || echo "apt-get has no Slurm, so the comparison with it is skipped"
+
+test-tools: setup .venv/torch .venv/submitit .venv/slurm browser network-tools fence-agents podman
 
 test: lint test-tools
 	$(BIN)/pytest -m 'not slow' --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile

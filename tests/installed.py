@@ -4,11 +4,13 @@ import os
 import shutil
 import sys
 from importlib.util import find_spec
+from pathlib import Path
 
 import pytest
 
 PACKAGES = "torch", "accelerate", "lightning", "transformers", "submitit", "hydra"
 PROGRAMS = "chromium", "nft", "tc", "fence_dummy", "podman", "runc", "newuidmap", "busybox"
+SLURM = Path(sys.prefix, "slurm")  # Debian's packages, unpacked
 
 
 def needs(*packages: str) -> pytest.MarkDecorator:
@@ -19,6 +21,7 @@ def needs(*packages: str) -> pytest.MarkDecorator:
 def all_missing() -> list[str]:
     path = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
     missing = [name for name in PACKAGES if not find_spec(name)]
+    missing += [] if SLURM.exists() else ["slurm"]
     return missing + [name for name in PROGRAMS if not shutil.which(name, path=path)]
 
 

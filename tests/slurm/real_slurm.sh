@@ -1,0 +1,53 @@
+#!/bin/bash
+# real_slurm.sh PACKAGES: runs every *.sbatch of this folder under a real Slurm, whose Debian packages
+# are unpacked in PACKAGES. NAME.sbatch leaves NAME.out, or else NAME.refused.
+# `real_slurm.py` starts this in new namespaces, so it changes nothing on the machine.
+set -eu
+[ $$ = 1 ] || { echo "this must run in namespaces of its own" >&2; exit 1; }
+ip link set lo up
+ip address add 127.0.0.2/8 dev lo # Slurm resolves no name while 127.0.0.1 is the only address
+hostname login
+mount -t overlay overlay -o "lowerdir=$1/usr:/usr" /usr
+mount -t tmpfs tmpfs /run
+mkdir /run/{munge,slurm} /run/slurm/{state,n1,n2,n3,n4}
+echo 127.0.0.1 localhost login >/run/hosts
+mount --bind /run/hosts /etc/hosts
+for gpu in {0..7}; do mknod /run/slurm/gpu$gpu c 1 3; done
+echo "Name=gpu File=/run/slurm/gpu[0-7] Flags=nvidia_gpu_env" >/run/slurm/gres.conf
+export SLURM_CONF=/run/slurm/slurm.conf
+cat >$SLURM_CONF <<END
+ClusterName=real
+SlurmctldHost=login(127.0.0.1)
+SlurmUser=root
+StateSaveLocation=/run/slurm/state
+SlurmdSpoolDir=/run/slurm/%n
+SlurmdPidFile=/run/slurm/%n.pid
+MailProg=/bin/true
+ProctrackType=proctrack/pgid
+TaskPlugin=task/none
+SelectType=select/cons_tres
+SelectTypeParameters=CR_Core_Memory
+DefMemPerCPU=1
+GresTypes=gpu
+SlurmdParameters=config_overrides
+EnforcePartLimits=ALL
+SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0,bf_interval=-1
+NodeName=n[1-4] NodeHostname=login NodeAddr=127.0.0.1 Port=[7001-7004] Sockets=1 CoresPerSocket=96 RealMemory=983040 Gres=gpu:8
+PartitionName=default Nodes=ALL Default=YES
+END
+mungekey --create --keyfile /run/munge/key
+munged --force --origin=127.0.0.1 --key-file=/run/munge/key --log-file=/run/munge/log --seed-file=/run/munge/seed
+slurmctld
+for node in n{1..4}; do slurmd -N $node; done
+until [ "$(sinfo --noheader --states=idle --format=%D)" = 4 ]; do sleep 0.1; done
+
+for script in *.sbatch; do # one at a time, so that each finds the nodes empty
+    name=${script%.sbatch}
+    sbatch --quiet --output="$name.out" --error="$name.err" "$script" 2>"$name.refused" || continue
+    rm "$name.refused"
+    deadline=$((SECONDS + 60))
+    while [ "$(squeue --noheader)" ]; do
+        [ $SECONDS -lt $deadline ] || scancel --user=root
+        sleep 0.05
+    done
+done
