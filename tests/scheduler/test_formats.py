@@ -49,7 +49,7 @@ async def follow(log: Log) -> LogFollower:
     return log_follower
 
 
-@pytest.mark.parametrize("version", range(1, STATE.version + 1))
+@pytest.mark.parametrize("version", STATE.earlier)
 def test_a_stored_backup_can_be_restored(tmp_path: Path, version: int) -> None:
     """If this fails, read the top of `stored_backup.py`."""
     backup = tmp_path / "backup"

@@ -348,5 +348,3 @@ FromAgent = Status | Ping | Telemetry | Flows | RackChecked | LogChunk | StepRep
 
 TO_AGENT = Decoder[ToAgent](AGENT_PROTOCOL, "the replica's message", ToAgent)
 FROM_AGENT = Decoder[FromAgent](AGENT_PROTOCOL, "the agent's message", FromAgent)
-
-RankStatus = TaskStatus  # its name before version 0.2

@@ -50,7 +50,7 @@ class Site:
         self._new_requests: list[str] = []
         self._to_report = set(range(cluster.servers))
         self._keys, self._generation = count(), -1
-        self.do(commands.Found(cluster))
+        self.do(commands.Bootstrap(cluster))
         self.settle()
 
     def do(self, *some: commands.Command) -> commands.Result:

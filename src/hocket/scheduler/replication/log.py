@@ -21,13 +21,7 @@ from typing import Protocol
 from msgspec import Raw, Struct, msgpack
 
 from hocket.model.formats import STATE, Decoder
-from hocket.scheduler.core.state.commands import (
-    Entry,
-    EntryBeforeFormat3,
-    EntryBeforeFormat4,
-    EntryBeforeFormat5,
-    EntryOfFormat1,
-)
+from hocket.scheduler.core.state.commands import Entry, EntryOfFormat1
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 from hocket.store.client import (
@@ -72,9 +66,6 @@ class _EntryStart(Struct, array_like=True):
 _ENTRY = Decoder[Entry](STATE, "the store's log", Entry, stored=True)
 _EARLIER_ENTRIES = {
     b"\x01": Decoder[Entry](STATE, "the store's log", EntryOfFormat1, stored=True),
-    b"\x02": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat3, stored=True),
-    b"\x03": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat4, stored=True),
-    b"\x04": Decoder[Entry](STATE, "the store's log", EntryBeforeFormat5, stored=True),
 }
 _ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart, stored=True)
 

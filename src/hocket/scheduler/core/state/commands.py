@@ -358,6 +358,3 @@ class Refused(Exception):
     def __init__(self, code: ProblemCode, message: str) -> None:
         super().__init__(message)
         self.problem = Problem(code, message)
-
-
-Found = Bootstrap  # its name before version 0.2
