@@ -23,6 +23,18 @@ An agent's disk may be old or empty, so nothing rests on it. Instead:
 
 The launches of a job of several servers are at first on *standby*. The agent does not start such a
 launch, but says whether it could. `scheduler.core.attempts.standby` has the reason.
+
+A stop for a checkpoint has two phases, on one server as on many:
+
+1. The scheduler *proposes* it by its number, in `Launch.proposed_stop`. Each task *prepares*: its
+   trainers save and park, and its wrappers are frozen. Or it *declines*. The job is unharmed so
+   far, and a launch without that number calls the stop off. An answer counts only for its number.
+2. Once every task has prepared, the scheduler sets `Launch.save`, which is never taken back.
+
+So that a job does not stall without a scheduler, a shim that hears neither order within the save
+limit and `PROPOSAL_SLACK_S` calls the stop off itself, and declines it. That may cross the order to
+save, so `save` is carried out like any forced end: no trainer is signalled or killed until every
+task is *held*, which means prepared for good.
 """
 
 from typing import Annotated, Literal
@@ -41,6 +53,7 @@ PINGS_A_FULL_REPORT = 5  # `agent.telemetry.reporting` says which jobs are measu
 FLOWS_REPEATED_S = 600.0  # in case they were lost; changes are sent with the next ping
 REPLICA_SILENT_S = 3.5  # an agent that has heard nothing for this long tries another replica
 AGENT_SILENT_S = 6.0  # a replica that has heard nothing for this long closes the connection
+PROPOSAL_SLACK_S = 30.0  # a proposed stop lapses this long after its save limit
 
 MAX_LOG_CHUNK_BYTES = 128 * 1024
 MAX_STEP_REPLY_BYTES = 128 * 1024
@@ -50,6 +63,7 @@ MAX_TASKS = 256  # in one status
 MAX_FINISHED = 16
 MAX_RELEASED = 2000  # likewise
 MAX_LOOPS = 128  # in one measurement
+MAX_OBJECTION_LETTERS = 512
 
 NOT_CHECKED_YET = "its health check has not finished yet"  # every new agent's first problem
 
@@ -57,6 +71,7 @@ RELEASED_ATTEMPTS = 10**12  # a job that is released after a restore has attempt
 
 StepVerb = Literal["start", "read", "write", "signal", "end"]
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
+Objection = Annotated[str, Meta(max_length=MAX_OBJECTION_LETTERS)]  # to a stop: "cause; cure"
 LoopTimes = Annotated[tuple[Annotated[float, Meta(ge=0, le=1e15)], ...], Meta(max_length=MAX_LOOPS)]
 
 
@@ -108,11 +123,12 @@ class Launch(Struct, frozen=True, gc=False):
     size: ServerSize = ServerSize()  # of this server, as its pool declares it
     spare_slots: int = 0  # the last of `slots`, which it holds only for their cores or memory
     standby: bool = False  # do not start it yet, but list it in `Status.ready` while it could be
+    proposed_stop: int = 0  # the number of a stop to prepare for; never with `stop` or `save`
     hold: bool = False  # with `save`: only hold its wrappers, until every server has
     gang_port: int = 0  # where a job of several servers meets, on the first
     taken_ports: tuple[int, ...] = ()  # on this server, where other such jobs may still meet
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
-    all_held: bool = False  # it is ending with no save, and each of its tasks is held or gone
+    all_held: bool = False  # it is ending, and each of its tasks is held or gone
     awaits_peers: bool = False  # its processes start once every server has started its task
     withdrawn: int = 0  # earlier attempts that never ran
     finished_peers: tuple[int, ...] = ()  # the node ranks whose tasks have finished, while it runs
@@ -263,7 +279,10 @@ class TaskStatus(Struct, frozen=True, omit_defaults=True, gc=False):
     attempt: Natural
     exit: Exit | None = None  # none: it has started, and some process may still be alive
     stalled_s: Annotated[float, Meta(ge=0, le=1e10)] = 0.0  # so long with no loop; 0: not stalled
-    held: bool = False  # its wrappers are held, and it awaits the order to signal
+    held: bool = False  # it is ending for good, and its wrappers are frozen
+    answered_stop: Natural = 0  # the `proposed_stop` that it has prepared for, or declined
+    declined: Objection = ""  # why it declined that stop; empty: it has prepared
+    objection: Objection | None = None  # why it would decline a stop now; none: it has not said
 
 
 class Status(Struct, frozen=True, tag=True, omit_defaults=True, gc=False):

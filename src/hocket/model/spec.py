@@ -23,7 +23,9 @@ _TEXT = r"^[^\x00]*$"
 _LINE = r"^[^\x00-\x1f\x7f]*$(?!\n)"
 _VARIABLE = r"^[^\x00=]+$"
 _IMAGE = r"^[A-Za-z0-9/][A-Za-z0-9_.@:+=/-]*$(?!\n)"
+_PROGRAM = r"^[^\x00-\x1f\x7f/]+$(?!\n)"
 _IN_WORDS = {
+    _PROGRAM: "the file name of a program or a script, without its folder, such as train.py",
     _IMAGE: "the name of an image, or its absolute path, in letters, digits and _.@:+=/-",
     _NAME: "letters, digits and _.@:+=-",
     _TEXT: "text without a NUL",
@@ -41,6 +43,7 @@ FilePath = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=1024)]
 Variable = Annotated[str, Meta(pattern=_VARIABLE, max_length=256)]
 Hostlist = Annotated[str, Meta(pattern=_LINE, min_length=1, max_length=4096)]
 Image = Annotated[str, Meta(pattern=_IMAGE, max_length=512)]
+Program = Annotated[str, Meta(pattern=_PROGRAM, max_length=255)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 
 AbandonedAfter = Annotated[float, Meta(ge=1, le=3600)]
@@ -116,6 +119,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     stoppable: bool = False  # on `warning_signal` it saves and exits, so Hocket may move it
     save_limit_s: Annotated[float, Meta(ge=0, le=3600)] = 300.0  # how long that may take
     checkpoint: FilePath | None = None  # a file or folder that every save must change
+    trainer: Program | None = None  # the program that gets the signal; none: Hocket finds it
     # With this a training may outlast its time limit. No gain was measured. It is off because a
     # limit usually means that the job is to end. Turn it on for a long run that saves to its
     # `checkpoint`. It has no journal entry of its own; journal/stopping-a-job.md is about the stop.
@@ -260,9 +264,9 @@ def in_words(error: Exception) -> str:
     return f"{field.rstrip('`')}: {problem[:1].lower()}{problem[1:]}" if field else problem
 
 
-def as_line(text: str) -> str:
+def as_line(text: str, most_letters: int = 256) -> str:
     """The text, cut down to what a `Line` may hold."""
-    return "".join(letter if letter.isprintable() else " " for letter in text[:256])
+    return "".join(letter if letter.isprintable() else " " for letter in text[:most_letters])
 
 
 def new_key(restored_s: int | None = None) -> str:

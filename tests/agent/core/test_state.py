@@ -9,6 +9,7 @@ from hocket.agent.core.events import (
     ApplyPlan,
     Audit,
     CallOffStart,
+    CallOffStop,
     Disconnected,
     Event,
     ForgetTask,
@@ -122,7 +123,10 @@ def test_an_orphan_keeps_out_its_slot_and_its_own_job(state: AgentState, next_on
 
 def test_orphans_can_be_spared(state: AgentState) -> None:
     state.adopt([Survivor(ONE, (0,))])
-    assert feed(state, replace(desired(1), spared=("1",))) == [status(TaskStatus("1", 1))]
+    assert feed(state, replace(desired(1), spared=("1",))) == [
+        CallOffStop(ONE),
+        status(TaskStatus("1", 1)),
+    ]
 
 
 def test_a_survivor_takes_its_own_version_again_and_never_an_older(state: AgentState) -> None:

@@ -56,9 +56,24 @@ class TaskStalled(Struct, frozen=True):
 
 
 class TaskHeld(Struct, frozen=True):
-    """Its wrappers are held, for a stop or at its time limit."""
+    """It is ending for good, and its wrappers are frozen."""
 
     task: TaskId
+
+
+class TaskAnswered(Struct, frozen=True):
+    """It has prepared for a proposed stop, or declined it. It may decline after it has prepared."""
+
+    task: TaskId
+    stop: int
+    declined: str = ""  # "cause; cure"; empty: it has prepared
+
+
+class TaskObjects(Struct, frozen=True):
+    """Why it would decline a stop now. Empty if it would not."""
+
+    task: TaskId
+    why: str
 
 
 class TaskGone(Struct, frozen=True):
@@ -89,7 +104,8 @@ class HealthChecked(Struct, frozen=True):
 
 
 HealthEvent = HealthCheckDue | HealthChecked
-TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskStalled | TaskHeld | TaskGone
+StopEvent = TaskAnswered | TaskObjects | TaskHeld
+TaskEvent = TaskStarted | TaskLasted | TaskPutOff | TaskStalled | StopEvent | TaskGone
 Event = Desired | Pong | NewEpoch | Disconnected | TaskEvent | Unready | Unaccounted | HealthEvent
 
 
@@ -125,7 +141,32 @@ class ApplyPlan(Struct, frozen=True):
     launch: Launch
 
 
+class NameTrainer(Struct, frozen=True):
+    """The job's `--trainer` has changed, or may have while no agent ran."""
+
+    task: TaskId
+    trainer: str | None
+
+
+class PrepareStop(Struct, frozen=True):
+    """Have its trainers save and park, and freeze the rest. The answer is `TaskAnswered`.
+
+    A new agent repeats the order, and gets the same answer.
+    """
+
+    task: TaskId
+    stop: int
+
+
+class CallOffStop(Struct, frozen=True):
+    """Thaw and unpark. It does nothing to a task that is not prepared, or is ending for good."""
+
+    task: TaskId
+
+
 class StopTask(Struct, frozen=True):
+    """End it. This cannot be declined or called off."""
+
     task: TaskId
     why: str
     save: bool = False  # give it time to write a checkpoint
@@ -177,6 +218,9 @@ TaskInstruction = (
     | GiveUpOnPeers
     | PassOverPeers
     | ApplyPlan
+    | NameTrainer
+    | PrepareStop
+    | CallOffStop
     | StopTask
     | ForgetTask
 )

@@ -25,6 +25,7 @@ from hocket.agent.core.events import (
     Audit,
     AuditedLaunch,
     CallOffStart,
+    CallOffStop,
     CheckHealth,
     Disconnected,
     Event,
@@ -33,14 +34,18 @@ from hocket.agent.core.events import (
     Instruction,
     Leave,
     LetBegin,
+    NameTrainer,
     PassOverPeers,
+    PrepareStop,
     StartTask,
     StopTask,
     Survivor,
+    TaskAnswered,
     TaskEvent,
     TaskGone,
     TaskHeld,
     TaskId,
+    TaskObjects,
     TaskPutOff,
     TaskStalled,
     TaskStarted,
@@ -51,6 +56,7 @@ from hocket.agent.core.health import Health
 from hocket.agent.core.ramp_up import RampUp
 from hocket.model.messages import (
     MAX_FINISHED,
+    MAX_OBJECTION_LETTERS,
     MAX_RELEASED,
     RELEASED_ATTEMPTS,
     Desired,
@@ -88,6 +94,23 @@ class _Task:
     saving: bool = False  # it was stopped with time to save, which a plain stop cuts short
     holding: bool = False  # and so far it was told only to hold its wrappers
     held: bool = False
+    adopted: bool = False  # until this boot has told its shim of the trainer and the proposed stop
+    trainer: str | None = None  # of which its shim has been told
+    proposed_stop: int = 0  # likewise
+    answer: TaskAnswered | None = None  # to that stop
+    objection: str | None = None
+
+    def status(self, name: TaskId) -> TaskStatus:
+        """While it runs."""
+        return TaskStatus(
+            name.job,
+            name.attempt,
+            stalled_s=self.stalled_s,
+            held=self.held,
+            answered_stop=self.answer.stop if self.answer else 0,
+            declined=as_line(self.answer.declined, MAX_OBJECTION_LETTERS) if self.answer else "",
+            objection=self.objection and as_line(self.objection, MAX_OBJECTION_LETTERS),
+        )
 
 
 class AgentState:
@@ -131,6 +154,7 @@ class AgentState:
                 found.meeting,
                 found.holding,
                 planned=False,
+                adopted=True,
                 stalled_s=found.stalled_s,
             )
 
@@ -174,7 +198,7 @@ class AgentState:
                 instructions += self._hear_desired(event)
             case Disconnected():
                 self._replaces = self._sent = None
-            case TaskStarted() | TaskPutOff() | TaskStalled() | TaskHeld() | TaskGone():
+            case _ if isinstance(event, TaskEvent):
                 self._hear_of_task(event)
             case Unready(why):
                 self._unready = why
@@ -201,6 +225,10 @@ class AgentState:
                 self._tasks[name].stalled_s = stalled_s
             case TaskHeld(name):
                 self._tasks[name].held = True
+            case TaskAnswered(name, stop) if stop and stop == self._tasks[name].proposed_stop:
+                self._tasks[name].answer = event
+            case TaskObjects(name, why):
+                self._tasks[name].objection = why
             case TaskGone(name, exit):
                 self._tasks[name].exit, self._tasks[name].listed = exit, True
 
@@ -292,6 +320,7 @@ class AgentState:
                     counts_as=launch.holding,
                     starting=True,
                     listed=False,
+                    trainer=launch.spec.trainer,
                 )
                 self.note_begun([name])
                 self._forget_finished(name)
@@ -315,12 +344,30 @@ class AgentState:
             task.version, task.planned = launch.version, True
             yield ApplyPlan(launch)
         unwanted = (launch.stop or launch.save) if launch else not spared
+        if not (unwanted or task.stopping):
+            yield from self._propose(name, task, launch)
         save, hold = (launch.save, launch.save and launch.hold) if launch else (False, False)
         goes_further = (task.saving and not save) or (task.holding and not hold)
         if unwanted and (not task.stopping or goes_further):
             task.stopping, task.saving, task.holding = True, save, hold
             why = "the scheduler says so" if launch else "it is an orphan"
             yield StopTask(name, why, save, hold)
+
+    def _propose(self, name: TaskId, task: _Task, launch: Launch | None) -> Iterator[Instruction]:
+        """Passes on the trainer's name and the proposed stop, where they have changed."""
+        trainer = launch.spec.trainer if launch else task.trainer
+        stop = launch.proposed_stop if launch else 0
+        may_differ = task.adopted and (not launch or launch.spec.stoppable)
+        task.adopted = False
+        if trainer != task.trainer or (may_differ and launch):
+            task.trainer = trainer
+            yield NameTrainer(name, trainer)
+        if (may_differ and not stop) or task.proposed_stop not in (0, stop):
+            yield CallOffStop(name)
+        if stop != task.proposed_stop:
+            task.proposed_stop, task.answer = stop, None
+            if stop:
+                yield PrepareStop(name, stop)
 
     def _may_start(self, launch: Launch) -> bool:
         return not self._health.problem and all(
@@ -332,13 +379,9 @@ class AgentState:
         if self._replaces is None:
             return []
         tasks = tuple(
-            TaskStatus(
-                name.job,
-                name.attempt,
-                None if self._health.holds_back(name) else task.exit,
-                0.0 if task.exit else task.stalled_s,
-                task.held and not task.exit,
-            )
+            TaskStatus(*name, None if self._health.holds_back(name) else task.exit)
+            if task.exit
+            else task.status(name)
             for name, task in self._tasks.items()
             if task.listed
         )
