@@ -41,6 +41,12 @@ class JobStopping(Struct, frozen=True, tag=True):
     saving: bool = True  # it saves a checkpoint, and will be queued again
 
 
+class StopCalledOff(Struct, frozen=True, tag=True):
+    """A job declined its stop, and runs on. A `StoppableChanged` says when to ask it again."""
+
+    job: str
+
+
 class TaskLingers(Struct, frozen=True, tag=True):
     """A task of a job that is otherwise gone keeps its server, and its part of a quota."""
 
@@ -149,6 +155,7 @@ Fact = (
     | JobAdopted
     | JobGone
     | JobStopping
+    | StopCalledOff
     | TaskLingers
     | TaskLeft
     | JobMeasured

@@ -11,7 +11,7 @@ import numpy as np
 
 from hocket.model.cluster import Cluster
 from hocket.model.job import Request
-from hocket.model.planning import Decision, Fact, JobGone, Stop
+from hocket.model.planning import Decision, Fact, JobGone, Stop, StopCalledOff
 from hocket.planner.planner import Job
 from hocket.planner.policies.baselines import BACKFILL_DEPTH, DECISIONS_PER_CALL, BestFit
 
@@ -73,7 +73,7 @@ class Tidy(Switches):
         self._room_for: str | None = None
 
     def tell(self, fact: Fact) -> None:
-        if isinstance(fact, JobGone):
+        if isinstance(fact, JobGone | StopCalledOff):
             self._saving.discard(fact.job)
         super().tell(fact)
 

@@ -57,6 +57,10 @@ class Rooms:
     def note_leaving(self, job: Job, since_s: float, saving: bool) -> None:
         self.leaving.setdefault(job.request.name, Leaving(job, since_s, saving))
 
+    def note_staying(self, name: str) -> None:
+        """The next `release` gives up the rooms that needed this job to leave."""
+        self.leaving.pop(name, None)
+
     def slots_being_left(self) -> Counter[int]:
         """By server. A job with a server that is not usable may never be seen to leave."""
         placements = (leaving.job.placement for leaving in self.leaving.values())
