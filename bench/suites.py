@@ -13,8 +13,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hocket.sim.importing.assumptions import Assumptions
-from hocket.sim.importing.formats import Log, read_log
+from hocket.sim.importing.formats import read_log
 from hocket.sim.importing.importer import DAY_S, import_log
+from hocket.sim.importing.rows import Log
 from hocket.sim.sites import FEWEST_RACKS, HELD_OUT_SEED, RACK_SIZES, SERVERS, Site, random_site
 from hocket.sim.workload import JobSpec, Workload, save_workload
 

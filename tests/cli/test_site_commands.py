@@ -92,7 +92,7 @@ def test_each_folder_holds_only_its_own_secrets() -> None:
         ("issue user ../x", "not a valid name"),
         ("issue server gpu99", "no server 'gpu99'"),
         ("issue replica 3", "no replica 3"),
-        ("import-topology cluster.toml --link-gbps 1", "cluster.toml:1: SwitchName"),
+        ("import-topology cluster.toml --link-gbps 1", "cluster.toml:1: '[cluster]' is not"),
         ("store create", "start every replica first"),
         ("store vouch --yes", "needs most replicas"),
         ("store recover --yes", "does not answer"),

@@ -1,4 +1,5 @@
 import gzip
+from itertools import count, islice
 from pathlib import Path
 
 import pytest
@@ -8,8 +9,10 @@ from hypothesis import strategies as st
 from hocket.cli.main import run
 from hocket.model.cluster import Cluster
 from hocket.sim.importing.assumptions import Assumptions
-from hocket.sim.importing.formats import SACCT_COMMAND, LoggedJob, read_log
+from hocket.sim.importing.formats import read_log
 from hocket.sim.importing.importer import import_log
+from hocket.sim.importing.rows import LoggedJob
+from hocket.sim.importing.sacct_log import SACCT_COMMAND
 from hocket.sim.score import Wait
 from hocket.sim.workload import load_workload
 
@@ -71,8 +74,8 @@ ROWS = {
 
 def with_odd_rows(path: Path, kind: str, odd: list[str]) -> Path:
     """Ten sound rows before each odd one, and after the last."""
-    sound = [ROWS[kind].format(60 * number) for number in range(10)]
-    lines = [HEADERS[kind], *sound, *(line for row in odd for line in (row, *sound))]
+    sound = map(ROWS[kind].format, count(0, 60))
+    lines = [line for row in [HEADERS[kind], *odd] for line in (row, *islice(sound, 10))]
     return written(path, "\n".join(lines))
 
 
@@ -101,7 +104,7 @@ def test_an_odd_row_costs_no_other_and_is_named(
 
 @given(
     st.sampled_from(list(ROWS)),
-    st.lists(st.text('15-:.,|" \r\0e', min_size=1).map("x{}".format), max_size=5),
+    st.lists(st.text('15-:.,|" \t\0e', min_size=1).map("x{}".format), max_size=5),
 )
 def test_rows_read_are_rows_kept_and_rows_left_out(
     tmp_path_factory: pytest.TempPathFactory, kind: str, odd: list[str]

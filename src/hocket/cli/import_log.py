@@ -72,7 +72,8 @@ def import_(
     seed: Annotated[int, _option(_JOBS, "Another seed assumes other traffic.", 0)] = _USUAL.seed,
 ) -> None:
     """Make a workload from your own job log, and say what had to be assumed."""
-    from hocket.sim.importing.formats import CSV_COLUMNS, read_log
+    from hocket.sim.importing.csv_log import CSV_COLUMNS
+    from hocket.sim.importing.formats import read_log
     from hocket.sim.importing.importer import import_log
     from hocket.sim.importing.logged_wait import save_logged_wait
     from hocket.sim.workload import ASSUMPTIONS_FILE, save_workload

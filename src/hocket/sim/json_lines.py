@@ -14,14 +14,19 @@ from hocket.site.files import BadFile
 T = TypeVar("T")
 
 
+def text_lines(path: Path, errors: str = "strict") -> list[str]:
+    """Those of a plain or a gzipped file."""
+    opener = gzip.open if path.suffix == ".gz" else open
+    try:
+        with opener(path, "rt", encoding="utf-8-sig", errors=errors) as file:
+            return file.read().split("\n")
+    except (OSError, EOFError, UnicodeDecodeError, zlib.error) as error:
+        raise BadFile(f"{path}: {getattr(error, 'strerror', None) or error}") from None
+
+
 def read_lines(path: Path, decoder: msgspec.json.Decoder[T]) -> Iterator[tuple[int, T]]:
     """Each object, with the number of its line."""
-    try:
-        content = path.read_bytes()
-        lines = (gzip.decompress(content) if path.suffix == ".gz" else content).splitlines()
-    except (OSError, EOFError, zlib.error) as error:
-        raise BadFile(f"{path}: {getattr(error, 'strerror', None) or error}") from None
-    for number, line in enumerate(lines, 1):
+    for number, line in enumerate(text_lines(path), 1):
         try:
             if line.strip():
                 yield number, decoder.decode(line)

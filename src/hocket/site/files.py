@@ -20,13 +20,18 @@ class BadFile(HocketError):
     """Its message is one line that names the file and, where they are known, the line and field."""
 
 
-def read_toml(path: Path, shape: type[T]) -> T:
+def read_text(path: Path) -> str:
     try:
-        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8")), shape)
+        return path.read_text(encoding="utf-8-sig")
     except OSError as error:
         raise BadFile(f"{path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise BadFile(f"{path}: this is not UTF-8 text") from None
+
+
+def read_toml(path: Path, shape: type[T]) -> T:
+    try:
+        return msgspec.convert(tomllib.loads(read_text(path)), shape)
     except tomllib.TOMLDecodeError as error:
         found = re.search(r"at line (\d+)", str(error))
         line = found[1] if found else len(path.read_bytes().splitlines())
@@ -45,7 +50,7 @@ def bad_field(path: Path, field: Field, problem: str) -> BadFile:
 
 def _line_of(path: Path, field: Field) -> int:
     """The line that sets a field, or else the line of the table that lacks it."""
-    lines = path.read_text(encoding="utf-8").splitlines()
+    lines = read_text(path).splitlines()
     line, key = 0, ""
     for step in field:
         key = step if isinstance(step, str) else key

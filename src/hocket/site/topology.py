@@ -1,7 +1,8 @@
-"""Reading a Slurm `topology.conf`. A switch with nodes is a rack, and its parents are spines."""
+"""Reading Slurm's `topology.conf`, or the output of `scontrol show topology`.
 
-import re
-from collections.abc import Iterator
+A leaf switch or a block is a rack, and its parents are spines.
+"""
+
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,6 +10,17 @@ from hocket.model import hostlist
 from hocket.model.cluster import Cluster
 from hocket.model.words import count, listing
 from hocket.site.files import BadFile
+from hocket.site.slurm_conf import read_lines
+
+_FIRST_KEYS = {"switchname", "blockname", "blocksizes", "aggregatedblock"}
+_OTHER_KEYS = {"nodes", "switches", "linkspeed", "level", "blockindex", "blocksize"}
+
+
+class _Switch(NamedTuple):
+    where: str
+    nodes: list[str]  # `scontrol` lists them for upper switches too
+    below: list[str]
+    link_speed: str
 
 
 class Topology(NamedTuple):
@@ -20,11 +32,11 @@ def import_topology(path: Path, link_gbps: float, spines: int | None = None) -> 
     """With `spines`, the switches above the racks are ignored, and every rack reaches that many."""
     racks: dict[str, int] = {}
     rack_of: dict[str, int] = {}
-    children: dict[str, set[str]] = {}
+    switches = _switches(path)
+    children = {name: set(switch.below) for name, switch in switches.items()}
     on_rails: set[str] = set()
-    for name, nodes, switches in _switches(path):
-        children.setdefault(name, set()).update(switches)
-        for node in nodes:
+    for name, switch in switches.items():
+        for node in () if switch.below else switch.nodes:
             if node not in rack_of:
                 rack_of[node] = racks.setdefault(name, len(racks))
             elif rack_of[node] != racks.get(name):
@@ -58,28 +70,48 @@ def import_topology(path: Path, link_gbps: float, spines: int | None = None) -> 
         )
     if unused := [name for name in children if name not in used]:
         notes.append(f"Left out {len(unused):,} of {len(children):,} switches: {listing(unused)}.")
+    if len({switches[name].link_speed for name in racks}) > 1:
+        notes.append("The racks' LinkSpeed differs, but has no unit. Give such links in [links].")
     return Topology(cluster, notes)
 
 
-def _switches(path: Path) -> Iterator[tuple[str, list[str], list[str]]]:
-    """Each switch's name, nodes and switches."""
-    pending = ""
-    for number, line in enumerate(path.read_text(errors="replace").splitlines(), 1):
-        pending += line.partition("#")[0].rstrip()
-        if pending.endswith("\\"):
-            pending = pending[:-1]
-            continue
-        fields = {key.lower(): value for key, value in re.findall(r'(\w+)="?([^\s"]+)', pending)}
-        if name := fields.get("switchname") or fields.get("blockname"):
-            where = f"{path}:{number}"
-            yield name, _names(fields, "Nodes", where), _names(fields, "Switches", where)
-        elif pending.strip() and "blocksizes" not in fields:
-            raise BadFile(f"{path}:{number}: SwitchName: it is missing")
-        pending = ""
+def _switches(path: Path) -> dict[str, _Switch]:
+    switches: dict[str, _Switch] = {}
+    for where, pairs in read_lines(path):
+        for fields in _records(pairs, where):
+            name = fields.get("switchname") or fields.get("blockname")
+            if name in switches:
+                raise BadFile(f"{where}: {name} is already defined at {switches[name].where}")
+            if name:
+                nodes, below = _names(fields, "Nodes", where), _names(fields, "Switches", where)
+                switches[name] = _Switch(where, nodes, below, fields.get("linkspeed", "1"))
+    in_racks = {node for switch in switches.values() if not switch.below for node in switch.nodes}
+    for switch in switches.values():
+        if unknown := [name for name in switch.below if name not in switches]:
+            raise BadFile(f"{switch.where}: Switches: no line defines {listing(unknown)}")
+        if stray := [node for node in switch.nodes if node not in in_racks]:
+            raise BadFile(f"{switch.where}: Nodes: no leaf switch has {listing(stray)}")
+    return switches
+
+
+def _records(pairs: list[tuple[str, str]], where: str) -> list[dict[str, str]]:
+    records: list[dict[str, str]] = []
+    for written, value in pairs:
+        if (key := written.lower()) in _FIRST_KEYS:
+            records.append({})
+        elif not records:
+            raise BadFile(f"{where}: SwitchName: it is missing")
+        elif key not in _OTHER_KEYS:
+            raise BadFile(f"{where}: {written}: expected Nodes, Switches or LinkSpeed")
+        elif key in records[-1]:
+            raise BadFile(f"{where}: {written}: it is given twice")
+        records[-1][key] = value
+    return records
 
 
 def _names(fields: dict[str, str], key: str, where: str) -> list[str]:
+    names = fields.get(key.lower(), "")
     try:
-        return hostlist.expand(fields[key.lower()]) if key.lower() in fields else []
+        return [] if names in ("", "(null)") else hostlist.expand(names)
     except ValueError as error:
         raise BadFile(f"{where}: {key}: {error}") from None

@@ -12,10 +12,11 @@ from hocket.model.words import count, listing
 from hocket.sim import habits
 from hocket.sim.habits import Traffic
 from hocket.sim.importing.assumptions import Assumptions
-from hocket.sim.importing.formats import Log, LoggedJob
+from hocket.sim.importing.rows import Log, LoggedJob
 from hocket.sim.layouts import draw_layout
 from hocket.sim.score import Wait
 from hocket.sim.workload import JobSpec, Workload
+from hocket.site.cluster_file import MOST_RACKS, MOST_SERVERS
 
 DAY_S = 86_400
 WARM_UP_SHARE = 1 / 7
@@ -33,17 +34,16 @@ class Imported(NamedTuple):
 def import_log(log: Log, assumed: Assumptions) -> Imported:
     width = assumed.cluster.accelerators_per_server if assumed.cluster else USUAL_WIDTH
     scale = assumed.scale * (width if log.unit == "server" else 1)
-    latest_day = max(0.0, (log.jobs[-1].submit_s - log.jobs[0].submit_s) / DAY_S - assumed.days)
-    from_day = latest_day if assumed.from_day is None else assumed.from_day
-    logged, to_s = _period(log.jobs, from_day, assumed.days)
+    begin_s = _begin_s(log.jobs, assumed)
+    logged, to_s = _period(log.jobs, begin_s, assumed.days)
     sized = [job._replace(accelerators=_size(job.accelerators * scale, width)) for job in logged]
     rounded = sum(
         a.accelerators != b.accelerators * scale for a, b in zip(sized, logged, strict=True)
     )
-    cluster = assumed.cluster or _cluster_for(sized, to_s, assumed)
-    fitting = [job for job in sized if job.accelerators <= cluster.accelerators]
-    if not fitting:
-        raise HocketError(f"no job fits the cluster's {cluster.accelerators:,} accelerators")
+    room = assumed.cluster.accelerators if assumed.cluster else MOST_SERVERS * width
+    if not (fitting := [job for job in sized if job.accelerators <= room]):
+        raise HocketError(f"no job fits the cluster's {room:,} accelerators")
+    cluster = assumed.cluster or _cluster_for(fitting, to_s, assumed)
 
     random = Random(assumed.seed)
     jobs = habits.with_recipes(list(_with_traffic(fitting, cluster, assumed, random)), random)
@@ -60,7 +60,8 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
         f" {left_out.total():,} left out",
         "left out": ", ".join(f"{number:,} {why}" for why, number in left_out.items()),
         "unreadable": listing([f"line {n} ({why})" for n, why in log.unreadable.items()], most=4),
-        "jobs": _jobs_note(workload, from_day),
+        "columns": log.columns,
+        "jobs": _jobs_note(workload, (begin_s - log.jobs[0].submit_s) / DAY_S),
         "sizes": f"each {log.unit} in the log is taken as {scale:g} of the accelerators, {width} to"
         f" a server; {count(rounded, 'job')} had to be rounded up",
         "fabric": _fabric_note(cluster, _load(fitting, cluster.accelerators, to_s), assumed),
@@ -70,11 +71,17 @@ def import_log(log: Log, assumed: Assumptions) -> Imported:
     return Imported(workload, said, _logged_wait(fitting, workload))
 
 
+def _begin_s(jobs: Sequence[LoggedJob], assumed: Assumptions) -> float:
+    if assumed.from_day is not None:
+        return jobs[0].submit_s + assumed.from_day * DAY_S
+    earliest_s = jobs[-1].submit_s - assumed.days * DAY_S
+    return next(job.submit_s for job in jobs if job.submit_s >= earliest_s)
+
+
 def _period(
-    jobs: Sequence[LoggedJob], from_day: float, days: float
+    jobs: Sequence[LoggedJob], begin_s: float, days: float
 ) -> tuple[list[LoggedJob], float]:
     """Its jobs and its length. Earlier jobs that had not ended arrive at 0, with what was left."""
-    begin_s = jobs[0].submit_s + from_day * DAY_S
     length_s = min(days * DAY_S, jobs[-1].submit_s - begin_s)
     chosen = []
     for job in jobs:
@@ -116,10 +123,15 @@ def _load(jobs: Sequence[LoggedJob], accelerators: int, to_s: float) -> float:
 
 def _cluster_for(jobs: Sequence[LoggedJob], to_s: float, assumed: Assumptions) -> Cluster:
     rack = assumed.servers_per_rack * USUAL_WIDTH
-    racks = _load(jobs, rack, to_s) / assumed.load
     largest = max(job.accelerators for job in jobs)
+    racks = max(round(_load(jobs, rack, to_s) / assumed.load), math.ceil(largest / rack))
+    if racks > MOST_RACKS or racks * assumed.servers_per_rack > MOST_SERVERS:
+        raise HocketError(
+            f"the log needs {racks:,} racks of {assumed.servers_per_rack:,} servers, which is more"
+            " than a cluster can have; check its sizes, or give --scale or --cluster"
+        )
     return Cluster.regular(
-        max(round(racks), math.ceil(largest / rack)),
+        racks,
         assumed.servers_per_rack,
         spines=assumed.spines,
         oversubscription=assumed.oversubscription,

@@ -1,0 +1,74 @@
+"""From a log's rows to its jobs.
+
+Every row becomes a job or is counted as left out, and an odd row costs no other.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+from hocket.site.files import BadFile
+
+UNREADABLE = "that could not be read"
+REPEATED = "that repeat another row"
+
+
+class LoggedJob(NamedTuple):
+    submit_s: float  # when it could first have started
+    run_s: float
+    accelerators: float
+    wait_s: float | None = None
+    time_limit_s: float | None = None
+    user: str = ""
+    tenant: str = ""
+    recipe: str = ""
+
+
+class Run(NamedTuple):
+    job: LoggedJob
+    key: Hashable = None  # equal in rows that tell of one run, as where two exports overlap
+
+
+class Log(NamedTuple):
+    jobs: list[LoggedJob]  # in order of submission
+    skipped: Counter[str]  # the other rows, by why they are left out
+    unit: str  # what the log counts: "accelerator", "processor" or "server"
+    unreadable: dict[int, str]  # what is wrong, by the number of the row's line
+    columns: str = ""  # how they were understood, where the format leaves that open
+
+
+Row = TypeVar("Row")
+
+
+def collect(
+    path: Path, rows: Iterable[tuple[int, Row]], read: Callable[[Row], Run | str], unit: str
+) -> Log:
+    """`read` gives a row's run, or says why it has none. Each row comes with its line's number."""
+    log = Log([], Counter(), unit, {})
+    jobs: dict[Hashable, LoggedJob] = {}
+    for number, row in rows:
+        try:
+            run = read(row)
+        except KeyError as error:
+            run, log.unreadable[number] = UNREADABLE, f"{error.args[0]} is missing"
+        except ValueError as error:
+            run, log.unreadable[number] = UNREADABLE, str(error)
+        if isinstance(run, str):
+            log.skipped[run] += 1
+        elif run.job.run_s <= 0:
+            log.skipped["that never ran"] += 1
+        elif run.job.accelerators <= 0:
+            log.skipped[f"that used no {unit}"] += 1
+        elif run.key in jobs:  # one export may have been made while it still ran
+            log.skipped[REPEATED] += 1
+            jobs[run.key] = max(jobs[run.key], run.job, key=lambda job: job.run_s)
+        else:
+            jobs[run.key or number] = run.job
+    if log.unreadable and len(log.unreadable) >= len(jobs):  # the format is not what we think
+        number, problem = min(log.unreadable.items())
+        counts = f"{len(log.unreadable):,} of {len(jobs) + log.skipped.total():,}"
+        raise BadFile(f"{path}:{number}: {problem} ({counts} rows could not be read)")
+    if not jobs:
+        raise BadFile(f"{path}: no job in it ever ran")
+    return log._replace(jobs=sorted(jobs.values(), key=lambda job: job.submit_s))
