@@ -6,10 +6,13 @@ about its situation, and then keeps the records and the nodes' logs.
 
 import argparse
 import json
+import os
 import random
 import shutil
+import subprocess
 import sys
 import tempfile
+import time
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -47,6 +50,7 @@ from tests.faults.tally import tally
 
 FLEET = 3000
 SHOWN = 40
+CORES_A_CLUSTER = 4.5  # measured, with its load and its clients
 SHARED_SITE: dict[str, Any] = {"sharing": True, "jobs_per_s": 3.0, "gangs": 3}
 TRAINING_SITE: dict[str, Any] = {"servers": 18, "jobs_per_s": 2.0, "gangs": 0}
 SMALL_SITE: dict[str, Any] = {"servers": 6, "jobs_per_s": 2.0, "gangs": 1}
@@ -132,7 +136,8 @@ def main() -> int:
     add("--clusters", type=int, default=3, help="of three replicas, beside one of five")
     add("--only", nargs="+", choices=SCHEDULES, help="play just these, on one cluster")
     add("--replicas", type=int, help="with --only")
-    add("--part", type=int, nargs="+", help="run just the clusters with these numbers, together")
+    add("--part", type=int, nargs="+", help="run just the clusters with these numbers")
+    add("--at-once", type=int, default=room(), help="clusters; by default as the cores allow")
     add("--no-cgroups", action="store_true", help="even if this machine has them")
     add("--keep", action="store_true", help="keep the records even if all is well")
     add_tiny(parser, only=["1"], seed=0)
@@ -149,7 +154,7 @@ def main() -> int:
         rounds = [[campaigns[number] for number in options.part]]
     folder = Path(tempfile.mkdtemp(prefix="hocket-faults-"))
     print(f"Seed {options.seed}. Follow it in {folder}/*/log", file=sys.stderr)
-    result = run(rounds, folder)
+    result = run(rounds, folder, options.at_once)
     failed = bool(result["violations"] or result["unfinished"])
     if not (failed or options.keep):
         shutil.rmtree(folder)
@@ -157,17 +162,30 @@ def main() -> int:
     return failed
 
 
-def run(rounds: list[list[Campaign]], folder: Path) -> dict[str, object]:
+def room() -> int:
+    return max(1, int(len(os.sched_getaffinity(0)) / CORES_A_CLUSTER))
+
+
+def play(campaigns: list[Campaign], folders: list[Path], at_once: int) -> list[int]:
+    """Starts each cluster as soon as there is room for it, and returns their exit codes."""
+    started: list[subprocess.Popen[bytes]] = []
+    try:
+        for campaign, folder in zip(campaigns, folders, strict=False):
+            while sum(process.poll() is None for process in started) >= at_once:
+                time.sleep(1)
+            started.append(launch(campaign, folder))
+        return [process.wait() for process in started]
+    finally:
+        for process in started:
+            process.kill()
+
+
+def run(rounds: list[list[Campaign]], folder: Path, at_once: int) -> dict[str, object]:
     campaigns = [campaign for together in rounds for campaign in together]
     folders = [folder / str(number) for number in range(len(campaigns))]
     codes: list[int] = []
     for together in rounds:
-        running = list(map(launch, together, folders[len(codes) :]))
-        try:
-            codes += [process.wait() for process in running]
-        finally:
-            for process in running:
-                process.kill()
+        codes += play(together, folders[len(codes) :], at_once)
     histories = [read_history(each / "records") for each in folders]
     violations, unfinished = [], [f"cluster {n} broke off" for n, code in enumerate(codes) if code]
     for number, (campaign, history) in enumerate(zip(campaigns, histories, strict=True)):
