@@ -1,7 +1,8 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PIP_INSTALL := flock .venv $(BIN)/pip install --quiet
 
-.PHONY: setup demo browser network-tools fence-agents podman test-tools test test-slow lint format lock stored-backup
+.PHONY: setup demo browser network-tools fence-agents podman test-tools test test-slow durations lint format lock stored-backup
 
 setup: .venv/ready .venv/compiled
 
@@ -28,39 +29,31 @@ FRAMEWORKS := accelerate==1.16.0 lightning==2.6.6 transformers==5.27.1
 
 # Only the small build for processors will do: the usual one is several gigabytes.
 .venv/torch: .venv/ready
-	$(BIN)/pip show --quiet torch 2>/dev/null || $(BIN)/pip install --quiet 'torch==2.13.0+cpu' || \
+	$(BIN)/pip show --quiet torch 2>/dev/null || $(PIP_INSTALL) 'torch==2.13.0+cpu' || \
 		echo "pip has no CPU build of PyTorch, so its tests are skipped: see docs/pytorch.md"
 	! $(BIN)/pip show --quiet torch 2>/dev/null || \
-		{ $(BIN)/pip install --quiet --constraint requirements.lock $(FRAMEWORKS) && touch $@; }
+		{ $(PIP_INSTALL) --constraint requirements.lock $(FRAMEWORKS) && touch $@; }
 
 .venv/submitit: .venv/ready
-	$(BIN)/pip install --quiet --constraint requirements.lock $(SLURM_CLIENTS)
+	$(PIP_INSTALL) --constraint requirements.lock $(SLURM_CLIENTS)
 	touch $@
 
-# The dashboard's tests drive Chromium, and are skipped without it.
+# $(call debian,PROGRAMS,PACKAGES,WHAT NEEDS THEM): as root, installs the packages if a program is missing.
+debian = @( PATH="$$PATH:/usr/sbin:/sbin"; for program in $1; do command -v $$program || exit; done ) >/dev/null || \
+	{ [ "$$(id -u)" = 0 ] && flock --close Makefile sh -c 'apt-get update -qq; apt-get install -qq --no-install-recommends $2' >/dev/null; } || \
+	echo "For $3, run: sudo apt-get install $2" >&2
+
 browser:
-	@command -v chromium >/dev/null || { \
-		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends chromium; } >/dev/null; \
-	} || echo "There is no Chromium, so the dashboard's tests are skipped: sudo apt-get install chromium"
+	$(call debian,chromium,chromium,the dashboard's tests)
 
-# The lab's network needs iproute2, and steering needs nftables. Their tests are skipped without.
 network-tools:
-	@PATH="$$PATH:/usr/sbin:/sbin" sh -c 'command -v nft && command -v tc' >/dev/null || { \
-		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends iproute2 nftables; } >/dev/null; \
-	} || echo "The lab's network needs more: sudo apt-get install iproute2 nftables" >&2
+	$(call debian,nft tc,iproute2 nftables,the lab's network)
 
-# One test drives a standard fence agent, and is skipped without it.
 fence-agents:
-	@[ -x /usr/sbin/fence_dummy ] || { \
-		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends fence-agents; } >/dev/null; \
-	} || echo "There is no fence_dummy, so its test is skipped: sudo apt-get install fence-agents"
+	$(call debian,fence_dummy,fence-agents,the test of a standard fence agent)
 
-# The tests of --image need root, and are skipped without these.
-CONTAINER_PACKAGES := podman runc uidmap busybox-static
 podman:
-	@{ command -v podman && command -v runc && command -v newuidmap && command -v busybox; } >/dev/null || { \
-		[ "$$(id -u)" = 0 ] && { apt-get update -qq; apt-get install -qq --no-install-recommends $(CONTAINER_PACKAGES); } >/dev/null; \
-	} || echo "There is no Podman, so the tests of --image are skipped: sudo apt-get install $(CONTAINER_PACKAGES)"
+	$(call debian,podman runc newuidmap busybox,podman runc uidmap busybox-static,the tests of --image)
 
 # Slurm's options are compared with a real Slurm. It is only unpacked, so no sbatch gets on the PATH.
 SLURM_PACKAGES := slurmctld slurmd slurm-client munge
@@ -74,14 +67,22 @@ SLURM_PACKAGES := slurmctld slurmd slurm-client munge
 
 test-tools: setup .venv/torch .venv/submitit .venv/slurm browser network-tools fence-agents podman
 
+# Many tests start a cluster or a training framework, so there are three workers to four cores.
+MARKS := not slow
+PYTEST = $(BIN)/pytest --numprocesses $$((($$(nproc) * 3 + 3) / 4)) --dist loadgroup --no-loadscope-reorder \
+	--durations 20 --junit-xml build/tests.xml
+
 test: lint test-tools
-	$(BIN)/pytest -m 'not slow' --numprocesses $$(($$(nproc) + 1)) --maxprocesses 8 --dist loadfile
+	$(PYTEST) -m '$(MARKS)'
 
-# Each of these starts a cluster or a training framework, so it gets two cores.
 test-slow: test-tools
-	$(BIN)/pytest -m slow --numprocesses $$((($$(nproc) + 1) / 2)) --maxprocesses 8
+	$(PYTEST) -m slow
 
-lint: setup
+# After `make test MARKS=`, which runs every test: renews the list by which the longest start first.
+durations:
+	$(BIN)/python -m tests.scheduling build/tests.xml
+
+lint: .venv/ready
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy
