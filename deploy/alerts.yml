@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or cut off."
           runbook: A replica is down
+      - alert: HocketReplicaDiverged
+        expr: hocket_divergences_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The state of {{ $labels.instance }} has differed from the other replicas'."
+          runbook: A replica has diverged
       - alert: HocketStoreMemberIsOut
         expr: hocket_store_member_votes == 0
         for: 5m

@@ -1,9 +1,10 @@
-"""A replica that cannot apply an entry goes no further, stays up, and says why."""
+"""A replica that cannot apply an entry, or has diverged, stops answering and says why."""
 
 import pytest
 
 from hocket.client import OutcomeUnknown, Unavailable
 from hocket.model.spec import JobSpec
+from hocket.scheduler import timeouts
 from hocket.scheduler.core import machine
 from hocket.scheduler.core.state.commands import Entry, Submit
 from hocket.scheduler.core.state.state import Changes, State
@@ -37,3 +38,25 @@ def test_no_replica_carries_on_with_half_an_entry(
         )
         assert status == 503
         assert b"could not apply" in body
+
+
+def test_a_diverged_replica_says_so_to_callers_and_to_prometheus(served: Served, monkeypatch):
+    states = []
+
+    def apply(state: State, entry: Entry) -> Changes:
+        if state not in states:
+            states.append(state)
+        state.ledger.quotas["planted"] = states.index(state)
+        return machine.apply(state, entry)
+
+    monkeypatch.setattr(timeouts, "COMPARE_S", 0.5)
+    monkeypatch.setattr(log_follower, "apply", apply)
+
+    def get(path: str) -> tuple[int, bytes]:
+        return request(served.http(served.site.person("admin"), 1), "GET", path)
+
+    eventually(lambda: b"has diverged" in get("/readyz")[1])
+    assert get("/v1/jobs")[0] == 503
+    status, body = get("/metrics")
+    assert status == 200 and b"hocket_ready 0.0" in body and b"hocket_jobs" not in body
+    assert b"hocket_divergences_total" in body and b"hocket_divergences_total 0.0" not in body

@@ -31,6 +31,7 @@ class Network:
         self.before_start: Callable[[Replica, Start], None] = lambda replica, start: None
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone
         self.nodes: list[Node] = []
+        self.replicas: list[Replica] = []  # of every life so far
 
     def carries(self, source: str, destination: str) -> bool:
         return not any(a in (source, "*") and b in (destination, "*") for a, b in self.cuts)
@@ -70,6 +71,7 @@ class Node:
         peers = Peers(number, REPLICAS, partial(self._send, number))
         nonce = self._network.timeline.random.getrandbits(61)
         self.replica = Replica(cluster, Log(client), peers, self._play, self._clock, nonce)
+        self._network.replicas.append(self.replica)
         await self.replica.run()
 
     def _clock(self) -> float:

@@ -97,6 +97,7 @@ class World:
         timeline.run_until(timeline.now_s + 5.0)
         timeline.run_until(max(timeline.now_s, self.checks.written_s + FOLLOWING_S))
         self.checks.at_rest([node.replica.state for node in self.network.nodes if node.replica])
+        assert not any(each.comparison.divergences for each in self.network.replicas), "P9"
         self.checks.counts["epochs"] = self.checks.truth.ledger.epoch
         self.checks.counts["acknowledged"] = len(self.checks.acknowledged)
 

@@ -5,7 +5,7 @@ from typing import get_args
 
 from msgspec.structs import asdict
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, generate_latest
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from hocket.model.api import ServerState
@@ -46,7 +46,8 @@ class Metrics(Collector):
 
     async def render(self) -> bytes:
         """Until the log is read the caller may be revoked, so it gets only what /readyz says."""
-        self._by_tenant = await self._tenants.survey()
+        if not self._services.replica.failure:
+            self._by_tenant = await self._tenants.survey()
         return generate_latest(self._registry) if self._services.replica.has_caught_up else _UNREADY
 
     def collect(self) -> Iterator[Metric]:
@@ -62,7 +63,10 @@ class Metrics(Collector):
             ("agents", "Agents connected to this replica", len(replica.sessions)),
         ):
             yield GaugeMetricFamily(f"hocket_{name}", meaning, value=value)
-        yield from self._of_the_cluster()
+        meaning = "Times that its state differed from the other replicas', and was reloaded"
+        yield CounterMetricFamily("hocket_divergences", meaning, replica.comparison.divergences)
+        if not replica.failure:
+            yield from self._of_the_cluster()
 
     def _of_the_cluster(self) -> Iterator[Metric]:
         replica = self._services.replica

@@ -172,7 +172,6 @@ class _Server:
 
     async def metrics(self, request: web.Request) -> web.Response:
         self._authenticate(request)
-        self._check_not_halted("unavailable")
         body = await self._metrics.render()
         self._authenticate(request)  # again, since it may have read the log meanwhile
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})

@@ -64,8 +64,10 @@ class LogFollower:
         self.absorbed_s = -math.inf  # when it last had an entry straight from a live leader
         self.snapshot = Manifest()  # the latest that it knows of
         self.log_bytes = 0  # applied since then
+        self.applied_bytes = 0  # the same, but never reset
         self.spare_bytes = BURST_BYTES  # what is left of the burst
         self.failure = ""  # why it has halted
+        self.divergence = ""  # why its state is not to be used for now; see `comparison`
         self.halted = asyncio.Event()
         self._log = log
         self._changed = changed
@@ -118,6 +120,33 @@ class LogFollower:
                 if not reader.done():
                     reader.set_result(None)
 
+    async def replay(self, until: int) -> State | None:
+        """A second state, from the store alone. It is later than `until` if the snapshot is."""
+        twin = LogFollower(self._log, lambda _: None)
+        return twin.state if await twin._read_up_to(until) else None
+
+    async def reload(self) -> None:
+        """Replaces the state with one that is read from the store alone."""
+        twin = LogFollower(self._log, lambda _: None)
+        while twin.position < self.position:
+            if not await twin._read_up_to(self.position):
+                self.failure = twin.failure
+                self.halted.set()
+                return
+        self.state, self.snapshot, self.log_bytes = twin.state, twin.snapshot, twin.log_bytes
+        self._changed(None)
+
+    async def _read_up_to(self, position: int) -> bool:
+        """False if it halts."""
+        with _reading(self.position), suppress(_Halted):
+            while (left := position - self.position) > 0:
+                self._entries_a_read = min(self._entries_a_read, left)
+                with suppress(OutcomeUnknown):
+                    if await self._read_snapshot() or await self._read_entries():
+                        continue
+                await asyncio.sleep(RETRY_S)
+        return not self.failure
+
     def _apply_if_next(self, data: bytes, decoded: Entry | None = None) -> bool:
         if self.failure:
             raise _Halted
@@ -130,9 +159,9 @@ class LogFollower:
         except Exception as error:
             self._halt(entry, error)
             raise _Halted from error
-        self.log_bytes += (
-            len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
-        )
+        size_bytes = len(data) + ENTRY_OVERHEAD_BYTES + SIDE_EFFECT_BYTES * changes.side_effects
+        self.log_bytes += size_bytes
+        self.applied_bytes += size_bytes
         self.spare_bytes = min(BURST_BYTES, self.spare_bytes + MEAN_ENTRY_BYTES - len(data))
         self._changed(changes)
         return True

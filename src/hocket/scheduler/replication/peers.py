@@ -30,6 +30,7 @@ class Greeting(Struct, frozen=True, tag=True):
     racks: RackFindings = RackFindings()
     ready: bool = False  # it is up with the log, and so knows the jobs that reports are about
     switches_off: bool = False  # it has a power command
+    digests: dict[tuple[int, int], int] = {}  # of its state, by epoch and position
 
 
 class Forward(Struct, frozen=True, tag=True):
@@ -120,6 +121,7 @@ class Peers:
         self.others = [number for number in range(replicas) if number != me]
         self.send = send
         self.switches_off = False  # this one has a power command
+        self.digests: dict[tuple[int, int], int] = {}  # this one's latest
         self.greetings: dict[int, Greeting] = {}
         self._heard_s: dict[int, float] = {}
 
@@ -132,9 +134,8 @@ class Peers:
     ) -> None:
         hears = tuple(filter(self._hears, self.others))
         reaches = tuple(filter(self.reaches, hears))
-        self.broadcast(
-            Greeting(position, hears, reaches, clock_errors_ms, racks, ready, self.switches_off)
-        )
+        own = self.switches_off, self.digests
+        self.broadcast(Greeting(position, hears, reaches, clock_errors_ms, racks, ready, *own))
 
     def greeted(self, peer: int, greeting: Greeting) -> None:
         self.greetings[peer] = greeting
@@ -144,6 +145,12 @@ class Peers:
         return replica == self.me or (
             self._hears(replica) and self.me in self.greetings[replica].hears
         )
+
+    def digests_of(self, entry: tuple[int, int]) -> dict[int, int]:
+        """By replica, this one included."""
+        told = {peer: each.digests for peer, each in self.greetings.items()}
+        told[self.me] = self.digests
+        return {replica: digests[entry] for replica, digests in told.items() if entry in digests}
 
     def lacking_power(self) -> list[int]:
         """The replicas that have no power command, if another has one."""

@@ -4,14 +4,13 @@ from collections.abc import Iterator
 from itertools import chain
 from typing import TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from hocket.model.formats import STATE, Decoder
 from hocket.model.frames import FrameReader, frame
 from hocket.model.planning import RecipeLearned
-from hocket.scheduler.core.state.recipes import remembered
-from hocket.scheduler.core.state.records import Job, Ledger, Server
+from hocket.scheduler.core.state.records import NO_CLUSTER, Job, Ledger, Server
 from hocket.scheduler.core.state.state import State
 
 CHUNK_BYTES = 128 * 1024  # everything else waits while one is made, for about 2 ms
@@ -38,20 +37,45 @@ class _Jobs(Struct, tag=True):
     jobs: list[Job]
 
 
-_Part = _Head | _Servers | _Recipes | _Jobs
-_DECODER = Decoder[_Part](STATE, "the store's snapshot", _Part, stored=True)
+Part = _Head | _Servers | _Recipes | _Jobs
+_DECODER = Decoder[Part](STATE, "the store's snapshot", Part, stored=True)
+
+
+class Image:
+    """The state at one moment, which can be read at leisure. Making it copies only references."""
+
+    def __init__(self, state: State) -> None:
+        ledger = state.ledger
+        self.entry = ledger.epoch, ledger.position  # the last that it holds
+        self.ledger = msgpack.encode(replace(ledger, cluster=NO_CLUSTER, recipes={}))  # not frozen
+        self.cluster = ledger.cluster
+        self.recipes = {
+            (user, recipe): stats
+            for user, own in ledger.recipes.items()
+            for recipe, stats in own.items()
+        }
+        self.servers = state.servers.copy()
+        self.jobs = state.jobs.copy()
+        self.finished = list(state.finished)
+
+    def __len__(self) -> int:
+        return len(self.recipes) + len(self.servers) + len(self.jobs)
+
+    def chunks(self) -> Iterator[bytes]:
+        ledger = replace(msgpack.decode(self.ledger, type=Ledger), cluster=self.cluster)
+        recipes = [RecipeLearned(*names, stats) for names, stats in self.recipes.items()]
+        parts: Iterator[Part] = chain(
+            [_Head(ledger, self.servers[:_RECORDS_A_FRAME], self.finished)],
+            map(_Servers, _slices(self.servers[_RECORDS_A_FRAME:])),
+            map(_Recipes, _slices(recipes)),
+            map(_Jobs, _slices(list(self.jobs.values()))),
+        )
+        return _chunks(parts)
 
 
 def encode(state: State) -> Iterator[bytes]:
     """Chunks of the state as of this call, however much later they are read."""
-    ledger, first_servers = replace(state.ledger, recipes={}), state.servers[:_RECORDS_A_FRAME]
-    head = frame(_Head(ledger, first_servers, list(state.finished)), STATE)
-    parts: Iterator[_Part] = chain(
-        map(_Servers, _slices(state.servers[_RECORDS_A_FRAME:])),
-        map(_Recipes, _slices(remembered(state))),
-        map(_Jobs, _slices(list(state.jobs.values()))),
-    )
-    return _chunks(head, parts)
+    return Image(state).chunks()
 
 
 def _slices(records: list[_Record]) -> Iterator[list[_Record]]:
@@ -59,8 +83,8 @@ def _slices(records: list[_Record]) -> Iterator[list[_Record]]:
         yield records[first : first + _RECORDS_A_FRAME]
 
 
-def _chunks(head: bytes, parts: Iterator[_Part]) -> Iterator[bytes]:
-    buffer = bytearray(head)
+def _chunks(parts: Iterator[Part]) -> Iterator[bytes]:
+    buffer = bytearray()
     for part in parts:
         buffer += frame(part, STATE)
         while len(buffer) > CHUNK_BYTES:

@@ -1,0 +1,84 @@
+"""What comparing the replicas' states costs one of them, with 140,000 jobs and 100,000 servers."""
+
+import gc
+import json
+import time
+from itertools import pairwise
+from random import Random
+
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.messages import Status
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Start
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import commands
+from hocket.scheduler.core.state.digest import Digester
+from hocket.scheduler.core.state.snapshot import Image
+from hocket.scheduler.core.state.state import State
+
+SERVERS, JOBS, RUNNING, FINISHED, WIDEST = 100_000, 140_000, 20_000, 40_000, 16_384
+NOW_S = 1_800_000_000.0
+
+
+def do(state: State, command: commands.Command) -> None:
+    apply(
+        state,
+        commands.Entry(1, state.ledger.position + 1, 0, NOW_S, (commands.Proposal(1, command),)),
+    )
+
+
+def large_state(random: Random) -> State:
+    do(state := State(), commands.Bootstrap(Cluster.regular(SERVERS // 32, 32)))
+    for number in range(SERVERS):
+        do(state, commands.Reported(number, 0, Status(f"boot{number}", "", f"host{number}", 9000)))
+    for number in range(JOBS):
+        servers = range(SERVERS - WIDEST, SERVERS) if number == 0 else [number]
+        env = {f"NAME_{n}": str(random.random()) for n in range(random.choice([0, 2, 8]))}
+        spec = JobSpec(("python", "train.py", f"--seed={number}"), 8 * len(servers), env=env)
+        key = f"{int(1000 * NOW_S)}.{number}" if number % 10 else f"undated{number}"
+        do(state, commands.Submit(f"user{number % 200}", key, spec))
+        if number < RUNNING:
+            start = Start(str(number + 1), Placement(tuple(servers), tuple(range(8))), Plan(), None)
+            do(state, commands.Decided(state.ledger.generation, start))
+        elif number < RUNNING + FINISHED:
+            do(state, commands.Cancel(str(number + 1), "admin"))
+    return state
+
+
+def measure(what: str, state: State, digester: Digester) -> float:
+    times_s = [time.thread_time()]
+    image = Image(state)
+    times_s.append(time.thread_time())
+    times_s += (time.thread_time() for _ in digester.take(image))
+    digester.digest()
+    times_s.append(time.thread_time())
+    image_ms, *steps_ms, last_ms = (1000 * (b - a) for a, b in pairwise(times_s))
+    print(
+        f"{what}: {1000 * (times_s[-1] - times_s[0]):.0f} ms of a core; "
+        f"the image {image_ms:.0f} ms, the longest step {max(steps_ms):.0f} ms, "
+        f"the ledger {last_ms:.0f} ms"
+    )
+    return max(image_ms, *steps_ms, last_ms)
+
+
+def main() -> None:
+    gc.disable()  # as a replica does, but for one turn in every few seconds
+    state = large_state(random := Random())
+    print(
+        len(state.servers), "servers;", {name: len(jobs) for name, jobs in state.by_state.items()}
+    )
+    pauses_ms = []
+    for _ in range(3):
+        pauses_ms.append(measure("every record", state, digester := Digester()))
+        for changed in 0, 1_000, 20_000:
+            for job in random.sample(list(state.by_state["queued"].values()), changed):
+                state.put_job(replace(job, revised=job.revised + 1))
+            pauses_ms.append(measure(f"{changed} changed jobs", state, digester))
+    print(json.dumps({"longest_pause_ms": round(max(pauses_ms))}))
+
+
+if __name__ == "__main__":
+    main()

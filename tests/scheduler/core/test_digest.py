@@ -1,0 +1,66 @@
+"""Equal states have equal digests, however they were reached, and no others have."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.digest import Digester
+from hocket.scheduler.core.state.state import State
+from tests.scheduler.core.driver import Driver
+from tests.scheduler.invariants import loaded
+from tests.scheduler.stored_logs import SERVERS, Meddler, shrink_bounds
+
+
+def digest(state: State, digester: Digester | None = None) -> int:
+    digester = digester or Digester()
+    for _ in digester.take(snapshot.Image(state)):
+        pass
+    return digester.digest()
+
+
+def digests(seed: int) -> list[int]:
+    site = Driver(replace(Cluster.regular(2, SERVERS // 2), min_run_s=0.0))
+    meddler, digester, found = Meddler(site, seed), Digester(), []
+    for _ in range(30):
+        for _ in range(20):
+            site.now_s += 2
+            site.do(meddler.command())
+        found.append(digest(site.state, digester))
+        assert found[-1] == digest(loaded(snapshot.encode(site.state)))
+    return found
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_step_by_step_it_is_the_same_as_from_a_snapshot(seed, monkeypatch):
+    shrink_bounds(monkeypatch)
+    assert len(set(found := digests(seed))) == len(found)
+
+
+def test_it_is_the_same_in_another_process():
+    command = (
+        sys.executable,
+        "-c",
+        "import tests.scheduler.core.test_digest as t; print(t.digests(9))",
+    )
+    printed = subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "7"}, text=True)
+    assert printed.strip() == str(digests(9))
+
+
+def test_it_does_not_depend_on_how_a_value_is_held(site: Driver):
+    job = site.state.jobs[site.submit(JobSpec(("train",)))]
+    before = digest(site.state)
+    spec = replace(job.spec, tenant="".join(job.spec.tenant), grace_s=int(job.spec.grace_s))
+    site.state.put_job(replace(job, stored_spec=spec, backoff_s=0, plan=replace(job.plan)))
+    assert digest(site.state) == before
+
+
+def test_two_servers_that_are_swapped_change_it(site: Driver):
+    before = digest(site.state)
+    site.state.servers.reverse()
+    assert digest(site.state) != before
