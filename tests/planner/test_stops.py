@@ -16,6 +16,7 @@ from hocket.model.planning import (
     RoomKept,
     ServerChanged,
     Stop,
+    StopCalledOff,
     StoppableChanged,
 )
 from tests.planner.driver import Driver, loop, one_spine
@@ -127,6 +128,54 @@ def test_a_room_that_cannot_serve_is_given_up(spoiler: JobGone | ServerChanged) 
     driver.tell(JobQueued(URGENT), after_s=HOUR_S)
     driver.tell(spoiler)
     assert RoomKept("urgent", ()) in driver.rooms and 3 not in driver.planner.slots.kept
+
+
+def decline(driver: Driver, name: str) -> list[str]:
+    """Returns the jobs that start then."""
+    facts = StopCalledOff(name), StoppableChanged(name, False)
+    return [decision.job for decision in driver.tell(*facts, after_s=1)]
+
+
+def test_after_a_decline_the_room_is_given_up_and_another_job_is_asked() -> None:
+    driver = full()
+    driver.end("fixed")
+    driver.tell(JobQueued(URGENT), after_s=HOUR_S)
+    decline(driver, "single")
+    assert RoomKept("urgent", ()) in driver.rooms and not driver.planner.slots.kept
+    assert driver.planner.explain("urgent").reason == "slots"
+    driver.tell(after_s=10)
+    assert [stop.job for stop in driver.stops] == ["single", "pair"]
+    assert save(driver, "pair") == ["urgent"]
+
+
+def test_a_job_that_declined_is_not_asked_again_until_it_is_stoppable_again() -> None:
+    driver = full()
+    driver.tell(JobQueued(URGENT), after_s=HOUR_S)
+    decline(driver, "pair")
+    for _ in range(100):
+        driver.tell(after_s=60)
+    assert len(driver.stops) == 1
+    driver.tell(StoppableChanged("pair", True), after_s=60)
+    assert len(driver.stops) == 2
+
+
+def test_a_decline_does_not_move_the_latest_start() -> None:
+    driver = Driver(one_spine(1, 2))
+    run(driver, Request("pair", 16, time_limit_s=3 * HOUR_S, stoppable=True), (0, 1))
+    driver.tell(JobQueued(URGENT), after_s=HOUR_S)
+    promised_s = driver.planner.explain("urgent").latest_start_s
+    assert driver.stops and promised_s >= 3 * HOUR_S
+    decline(driver, "pair")
+    assert driver.planner.explain("urgent").latest_start_s == promised_s
+
+
+def test_a_job_that_declines_its_own_move_keeps_no_room() -> None:
+    driver = Driver(Cluster.regular(2, 8, routing="sprayed"))
+    run(driver, Request("grid", 128, declared=loop(500), stoppable=True), range(16))
+    driver.tell(seen("grid", range(16), "grid", 2), after_s=HOUR_S)
+    assert driver.planner.slots.kept
+    decline(driver, "grid")
+    assert not driver.planner.slots.kept
 
 
 def test_a_job_that_turned_out_to_be_a_grid_is_moved_into_columns() -> None:
