@@ -1,21 +1,28 @@
-"""`SaveSignal` for a job that uses torch.distributed."""
+"""`Stops` and `SaveSignal` for a job that uses torch.distributed."""
 
 from collections import deque
 
 import torch
 from torch import distributed
 
-from hocket.gate.saving import SaveSignal
+from hocket.gate.saving import AnyOf, SaveSignal
+from hocket.gate.stops import Stops
+
+
+def pytorch_stops() -> Stops:
+    """Every process must call it, after `init_process_group`."""
+    return Stops(_any_of())
 
 
 def save_signal() -> SaveSignal:
-    """Every process must call it, after `init_process_group`.
+    """Every process must call it, after `init_process_group`."""
+    return SaveSignal(_any_of())
 
-    The processes agree over gloo, on their processors, so that asking never makes the program wait
-    for its accelerator.
-    """
+
+def _any_of() -> AnyOf | None:
+    """Over gloo, on the processors, so that asking never makes a step wait for its accelerator."""
     if not distributed.is_initialized():
-        return SaveSignal()
+        return None
     group = distributed.new_group(backend="gloo")
     # Were gloo's thread the last to hold a call's tensor, it would need Python to free it. While
     # Python exits that aborts the process, and a good save would be taken for a failed one.
@@ -28,4 +35,4 @@ def save_signal() -> SaveSignal:
         recent_calls.append(call)
         return bool(flags)
 
-    return SaveSignal(any_of)
+    return any_of

@@ -1,0 +1,32 @@
+"""Writes out what an exit would have, for a process that is about to be killed."""
+
+import ctypes
+import gc
+import io
+import logging
+import os
+import stat
+import sys
+from contextlib import suppress
+from typing import Any
+
+_FILES = frozenset((io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom))
+
+
+def flush_output() -> None:
+    """Log handlers, the standard streams, open files on disks, and the C library's streams."""
+    everything = gc.get_objects()
+    handlers = [each for each in everything if issubclass(type(each), logging.Handler)]
+    files = [each for each in everything if type(each) in _FILES and _is_on_a_disk(each)]
+    for each in (*handlers, sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__, *files):
+        with suppress(Exception):  # it is closed, or its disk is full
+            each.flush()  # type: ignore[union-attr]
+    ctypes.CDLL(None).fflush(None)
+
+
+def _is_on_a_disk(file: Any) -> bool:
+    """A pipe or a socket could block."""
+    try:
+        return bool(file.writable()) and stat.S_ISREG(os.fstat(file.fileno()).st_mode)
+    except (OSError, ValueError, AttributeError):
+        return False

@@ -1,0 +1,176 @@
+"""Lets Hocket stop a training loop between two steps. Standard library only.
+
+    stops = Stops(any_of=lambda flag: comm.allreduce(flag, MPI.LOR))
+    for step in range(load_checkpoint(), steps):
+        train_one_step()
+        stops.save_if_asked(lambda: save_checkpoint(step + 1))
+
+When any process is asked, all save at the same step and then *park*: they wait to be killed, and go
+on only if the stop is called off. So no `finally`, and no line after the loop, takes a stop for the
+end of training. `hocket.gate.pytorch_saving` has the form for PyTorch.
+
+In a job no signal handler is set. Outside Hocket, SIGTERM asks for the save, and the processes then
+exit with 143.
+"""
+
+import os
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple, NoReturn
+
+from hocket.gate.flushing import flush_output
+from hocket.gate.saving import AnyOf, collective
+from hocket.gate.shim_socket import ShimSocket, connect
+from hocket.gate.warning_signal import WarningSignal, in_main_thread
+
+PARKED_POLL_S = 0.05
+
+_PEER_FAILED = "another of its processes did not save; the job's log says why"
+_PEER_LOST = "another of its processes was lost while they saved"
+
+
+class Ask(NamedTuple):
+    force: bool  # the job ends whatever the answer, as at a cancellation or a time limit
+
+
+class Stops:
+    def __init__(self, any_of: AnyOf | None = None) -> None:
+        """Make it just before the loop: from now on Hocket counts on this process to save.
+
+        `any_of` gives every process the logical or of all their flags. One process needs none.
+        """
+        self._any_of = collective(any_of)
+        self._objection = ""
+        self._is_closed = False
+        self._seen_ask = 0  # the shim's number for the last that `asked` has returned
+        self._is_forced = False  # likewise
+        self._signal = WarningSignal()
+        self._register()
+
+    def save_if_asked(self, save: Callable[[], object]) -> None:
+        """Every process calls this after the same steps. After a save it rarely returns.
+
+        It does if the stop is called off, as when `save` has raised an error in any process.
+        `save` needs no barrier at its end, at which the others would wait for one that failed.
+        """
+        if not self.asked():
+            return
+        failure = ""
+        try:
+            save()
+        except Exception as error:
+            traceback.print_exc()
+            failure = f"its save raised {type(error).__name__}: {error}; the job's log has more"
+        self.park(failure)
+
+    def asked(self) -> Ask | None:
+        """Whether to save now. It is a collective, and after an `Ask` each process must `park`."""
+        if self._pid != os.getpid() and not self._is_closed:
+            self._register()  # this fork trains
+        is_asked = force = self._signal.has_come
+        if shim := self._shim:
+            shim.receive()
+            if not shim.ask and self._said[0] == "failed":
+                self._say("ready")
+            is_asked, self._seen_ask = shim.ask not in (0, self._seen_ask), shim.ask
+            force = is_asked and shim.force
+        if not self._any_of(is_asked):
+            return None
+        self._is_forced = bool(self._any_of(force))
+        return Ask(self._is_forced)
+
+    def park(self, failure: str = "") -> None:
+        """Says that this process has saved, and waits. It returns if the stop is called off.
+
+        A `failure`, as "cause; cure", declines the stop for all processes. If the ask was forced
+        they wait all the same, and the save is shown as failed.
+        """
+        flush_output()
+        if not (shim := self._shim):
+            with suppress(Exception):  # a peer may have left as soon as all had saved
+                failure = _PEER_FAILED if self._any_of(bool(failure)) else ""
+            leave(1 if failure else 128 + self._signal.number)
+        if failure:
+            self._say("failed", self._seen_ask, failure)
+        try:
+            has_failed = self._any_of(bool(failure))
+        except BaseException:
+            self._answer_until_killed(shim, failure or _PEER_LOST)
+        if not has_failed:
+            self._stay_while_any_is_asked(shim)
+            self._seen_ask = 0
+            self._say("ready")
+        elif self._is_forced:
+            self._answer_until_killed(shim, failure or _PEER_FAILED)
+
+    def set_objection(self, objection: str) -> None:
+        """Has Hocket decline stops without asking, for this "cause; cure". Empty lifts that."""
+        self._objection = objection
+        self._say(*self._said[:3])
+
+    def close(self) -> None:
+        """For a process that goes on after its training. Hocket then declines stops at once."""
+        self._is_closed = True
+        if self._shim:
+            self._shim.close()
+        elif self._signal.is_caught and in_main_thread():
+            self._signal.release()
+
+    def _register(self) -> None:
+        self._pid, self._shim, self._said = os.getpid(), connect(), ("", 0, "", "")
+        self._say("ready")
+        if not self._shim and in_main_thread():
+            self._signal.catch()
+
+    def _say(self, state: str, ask: int = 0, error: str = "") -> None:
+        if self._shim and (news := (state, ask, error, self._objection)) != self._said:
+            self._said = news
+            self._shim.send(state, ask, error=error, objection=self._objection)
+
+    def _stay_while_any_is_asked(self, shim: ShimSocket) -> None:
+        """A process answers an ask only while its own flag is sure to keep all of them parked.
+
+        A thread answers too, since a collective may block for ever once a peer's server is lost.
+        """
+        lock, is_over, flag = threading.Lock(), threading.Event(), False
+
+        def answer() -> bool:
+            shim.receive()
+            self._say("parked", shim.ask)
+            return shim.ask > 0
+
+        def answer_meanwhile() -> None:
+            while not is_over.wait(PARKED_POLL_S):
+                with lock:
+                    if flag:
+                        answer()
+
+        (thread := threading.Thread(target=answer_meanwhile, daemon=True)).start()
+        with suppress(BaseException):  # a peer was killed, and no `finally` of the script may run
+            while not is_over.is_set():
+                with lock:
+                    flag = answer()
+                if self._any_of(flag):
+                    time.sleep(PARKED_POLL_S)
+                else:
+                    is_over.set()
+        is_called_off = is_over.is_set()
+        is_over.set()
+        thread.join()
+        if not is_called_off:
+            self._answer_until_killed(shim)
+
+    def _answer_until_killed(self, shim: ShimSocket, failure: str = "") -> NoReturn:
+        while True:
+            with suppress(BaseException):  # from a signal's handler
+                shim.receive()
+                self._say("failed" if failure else "parked", shim.ask, failure)
+                time.sleep(PARKED_POLL_S)
+
+
+def leave(code: int) -> NoReturn:
+    """Exits as a signal would, without running any more of the script."""
+    os._exit(code)

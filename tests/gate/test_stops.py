@@ -1,0 +1,182 @@
+"""`Stops` in real processes, of which each has a fake shim of its own."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from hocket.gate.saving import SaveSignal
+from hocket.gate.stops import Stops
+from tests.gate.fake_shim import FakeShim
+from tests.waiting import eventually
+
+TRAINER = """
+import itertools, os, socket, sys, time
+from pathlib import Path
+from hocket.gate.stops import Stops
+
+rank, peer = sys.argv[1], socket.socket(fileno=int(sys.argv[2]))
+stops = Stops(lambda flag: peer.send(bytes([flag])) and peer.recv(1)[0] or flag)
+metrics = open(f"metrics-{rank}", "w")
+
+def save():
+    if Path(f"full-{rank}").exists():
+        raise OSError("the disk is full")
+    with open(f"saves-{rank}", "a") as saves:
+        print(step, file=saves)
+    print("Saved", end="")
+
+try:
+    for step in itertools.count():
+        time.sleep(0.005)
+        print(step, file=metrics)
+        Path(f"trains-{rank}").touch()
+        stops.save_if_asked(save)
+finally:
+    Path("published").touch()
+"""
+
+
+class Job:
+    def __init__(self, folder, stack):
+        self.folder, self._stack = folder, stack
+        self.shims = [stack.enter_context(FakeShim()) for _ in range(2)]
+
+    def start(self, in_hocket=True):
+        self.ranks = []
+        for rank, end in enumerate(socket.socketpair()):
+            variables = {"HOCKET_STOPS": self.shims[rank].path * in_hocket, "PYTHONUNBUFFERED": ""}
+            with end, (self.folder / f"log-{rank}").open("w") as log:
+                process = subprocess.Popen(
+                    [sys.executable, "-c", TRAINER, str(rank), str(end.fileno())],
+                    cwd=self.folder,
+                    env=os.environ | variables,
+                    pass_fds=[end.fileno()],
+                    stdout=log,
+                )
+            self._stack.enter_context(process)
+            self._stack.callback(process.kill)
+            self.ranks.append(process)
+        self.trains_on()
+        return self.shims
+
+    def trains_on(self):
+        for name in ["trains-0", "trains-1"] * 3:
+            (self.folder / name).unlink(missing_ok=True)
+            eventually((self.folder / name).exists)
+
+    def lines(self, name):
+        return (self.folder / name).read_text().splitlines()
+
+
+@pytest.fixture
+def job(tmp_path):
+    with ExitStack() as stack:
+        yield Job(tmp_path, stack)
+        assert not (tmp_path / "published").exists()
+
+
+def test_all_save_once_at_one_step_and_flush_whichever_is_asked_first(job):
+    first, second = job.start()
+    first.wait_for("parked", ask=first.ask())
+    second.wait_for("parked", ask=0)
+    second.wait_for("parked", ask=second.ask())
+    first.wait_for("parked", ask=first.ask(force=True))
+    assert job.lines("saves-0") == job.lines("saves-1") == job.lines("metrics-0")[-1:]
+    assert job.lines("log-1") == ["Saved"]
+
+
+def test_they_train_on_once_every_server_has_called_the_stop_off(job):
+    first, second = job.start()
+    for saves in 1, 2:
+        for shim in first, second:
+            shim.wait_for("parked", ask=shim.ask())
+        first.call_off()
+        first.wait_for("parked", ask=0)
+        second.call_off()
+        first.wait_for("ready"), second.wait_for("ready")
+        job.trains_on()
+        assert len(job.lines("saves-0")) == saves
+
+
+def test_a_save_that_fails_declines_and_is_not_tried_again_for_that_ask(job):
+    first, _ = job.start()
+    (job.folder / "full-0").touch()
+    assert "OSError: the disk is full" in first.wait_for("failed", ask=first.ask())["error"]
+    job.trains_on()
+    assert len(job.lines("saves-1")) == 1
+    first.call_off()
+    first.wait_for("ready")
+    (job.folder / "full-0").unlink()
+    first.wait_for("parked", ask=first.ask())
+
+
+def test_at_a_forced_end_a_failed_save_is_reported_on_every_server(job):
+    first, second = job.start()
+    (job.folder / "full-1").touch()
+    assert "another of its" in first.wait_for("failed", ask=first.ask(force=True))["error"]
+    job.ranks[0].kill()
+    assert "disk is full" in second.wait_for("failed", ask=second.ask(force=True))["error"]
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])
+def test_one_whose_peer_is_lost_stays_parked_and_still_answers(job, fate):
+    first, second = job.start()
+    first.wait_for("parked", ask=first.ask()), second.wait_for("parked")
+    job.ranks[1].send_signal(fate)
+    for _ in range(4):
+        first.wait_for("parked", ask=first.ask(force=True))
+
+
+def test_outside_hocket_sigterm_saves_and_ends_all_as_the_signal_would(job):
+    job.start(in_hocket=False)
+    job.ranks[1].terminate()
+    assert [rank.wait(60) for rank in job.ranks] == [143, 143]
+    assert job.lines("saves-0") == job.lines("saves-1") and job.lines("log-0") == ["Saved"]
+
+
+@pytest.fixture
+def shim(monkeypatch):
+    with FakeShim() as shim:
+        monkeypatch.setenv("HOCKET_STOPS", shim.path)
+        yield shim
+
+
+def test_in_a_job_it_sets_no_handler_and_is_registered_until_it_is_closed(shim):
+    handler, stops = signal.getsignal(signal.SIGTERM), Stops()
+    assert signal.getsignal(signal.SIGTERM) == handler and stops.asked() is None
+    stops.set_objection("x" * 9000)
+    shim.wait_for("ready", objection="x" * 512)
+    shim.ask()
+    stops.close()
+    assert shim.said == [] and stops.asked() is None
+
+
+def test_a_forked_worker_does_not_keep_its_parent_registered(shim):
+    script = """
+import os, sys
+from hocket.gate.stops import Stops
+stops = Stops()
+os.fork() or sys.stdin.read()
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as parent:
+        assert parent.wait() == 0
+        eventually(lambda: shim.said == [])
+
+
+def test_a_trainer_that_saves_on_its_signal_registers_too(shim):
+    handler, time_to_save = signal.getsignal(signal.SIGTERM), SaveSignal()
+    shim.wait_for("handler")
+    time_to_save.close()
+    signal.signal(signal.SIGTERM, handler)
+    assert shim.said == []
+
+
+def test_several_processes_must_say_how_they_agree(monkeypatch):
+    monkeypatch.setenv("WORLD_SIZE", "2")
+    with pytest.raises(ValueError, match="needs `any_of`"):
+        Stops()
