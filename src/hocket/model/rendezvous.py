@@ -16,6 +16,17 @@ _ZERO_GROUPS = 5  # before the ffff
 _ANY_PORT = 9
 
 
+def rendezvous_variables(hosts: Sequence[str], place: int) -> dict[str, str]:
+    """Defaults for torchrun on one of these servers.
+
+    It hosts the rendezvous if the endpoint is its host name or loopback, and must else be told to.
+    """
+    variables = {"PET_LOCAL_ADDR": local_address(hosts, place)}
+    if place == 0 and hosts[0] != socket.gethostname() and not hosts[0].startswith("127."):
+        variables["PET_RDZV_CONF"] = "is_host=1"
+    return variables
+
+
 def local_address(hosts: Sequence[str], place: int) -> str:
     """The `PET_LOCAL_ADDR` of one of these servers. It may look up a name.
 

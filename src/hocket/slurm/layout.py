@@ -1,7 +1,6 @@
 """Where the tasks of an `srun` go, and the variables that tell each of them so."""
 
 import os
-import socket
 from contextlib import suppress
 from typing import BinaryIO, NamedTuple
 
@@ -9,6 +8,7 @@ from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
+from hocket.model.rendezvous import rendezvous_variables
 from hocket.slurm.environment import given_by_hocket
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import (
@@ -64,11 +64,13 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
     else:
         taken = _take(options, _needs(asked, shape, has_input), candidates, shares, len(devices))
     shared.write(b".")  # so its size counts the steps
-    common = _variables(options, shape, [hosts[node] for node in taken], shared.tell() - 1)
+    step_hosts = [hosts[node] for node in taken]
+    common = _variables(options, shape, step_hosts, shared.tell() - 1)
     tasks: list[Task] = []
     for node_id, node in enumerate(taken):
         places = taken[node] or range(shape.gpus or len(devices))
         claims = tuple(f"{os.environ['HOCKET_SERVER']}-{place}" for place in taken[node])
+        for_torchrun = _for_torchrun(step_hosts, node_id) if nodes > 1 else {}
         for local in range(shape.tasks[node_id]):
             own = places[local * each : (local + 1) * each] if each else places
             variables = {
@@ -79,8 +81,8 @@ def lay_out(options: Options, shared: BinaryIO, has_input: bool) -> list[Task]:
                 "SLURM_GPUS_ON_NODE": str(len(places)),
                 "CUDA_VISIBLE_DEVICES": ",".join(devices[place] for place in own),
             }
-            if nodes > 1:
-                variables |= _for_torchrun(hosts, node, is_first=not tasks)
+            variables |= for_torchrun
+            for_torchrun.pop("PET_RDZV_CONF", None)  # only one process can be the host
             tasks.append(Task(len(tasks), node, hosts[node], common | variables, claims))
     if "RANK" in given_by_hocket():
         port = _port(tasks[0].node_rank, min(taken[tasks[0].node_rank], default=0))
@@ -173,16 +175,9 @@ def _take(
     return taken or shares.wait_for(candidates, needs)
 
 
-def _for_torchrun(hosts: list[str], node: int, is_first: bool) -> dict[str, str]:
-    """Default options for torchrun, at a site whose servers are not reached by their host names.
-
-    Its c10d rendezvous goes by host name, so no server would take itself for the endpoint.
-    """
-    if hosts[0] == socket.gethostname() or hosts[0].startswith("127."):  # it knows those
-        return {}
-    defaults = {"PET_LOCAL_ADDR": hosts[node]} | (
-        {"PET_RDZV_CONF": "is_host=1"} if is_first else {}
-    )
+def _for_torchrun(hosts: list[str], node_id: int) -> dict[str, str]:
+    """Default options for torchrun's c10d rendezvous, on one of a step's `hosts`."""
+    defaults = rendezvous_variables(hosts, node_id)
     given = given_by_hocket()
     defaults = {
         name: it for name, it in defaults.items() if name in given or name not in os.environ

@@ -8,7 +8,7 @@ import signal
 import sys
 from pathlib import Path
 
-from hocket.agent.executor.environment import NO_SECOND_LAUNCHER, default_variables
+from hocket.agent.executor.environment import default_variables
 from hocket.agent.shim.batch_folder import (
     COMMANDS_FOLDER,
     REFUSALS_FILE,
@@ -82,7 +82,7 @@ def shell_variables(launch: Launch, usual: dict[str, str], folder: Path) -> dict
 
 def torchrun_names(launch: Launch, usual: dict[str, str]) -> dict[str, str]:
     """Names the variables that are true of this job alone, and so of none that it submits."""
-    given = usual.keys() | (NO_SECOND_LAUNCHER.keys() & default_variables(launch).keys())
+    given = usual.keys() | {name for name in default_variables(launch) if name.startswith("PET_")}
     names = (name for name in given if not name.startswith(("HOCKET_", "CUDA_")))
     return {TORCHRUN_VARIABLE: ",".join(["RANK", "LOCAL_RANK", *sorted(names)])}
 
