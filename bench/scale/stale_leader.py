@@ -19,7 +19,7 @@ from hocket.lab.reaper import Reaper
 from hocket.model.formats import AGENT_PROTOCOL
 from hocket.model.frames import frame
 from hocket.scheduler.core.servers.presence import desired
-from hocket.scheduler.core.state.records import Ledger
+from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import Log, encode_entry
 from hocket.scheduler.replication.log_follower import LogFollower

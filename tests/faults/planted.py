@@ -16,7 +16,7 @@ from hocket.model.api import Done
 from hocket.model.messages import Desired, Exit
 from hocket.scheduler.api import server, site
 from hocket.scheduler.core import machine
-from hocket.scheduler.core.attempts import lifecycle
+from hocket.scheduler.core.attempts import tasks
 from hocket.scheduler.core.jobs import admission
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands
@@ -69,9 +69,9 @@ def free_slots_on_a_timeout(_: Path) -> None:
         presence.detach(state, command)
         for number in command.servers:
             for task in state.servers[number].tasks:
-                lifecycle.task_gone(state, number, task, Exit("lost", detail="it timed out"))
+                tasks.gone(state, task, Exit("lost", detail="it timed out"))
 
-    patch.dict(machine._HANDLERS, {commands.Detached: detach}).start()
+    patch.dict(machine.HANDLERS, {commands.Detached: detach}).start()
 
 
 def let_a_wiped_member_vote(kept: Path) -> None:
@@ -108,7 +108,7 @@ def fence_without_looking(_: Path) -> None:
 
     patch.object(Replica, "agent_answers", return_value=False).start()
     patch.object(site, "RECONNECTING_S", 0.0).start()
-    patch.dict(machine._HANDLERS, {commands.Fence: fence}).start()
+    patch.dict(machine.HANDLERS, {commands.Fence: fence}).start()
 
 
 def give_each_step_its_own_time(_: Path) -> None:

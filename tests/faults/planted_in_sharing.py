@@ -28,19 +28,19 @@ def ignore_limits_of_arrays(_: Path) -> None:
 
 def drop_from_specs(field: str, **others: object) -> Plant:
     def plant(_: Path) -> None:
-        submit = machine._HANDLERS[commands.Submit]
+        submit = machine.HANDLERS[commands.Submit]
 
         def careless_submit(state: State, command: commands.Submit) -> object:
             spec = replace(command.spec, **{field: None}, **others)
             return submit(state, replace(command, spec=spec))
 
-        patch.dict(machine._HANDLERS, {commands.Submit: careless_submit}).start()
+        patch.dict(machine.HANDLERS, {commands.Submit: careless_submit}).start()
 
     return plant
 
 
 def only_say_yes_to(command: type) -> Plant:
-    return lambda _: patch.dict(machine._HANDLERS, {command: lambda *_: Done("Done.")}).start()
+    return lambda _: patch.dict(machine.HANDLERS, {command: lambda *_: Done("Done.")}).start()
 
 
 def forget_usage_with_the_leader(_: Path) -> None:

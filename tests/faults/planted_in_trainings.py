@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from hocket.model.messages import Exit
 from hocket.scheduler.core import machine
-from hocket.scheduler.core.attempts import lifecycle
+from hocket.scheduler.core.attempts import tasks
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.state import State
 from tests.faults.planted import Bug
@@ -18,29 +18,27 @@ from tests.faults.planted_in_sharing import Plant, drop_from_specs, only_say_yes
 
 def misread_exits(misread: Callable[[Exit], Exit]) -> Plant:
     def plant(_: Path) -> None:
-        task_gone = lifecycle.task_gone
+        task_gone = tasks.gone
 
-        def misread_task_gone(
-            state: State, number: int, task: Any, end: Exit, *more: Any
-        ) -> object:
-            return task_gone(state, number, task, misread(end), *more)
+        def misread_task_gone(state: State, task: Any, end: Exit, *more: Any) -> object:
+            return task_gone(state, task, misread(end), *more)
 
-        patch.object(lifecycle, "task_gone", misread_task_gone).start()
+        patch.object(tasks, "gone", misread_task_gone).start()
 
     return plant
 
 
 def free_slots_at_a_cancellation(_: Path) -> None:
-    cancel = machine._HANDLERS[commands.Cancel]
+    cancel = machine.HANDLERS[commands.Cancel]
 
     def hasty_cancel(state: State, command: commands.Cancel) -> object:
         result = cancel(state, command)
-        for number, server in enumerate(state.servers):
+        for server in state.servers:
             if task := server.task_of(command.job):
-                lifecycle.task_gone(state, number, task, Exit("exited", 0))
+                tasks.gone(state, task, Exit("exited", 0))
         return result
 
-    patch.dict(machine._HANDLERS, {commands.Cancel: hasty_cancel}).start()
+    patch.dict(machine.HANDLERS, {commands.Cancel: hasty_cancel}).start()
 
 
 TRAINING_BUGS = {

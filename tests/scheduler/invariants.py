@@ -7,6 +7,7 @@ from copy import deepcopy
 from hocket.model.api import FINISHED
 from hocket.model.arrays import parse_array
 from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.attempt import Rows
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 
@@ -21,7 +22,7 @@ def validate(state: State) -> None:
             job = state.jobs[task.job]
             assert (job.attempt, job.placement.servers[task.node_rank]) == (task.attempt, number)
             tasks_of[job.id] += 1
-            held[job.spec.tenant] += job.partly_released * len(task.slots)
+            held[job.spec.tenant] += job.latest.partly_released * len(task.slots)
         assert (number in state.silent) == (server.state == "silent")
         assert (number in state.with_power_orders) == bool(server.power_orders)
         assert all((number in s) == (server.replica == r) for r, s in state.attached.items())
@@ -37,10 +38,13 @@ def validate(state: State) -> None:
     assert state.queued_for == Counter(
         job.spec.pool for job in queued for _ in range(job.array.unmade.count if job.array else 1)
     )
-    assert tasks_of == {job.id: len(job.peers) - job.gone_tasks for job in state.placed()}
+    assert tasks_of == {job.id: job.latest.width - job.latest.rows.gone for job in state.placed()}
     assert all(tasks_of[job.id] for job in state.placed())
     for job in state.placed():
-        held[job.spec.tenant] += 0 if job.partly_released else job.accelerators
+        rows = list(job.latest.rows)
+        assert job.latest.rows == Rows.of(rows), "the counts differ from the rows"
+        assert tuple(row.server for row in rows) == job.placement.servers
+        held[job.spec.tenant] += 0 if job.latest.partly_released else job.accelerators
     assert state.held_by == held
     for (_, tenant, _), use in state.ledger.fair_share.uses.items():
         held[tenant] -= use.held

@@ -26,7 +26,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.jobs import admission, agenda
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from tests.scheduler.core.driver import OK, Driver, dated_key
 
@@ -68,7 +68,7 @@ def digest(state: State) -> int:
 
 
 def _of_job(job: Job) -> tuple[object, ...]:
-    limits = job.restarts_used, job.limit_used_s, job.spare_slots, job.size_bytes, job.avoid
+    limits = job.restarts_used, job.limit_used_s, job.spare_slots, job.size_bytes, job.backoff.avoid
     end = job.stop_cause, job.exit_code, [stop.outcome for stop in job.stops]
     return job.id, job.key, job.state, job.attempt, job.version, job.holds, *limits, *end
 

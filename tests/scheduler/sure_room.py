@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from itertools import combinations, permutations
 
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 Claims = list[list[tuple[float, int]]]  # by server: when each task is killed, and its slots
@@ -21,12 +21,12 @@ def killed_s(job: Job, start_s: float) -> float:
 
 def claims_in(state: State) -> Claims:
     def claim(job: Job) -> tuple[float, int]:
-        return killed_s(job, job.launched_uptime_s), len(job.placement.slots)
+        return killed_s(job, job.latest.launched_uptime_s), len(job.placement.slots)
 
     claims: Claims = [[] for _ in state.servers]
     for job in state.placed():
         for number in job.placement.servers:
-            if not job.partly_released or state.servers[number].task_of(job.id):
+            if not job.latest.partly_released or state.servers[number].task_of(job.id):
                 claims[number].append(claim(job))
     return claims
 
@@ -84,8 +84,8 @@ def sure_room_s(state: State, job: Job, claims: Claims) -> float:
     cluster, now_s = state.ledger.cluster, state.ledger.uptime_s
     pool, usable = cluster.pool(job.spec.pool), open_to(state, job)
     width, needed = pool.accelerators_per_server, pool.servers_for(job.spec.accelerators)
-    if len(usable) - len(job.avoid) >= needed:
-        usable = [number for number in usable if number not in job.avoid]
+    if len(usable) - len(job.backoff.avoid) >= needed:
+        usable = [number for number in usable if number not in job.backoff.avoid]
 
     def has_room(tasks: Iterable[tuple[float, int]], at_s: float) -> bool:
         held = sum(slots for until_s, slots in tasks if until_s > at_s)

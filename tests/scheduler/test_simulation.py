@@ -12,10 +12,16 @@ from hocket.model.planning import JobQueued
 from hocket.model.spec import JobSpec
 from hocket.planner import slots
 from hocket.scheduler.core import machine
-from hocket.scheduler.core.attempts import backoff, checkpoints, lifecycle, transitions, validator
+from hocket.scheduler.core.attempts import (
+    backoff,
+    checkpoints,
+    tasks,
+    transitions,
+    validator,
+)
 from hocket.scheduler.core.servers import presence
 from hocket.scheduler.core.state import commands, pools
-from hocket.scheduler.core.state.records import Server, Task
+from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
@@ -212,9 +218,9 @@ def free_slots_on_silence(patch: pytest.MonkeyPatch) -> None:
         presence.detach(state, command)
         for number in command.servers:
             for task in state.servers[number].tasks:
-                lifecycle.task_gone(state, number, task, Exit("lost"))
+                tasks.gone(state, task, Exit("lost"))
 
-    patch.setitem(machine._HANDLERS, commands.Detached, detach)
+    patch.setitem(machine.HANDLERS, commands.Detached, detach)
 
 
 def stop_jobs_on_silence(patch: pytest.MonkeyPatch) -> None:
@@ -224,7 +230,7 @@ def stop_jobs_on_silence(patch: pytest.MonkeyPatch) -> None:
             for task in state.servers[number].tasks:
                 transitions.stop(state, state.jobs[task.job], "failure", "its server is silent")
 
-    patch.setitem(machine._HANDLERS, commands.Detached, detach)
+    patch.setitem(machine.HANDLERS, commands.Detached, detach)
 
 
 def read_without_a_barrier(patch: pytest.MonkeyPatch) -> None:
@@ -237,20 +243,20 @@ def read_without_a_barrier(patch: pytest.MonkeyPatch) -> None:
 def register_any_boot(patch: pytest.MonkeyPatch) -> None:
     honest = presence.has_news
 
-    def has_news(server: Server, replica: int, status: Status) -> bool:
-        return status.incarnation != server.incarnation or honest(server, replica, status)
+    def has_news(state: State, server: Server, replica: int, status: Status) -> bool:
+        return status.incarnation != server.incarnation or honest(state, server, replica, status)
 
     patch.setattr(presence, "has_news", has_news)
 
 
 def trust_an_empty_disk(patch: pytest.MonkeyPatch) -> None:
-    honest = lifecycle.task_gone
+    honest = tasks.gone
 
-    def task_gone(state: State, number: int, task: Task, end: Exit, loss: float = 0.0) -> None:
-        if end is not lifecycle._NOT_FOUND:
-            honest(state, number, task, end, loss)
+    def task_gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
+        if end is not tasks._NOT_FOUND:
+            honest(state, task, end, loss)
 
-    patch.setattr(lifecycle, "task_gone", task_gone)
+    patch.setattr(tasks, "gone", task_gone)
 
 
 def send_only_outgoing_pins(patch: pytest.MonkeyPatch) -> None:
@@ -286,8 +292,8 @@ def stop_any_job(patch: pytest.MonkeyPatch) -> None:
 
 
 def believe_exit_codes(patch: pytest.MonkeyPatch) -> None:
-    honest = checkpoints._outcome
-    patch.setattr(checkpoints, "_outcome", lambda end: "finished" if end.code == 0 else honest(end))
+    honest = checkpoints._outcome_of
+    patch.setattr(checkpoints, "_outcome_of", lambda it: "finished" if it.code == 0 else honest(it))
 
 
 @pytest.mark.parametrize("plant", [stop_any_job, believe_exit_codes])

@@ -10,7 +10,7 @@ from hocket.scheduler.core import machine
 from hocket.scheduler.core.attempts import holds, validator
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.array_index import ArrayIndex
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from tests.scheduler.simulation.sweeps import simulate_sweeps
 
@@ -25,7 +25,7 @@ def start_on_an_outdated_request(patch: pytest.MonkeyPatch) -> None:
     def carry_out(state: State, command: commands.Decided) -> None:
         validator.carry_out(state, replace(command, seen=None))
 
-    patch.setitem(machine._HANDLERS, commands.Decided, carry_out)
+    patch.setitem(machine.HANDLERS, commands.Decided, carry_out)
 
 
 def leave_stopping_elements_out_of_the_limit(patch: pytest.MonkeyPatch) -> None:

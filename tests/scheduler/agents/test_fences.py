@@ -22,7 +22,7 @@ from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.api import site as site_routes
 from hocket.scheduler.core.servers.watchdog import PATIENCE_S
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.core.state.records import DEAD_REPLICA, PowerOrder, Server
+from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOrder, Server
 from hocket.scheduler.replication.peers import Greeting, Peers, RackFindings
 from hocket.site.config import ReplicaAddress, Site
 from hocket.site.identity import Identity

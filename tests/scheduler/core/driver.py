@@ -77,9 +77,6 @@ class Driver:
             commands.Decided(
                 self.state.ledger.generation,
                 decision,
-                knew_sizes=True,
-                more_ports=True,
-                counts_withdrawals=True,
             )
         )
 
@@ -106,7 +103,7 @@ class Driver:
     ) -> None:
         tasks = (TaskStatus(job, attempt, end),) if job else ()
         status = Status(boot, replaces, f"host{server}", 9000, tasks, problem=problem)
-        self.do(commands.Reported(server, 0, status, in_any_order=True))
+        self.do(commands.Reported(server, 0, status))
 
     def ready(self, job: str, *servers: int) -> None:
         """These servers say that they could start their tasks of the job."""

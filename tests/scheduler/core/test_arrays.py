@@ -202,4 +202,4 @@ def test_an_element_that_failed_while_its_array_was_held_avoids_that_server_only
     site.report(0, "1_0", CRASH)
     site.do(Release(array, "alice"))
     site.wait(3600)
-    assert site.state.jobs["1_0"].avoid == ()
+    assert site.state.jobs["1_0"].backoff.avoid == ()

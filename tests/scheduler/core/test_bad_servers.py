@@ -35,8 +35,8 @@ def test_a_restart_backs_off_and_avoids_for_a_while_the_server_that_failed_first
     job = site.submit(JobSpec(("train",), 16, restarts=5))
     for attempt, backoff_s in enumerate([1, 2, 4], start=1):
         site.place(job, 0, 1)
-        site.report(1, job, CRASH, attempt=attempt)
-        site.report(0, job, CRASH, attempt=attempt)
+        site.report(1, job, replace(CRASH, rank=8, failed_s=1.0), attempt=attempt)
+        site.report(0, job, replace(CRASH, rank=0, failed_s=2.0), attempt=attempt)
         site.state = loaded(snapshot.encode(site.state))
         site.wait(backoff_s - 0.5)
         assert not site.state.changes.facts and not list(briefing(site.state))

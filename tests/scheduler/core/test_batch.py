@@ -32,7 +32,7 @@ def test_a_script_s_own_request_counts_whatever_its_other_servers_report_first(
         job = site.run(script(), *sorted((first, second)))
         site.report(first, job, CRASH if first else OK)
         site.report(second, job, replace(CRASH, requeue=True))
-        assert site.state_of(job) == "queued" and site.state.jobs[job].backoff_until_s
+        assert site.state_of(job) == "queued" and site.state.jobs[job].backoff.until_s
 
 
 def test_a_cancellation_beats_a_requeue_in_either_order(site: Driver) -> None:

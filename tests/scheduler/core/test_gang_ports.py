@@ -71,7 +71,7 @@ def test_more_gangs_than_the_usual_ports_still_get_one_each() -> None:
 
 def test_a_server_is_not_removed_while_a_gang_has_its_port_there() -> None:
     """If it were added again, it would have another number, and its ports would all seem free."""
-    site, remove = Driver(), commands.RemoveServer(0, minds_ports=True)
+    site, remove = Driver(), commands.RemoveServer(0)
     leave_a_late_rank(site, 1)
     assert site.refusal(remove) == "conflict"
     site.report(1, site.state.servers[1].tasks[0].job, OK)

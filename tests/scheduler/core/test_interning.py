@@ -4,7 +4,7 @@ from hocket.model.job import Profile, Request
 from hocket.model.mesh import mesh_of
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.interning import interned, interned_request
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 
 
 def test_jobs_stay_equal_and_share_their_words() -> None:

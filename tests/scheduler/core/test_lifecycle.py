@@ -9,7 +9,7 @@ from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.servers.watchdog import Watchdog
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.core.state.records import Spent
+from hocket.scheduler.core.state.ledger import Spent
 from tests.scheduler.core.driver import OK, START_S, WHOLE, Driver, dated_key
 
 PAIR = JobSpec(("train",), 16)
@@ -147,14 +147,14 @@ def test_the_healthy_peer_of_a_dead_server_is_not_blamed(site: Driver, noticed: 
     *_, cause = (event.what for event in site.state.jobs[job].history if "because" in event.what)
     healthy, dead = map(site.state.server_name, (0, 1))
     assert cause.index(dead) < cause.index(healthy)
-    assert site.state.jobs[job].avoid == (1,)
+    assert site.state.jobs[job].backoff.avoid == (1,)
     assert not any(server.failures for server in site.state.servers)
 
 
 def test_the_server_that_failed_first_is_blamed_if_its_peers_are_alive(site: Driver) -> None:
     job = site.run(RESTARTING, 0, 1)
-    for server in 1, 0:
-        site.report(server, job, Exit("exited", 1))
+    for server in 0, 1:
+        site.report(server, job, Exit("exited", 1, rank=server, failed_s=2.0 - server))
     assert [len(server.failures) for server in site.state.servers] == [0, 1, 0, 0]
 
 

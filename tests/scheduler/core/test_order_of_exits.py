@@ -8,7 +8,7 @@ from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from tests.scheduler.core.driver import OK, Driver
 
 CRASH = Exit("exited", 3, "RANK 0 exited with 3", rank=0, failed_s=1.0)
@@ -79,7 +79,7 @@ def test_the_first_to_fail_gets_the_blame_though_its_agent_was_away(servers: int
     for server in range(2, servers):
         site.report(server, job, Exit("exited", 9, rank=16, failed_s=3.0))
     ended = site.state.jobs[job]
-    assert (ended.state, ended.exit_code, ended.failed) == ("failed", 5, (8, 1.0))
+    assert (ended.state, ended.exit_code, ended.latest.outcome.failed_rank) == ("failed", 5, 8)
     assert "silent" not in ended.reason
 
 
@@ -91,7 +91,9 @@ def test_a_dead_server_keeps_the_blame_whichever_of_its_peers_crashed_first() ->
     site.report(1, job, Exit("exited", 5, rank=8, failed_s=1.0))
     site.fence(2)
     ended = site.state.jobs[job]
-    assert ended.reason.startswith("server2 went silent") and not ended.failed
+    assert (
+        ended.reason.startswith("server2 went silent") and ended.latest.outcome.failed_rank is None
+    )
 
 
 def test_lack_of_memory_keeps_the_blame_after_a_silence_too() -> None:
@@ -121,7 +123,7 @@ def test_a_failure_is_the_job_s_own_if_the_silent_server_was_not_lost(
     site.report(1, job, TOLD)
     site.report(2, job, end)
     ended = site.state.jobs[job]
-    assert (ended.state, ended.exit_code, ended.failed) == ("failed", 3, (0, 1.0))
+    assert (ended.state, ended.exit_code, ended.latest.outcome.failed_rank) == ("failed", 3, 0)
     assert "silent" not in ended.reason
 
 

@@ -121,7 +121,7 @@ def test_a_mended_server_takes_no_job_while_any_order_is_open(
 def test_a_server_cannot_escape_an_order_by_being_removed_and_added_again(site: Driver) -> None:
     site.do(commands.Detached(0, (0,)))
     assert not order(site, 0)
-    removal = commands.RemoveServer(0, minds_power_orders=True)
+    removal = commands.RemoveServer(0)
     assert site.refusal(removal) == "conflict"
     site.do(commands.ClosePowerOrder(0, site.state.servers[0].power_orders[0]))
     assert site.refusal(removal) is None

@@ -3,19 +3,14 @@
 from typing import Any
 
 import pytest
-from msgspec import msgpack
 
 from hocket.model.api import PoolSettings, Problem
 from hocket.model.messages import Exit, Status
-from hocket.model.plan import Placement, Plan
-from hocket.model.planning import Start
 from hocket.model.resources import Machine, ServerSize
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.servers.presence import desired
 from hocket.scheduler.core.state import commands
-from hocket.scheduler.replication.log import decode_entry
-from tests.scheduler.core.driver import WHOLE, Driver
+from tests.scheduler.core.driver import Driver
 
 OUT_OF_MEMORY = Exit("exited", 137, "RANK 8 ended by signal 9", out_of_memory_gib=64.0)
 
@@ -89,32 +84,6 @@ def test_a_queued_jobs_slots_are_counted_again_if_servers_shrink(site: Driver) -
     site.place(job, 0, slots=(0, 1))
     assert (site.state_of(job), site.state.jobs[job].request.accelerators) == ("queued", 4)
     site.place(job, 0, slots=(0, 1, 2, 3))
-    assert site.state_of(job) == "starting"
-
-
-@pytest.mark.parametrize(("version", "slots"), [(2, 4), (3, 2)])
-def test_a_repair_gave_no_slots_back_in_format_2(site: Driver, version: int, slots: int) -> None:
-    site.do(commands.SetPool("default", PoolSettings(memory_gib=400)))
-    job = site.submit(spec(memory_gib=200))
-    repair = commands.Proposal(1, commands.SetPool("default", PoolSettings(memory_gib=800)))
-    entry = commands.Entry(site.epoch, site.state.ledger.position + 1, 0, site.now_s, (repair,))
-    apply(site.state, decode_entry(bytes([version]) + msgpack.encode(entry)))
-    assert site.state.jobs[job].accelerators == slots
-
-
-def test_an_entry_of_a_planner_that_knew_no_sizes_has_the_effect_that_it_had(site: Driver) -> None:
-    def place(server: int) -> None:
-        start = Start(job, Placement((server,), WHOLE), Plan(), None)
-        site.do(commands.Decided(site.state.ledger.generation, start))
-
-    for server in range(4):
-        restart_agent(site, server, Machine(64, 800))
-    job = site.submit(spec(accelerators=8, memory_gib=600))
-    for server in 0, 2:
-        restart_agent(site, server, Machine(64, 400))
-    place(0)
-    assert (site.state_of(job), site.state.jobs[job].request.avoid) == ("queued", (0, 2))
-    place(0)
     assert site.state_of(job) == "starting"
 
 

@@ -158,7 +158,7 @@ def test_a_gang_that_one_server_cannot_start_fails_only_if_a_process_began(
     site.ready(job, 0, 1)
     site.report(1, job)
     site.report(0, problem="its disk is full")
-    site.do(commands.AbortGang(job, 1, awaits_exits=True))
+    site.do(commands.AbortGang(job, 1))
     site.report(0, job, Exit("unstarted"))
     site.report(1, job, end)
     assert site.state_of(job) == state
@@ -169,7 +169,7 @@ def withdraw_once_a_shim_waits(site: Driver, job: str) -> None:
     site.ready(job, 0, 1)
     site.report(1, job)
     site.report(0, problem="its disk is full")
-    site.do(commands.AbortGang(job, 1, awaits_exits=True))
+    site.do(commands.AbortGang(job, 1))
     site.report(0, job, Exit("unstarted"))
     site.report(1, job, Exit("unstarted"))
 

@@ -64,7 +64,7 @@ def test_a_lost_step_is_blamed_on_its_own_server(site: Driver) -> None:
     leave(site, job, STEP_LOST, LOST)
     ended = site.state.jobs[job]
     assert (ended.state, ended.reason) == ("failed", "its step on server1 was lost")
-    assert (ended.exit_code, ended.avoid) == (None, (1,))
+    assert (ended.exit_code, ended.backoff.avoid) == (None, (1,))
 
 
 @pytest.mark.parametrize(

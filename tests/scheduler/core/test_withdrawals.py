@@ -11,7 +11,7 @@ from tests.scheduler.core.driver import OK, Driver
 def withdraw(site: Driver, restarts: int = 0) -> str:
     site.place(job := site.submit(JobSpec(("train",), 8, restarts=restarts)), 0)
     site.report(0, problem="health check: it failed")
-    site.do(commands.AbortGang(job, 1, awaits_exits=True))
+    site.do(commands.AbortGang(job, 1))
     assert site.state.jobs[job].stop_cause == "withdrawal"
     return job
 

@@ -8,7 +8,7 @@ import math
 from collections import defaultdict
 
 from hocket.model.planning import Decision, Standing, Start, Waiting
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from tests.scheduler.queueing.site import Site
 from tests.scheduler.sure_room import (
     claims_in,
@@ -114,7 +114,7 @@ class IdleRoom:
         servers = state.ledger.cluster.pool(job.spec.pool).servers_for(job.accelerators)
         quota = state.ledger.quotas.get(job.spec.tenant, math.inf)
         is_small_enough = servers <= most_together(state, open_to(state, job))
-        return is_small_enough and job.accelerators <= quota and not job.backoff_until_s
+        return is_small_enough and job.accelerators <= quota and not job.backoff.until_s
 
     def _has_room(self, job: Job) -> bool:
         state = self._site.state

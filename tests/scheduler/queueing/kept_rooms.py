@@ -3,7 +3,7 @@
 import math
 
 from hocket.model.planning import Decision, RoomKept, Start
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from tests.scheduler.queueing.site import Site
 from tests.scheduler.sure_room import claims_in, killed_s, open_to, pool_of, sure_room_s
 
@@ -38,7 +38,7 @@ class KeptRooms:
             return True
         if not all(state.servers[number].usable for number in servers):
             return True
-        if any(each.state != "stopping" or each.partly_released for each in staying):
+        if any(each.state != "stopping" or each.latest.partly_released for each in staying):
             return True
         if staying:
             return any(self._is_due(each) for each in self._rivals(job))

@@ -5,7 +5,7 @@ from collections import Counter
 
 from hocket.model.planning import Decision, Standing, Start
 from hocket.model.pool import DEFAULT_POOL
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from tests.scheduler.queueing.site import TICK_S, Site
 from tests.scheduler.sure_room import (
     Claims,

@@ -119,7 +119,7 @@ class Site:
             self._tell_planner()
             for decision in self.planner.decide(self.now_s):
                 self.before_commit(decision)
-                self.do(commands.Decided(self._generation, decision, knew_sizes=True))
+                self.do(commands.Decided(self._generation, decision))
             self.after_round()
             if self.is_at_rest:
                 return

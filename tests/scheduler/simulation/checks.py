@@ -107,10 +107,11 @@ class Checks:
         for number, server in enumerate(self.truth.servers):
             for task in server.tasks:
                 attempt = task.job, task.attempt
+                standby = self.truth.jobs[task.job].latest.standby
                 rebooted = self.agents.get(number) != server.incarnation
-                if rebooted and attempt not in self._alive[number] and not task.standby:
+                if rebooted and attempt not in self._alive[number] and not standby:
                     self._harmed.add(attempt)
-                if task.standby and (rebooted or server.replica is None):
+                if standby and (rebooted or server.replica is None):
                     self._unheard.add(attempt)
 
     def started(self, server: int, launch: Launch) -> None:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from hocket.model.arrays import id_order
 from hocket.model.plan import Placement
 from hocket.model.planning import Standing, Start
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from tests.scheduler.sure_room import claims_in, killed_s, pool_of, sure_room_s
 
@@ -77,7 +77,7 @@ class LatestStarts:
     def check(self, state: State, demoted: set[str]) -> None:
         """`demoted` has the jobs whose users have just given up their promises, by an update."""
         for job in map(state.job, state.changes.ended):
-            until_s = killed_s(job, job.placed_uptime_s)
+            until_s = killed_s(job, job.latest.placed_uptime_s)
             self._ended.append((state.ledger.uptime_s, until_s, job.placement))
         before = {name: it for name, it in self._promised.items() if name not in demoted}
         queued = state.by_state["queued"]
@@ -121,7 +121,9 @@ class LatestStarts:
     def _is_calm(self, state: State) -> bool:
         """A server that a job must newly avoid, after it became first, counts as failed."""
         before, now_s = self._avoided, state.ledger.uptime_s
-        self._avoided = {job.id: set(job.avoid) for job in state.by_state["queued"].values()}
+        self._avoided = {
+            job.id: set(job.backoff.avoid) for job in state.by_state["queued"].values()
+        }
         self._avoided_lately |= {name: (now_s, some) for name, some in before.items() if some}
         waited = self._promised.keys() & before.keys()
         avoids_more = any(self._avoided[name] - before[name] for name in waited)
@@ -134,8 +136,10 @@ class LatestStarts:
         if not self._calm:
             self._faulty_s = state.ledger.uptime_s
         for job in state.placed():
-            is_excused = job.placed_uptime_s < self._faulty_s + RECONNECTING_S
-            assert is_excused or not job.late_launch_s, "P14: a launch counts as late for no reason"
+            is_excused = job.latest.placed_uptime_s < self._faulty_s + RECONNECTING_S
+            assert is_excused or not job.latest.late_launch_s, (
+                "P14: a launch counts as late for no reason"
+            )
 
     def _bound_s(self, state: State, job: Job, *news: list[_Recent]) -> float:
         """The latest that may be promised, by a planner that lacks the last of this news."""
@@ -151,7 +155,7 @@ class LatestStarts:
     def _as_planned(self, state: State, job: Job) -> Job:
         """The planner may not have heard yet that the job has stopped avoiding some servers."""
         until_s, avoided = self._avoided_lately.get(job.id, (-math.inf, set()))
-        is_recent = not job.avoid and until_s > state.ledger.uptime_s - UNHEARD_S
+        is_recent = not job.backoff.avoid and until_s > state.ledger.uptime_s - UNHEARD_S
         return replace(job, avoid=tuple(avoided)) if is_recent else job
 
     def _check_first(self, state: State, job: Job, standing: Standing, is_new: bool) -> None:

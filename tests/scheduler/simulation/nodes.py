@@ -9,7 +9,7 @@ from hocket.model.cluster import Cluster
 from hocket.model.formats import STATE
 from hocket.model.plan import Pin, Plan, Turns
 from hocket.model.planning import Policy, Replan, RoomKept, Start, Stop
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.planning.planner_host import PlannerHost
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
 from hocket.scheduler.replica import Replica

@@ -16,7 +16,7 @@ from hocket.model.messages import Launch
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Command, Result
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 

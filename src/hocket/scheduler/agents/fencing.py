@@ -16,7 +16,7 @@ from hocket.scheduler.agents.silences import Silences
 from hocket.scheduler.core.servers.power_orders import obstacle
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Refused, Result
-from hocket.scheduler.core.state.records import DEAD_REPLICA, FORGOTTEN_REPLICA, PowerOrder, Server
+from hocket.scheduler.core.state.server import DEAD_REPLICA, FORGOTTEN_REPLICA, PowerOrder, Server
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import POWER_ANSWER_KEPT_S, POWER_STATUS_S, REQUEST_S, now_s

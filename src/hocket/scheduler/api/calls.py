@@ -16,7 +16,7 @@ from hocket.model.routes import KEY_HEADER, Gives, Route, Takes
 from hocket.scheduler.api.link_views import LinkLoads
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Command, Once, Refused
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.replica import Replica
 from hocket.site.authenticator import Authenticator
 from hocket.site.config import ReplicaAddress

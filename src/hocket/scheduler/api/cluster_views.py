@@ -9,7 +9,7 @@ from hocket.model import api
 from hocket.model.pool import Pool, PoolView
 from hocket.scheduler.agents.sessions import CLOCKS_NAMED
 from hocket.scheduler.api.shares import in_slices
-from hocket.scheduler.core.state.records import Spent
+from hocket.scheduler.core.state.ledger import Spent
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.replication.peers import RackFindings
@@ -96,7 +96,7 @@ async def usage(replica: Replica, only_user: str | None) -> api.Usage:
         for job in jobs:
             if (key := (job.spec.tenant, job.user)) in totals:
                 loss = replica.telemetry.loss(job.id) or 0.0
-                totals[key] = totals[key].charged(job.accelerator_s(uptime_s), loss)
+                totals[key] = totals[key].charged(job.latest.accelerator_s(uptime_s), loss)
                 held[key] += job.held_accelerators
     for number in replica.state.orphans:
         for each in replica.state.servers[number].holdings:

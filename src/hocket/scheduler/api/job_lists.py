@@ -9,7 +9,7 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.shares import Item, in_slices
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.records import PLACED, Job
+from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.state import State
 
 SEARCHED_CHARACTERS = 4096  # of a job's name and command
@@ -120,7 +120,7 @@ def _is_in(state: State, wanted: api.StateFilter | None, job: Job) -> bool:
 
 
 def summary(state: State, job: Job) -> api.JobSummary:
-    shown, started_s, counts = job.state, job.placed_s if job.placements else None, None
+    shown, started_s, counts = job.state, job.latest.placed_s if job.latest.number else None, None
     if job.array:
         job = state.jobs.get(job.id, job)  # a list may be older than the counts
         shown, started_s, counts = job.state, job.progress.started_s, elements.counts(state, job)
@@ -146,6 +146,6 @@ def summary(state: State, job: Job) -> api.JobSummary:
         submitted_s=job.submitted_s,
         started_s=started_s,
         finished_s=job.finished_s,
-        hung_since_s=job.last_loop_s if job.is_hung else None,
+        hung_since_s=job.latest.last_loop_s if job.is_hung else None,
         array=counts,
     )

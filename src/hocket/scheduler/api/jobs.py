@@ -16,12 +16,12 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
-from hocket.scheduler.core.attempts import resources
+from hocket.scheduler.core.attempts import checkpoints, resources
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.recipes import recipe_of
-from hocket.scheduler.core.state.records import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import RECONNECTING_S
@@ -42,7 +42,6 @@ async def submit(call: Call[api.Submission]) -> api.Acknowledgement:
 
 
 def _check_checkpoint(spec: JobSpec) -> None:
-    """Checked here and not in the log, whose older entries must make the jobs that they did."""
     if spec.checkpoint and not spec.lasting_checkpoint:
         raise Refused(
             "impossible",
@@ -139,7 +138,7 @@ async def why(call: Call[api.Input]) -> api.Why:
             for link, jobs in sorted(neighbours.items())
             if jobs
         ],
-        measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.loss or None,
+        measured_loss=replica.telemetry.loss(job.id) if job.is_placed else job.latest.loss or None,
         overloaded_alone=tuple(cluster.link_name(n) for n, jobs in overloaded.items() if not jobs),
         estimated_start_s=estimated_s,
     )
@@ -163,7 +162,7 @@ async def _overloaded(call: Call[api.Input], job: Job) -> dict[int, tuple[str, .
 
     Until a job's spines are seen, the planner's idea of its links is a guess that may miss these.
     """
-    if len({peer.rack for peer in job.peers}) < 2:
+    if len({peer.rack for peer in job.latest.peers}) < 2:
         return {}
     survey = await call.services.link_loads.survey(call.replica.state)
     return {
@@ -202,7 +201,7 @@ async def log(call: Call[api.LogQuery]) -> api.LogPage:
         return api.LogPage(attempt, b"", 0, 0, 0, complete=job.is_finished)
 
     number = servers[node_rank]
-    progress = _task_progress(state, job, attempt, number)
+    progress = job.latest.progress(node_rank) if attempt == job.latest.number else "may have run"
     read = ReadLog(0, job.id, attempt, query.offset, query.limit_bytes, rank, job.user, job.key)
     if progress in ("ran", "may have run"):
         read = replace(read, submitted_s=job.submitted_s)
@@ -245,21 +244,7 @@ def _log_of(job: Job, query: api.LogQuery, servers: int) -> tuple[int, int | Non
     return query.rank // each, query.rank if each > 1 else None
 
 
-def _task_progress(
-    state: State, job: Job, attempt: int, number: int
-) -> Literal["starting", "running", "ran", "may have run", "never ran"]:
-    """Of a task that is gone, only the latest attempt's count of started tasks is known."""
-    if (task := state.servers[number].task_of(job.id)) and task.attempt == attempt:
-        return "running" if task.started else "starting"
-    if attempt != job.attempt:
-        return "may have run"
-    if job.started_tasks == len(job.placement.servers):
-        return "ran"
-    return "may have run" if job.started_tasks else "never ran"
-
-
 def detail(replica: Replica, job: Job) -> api.JobDetail:
-    servers = job.placement.servers if job.placements else ()
     track = replica.telemetry.tracks.get(job.id)
     first_s = job.standing.first_s if job.standing and job.state == "queued" else None
     size = resources.smallest(replica.state, replica.state.ledger.cluster.pool(job.spec.pool))
@@ -269,8 +254,8 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         spec=job.spec,
         cores=size.cores_of(job.spec, slots),
         memory_gib=size.memory_of(job.spec, slots),
-        tasks=[_task_view(replica.state, job, number) for number in servers],
-        slots=job.placement.slots if job.placements else (),
+        tasks=[_task_view(replica.state, job, number) for number in job.placement.servers],
+        slots=job.placement.slots,
         timing=job.timing,
         version=job.version,
         plan=job.plan,
@@ -283,14 +268,16 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         first_failed=job.array.first_failed if job.array else "",
         awaits=tuple(dict.fromkeys(one.job for one in job.awaits)),
         straggler=_straggler(replica, job),
-        stops=job.stops,
+        stops=checkpoints.stops_of(replica.state, job),
         failed_save=replica.state.ledger.failed_save(job),
-        backoff_s=max(0.0, job.backoff_until_s - replica.state.ledger.uptime_s),
-        avoids=tuple(map(replica.state.server_name, job.avoid if job.state == "queued" else ())),
+        backoff_s=max(0.0, job.backoff.until_s - replica.state.ledger.uptime_s),
+        avoids=tuple(
+            map(replica.state.server_name, job.backoff.avoid if job.state == "queued" else ())
+        ),
         room=tuple(map(replica.state.server_name, job.room)),
         first_s=first_s and replica.state.ledger.date_of(first_s),
         lost_output=job.lost_output,
-        failed_rank=job.failed[0] if job.failed else None,
+        failed_rank=job.latest.outcome.failed_rank,
     )
 
 
@@ -306,5 +293,5 @@ def _task_view(state: State, job: Job, number: int) -> api.TaskView:
     server, name = state.servers[number], state.server_name(number)
     if (task := server.task_of(job.id)) is None:
         return api.TaskView(number, name, "gone", silent=False)
-    stage: Literal["running", "starting"] = "running" if task.started else "starting"
+    stage: Literal["running", "starting"] = "running" if state.row_of(task).started else "starting"
     return api.TaskView(number, name, stage, silent=server.replica is None)

@@ -12,7 +12,7 @@ from hocket.model.flows import seen_link_shares
 from hocket.model.job import Outflows
 from hocket.model.plan import Turns
 from hocket.scheduler.api.shares import in_slices
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replica import Replica
 from hocket.scheduler.timeouts import LINK_LOADS_FRESH_S, now_s
@@ -69,7 +69,9 @@ class LinkLoads:
 
     async def _take_survey(self, state: State) -> Survey:
         cluster, marked_gbps = state.ledger.cluster, dict(state.ledger.link_gbps)
-        spanning = (job for job in state.placed() if len(job.peers) > 1 and not job.partly_released)
+        spanning = (
+            job for job in state.placed() if job.latest.width > 1 and not job.latest.partly_released
+        )
         jobs = [(job, self._outflows_of(job.id)) for job in spanning]
         loads = await asyncio.to_thread(self._by_link, cluster, jobs)
         links = [

@@ -8,7 +8,7 @@ from hocket.model.messages import AskStep, StepVerb
 from hocket.model.steps import Answer
 from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 handlers = Handlers()

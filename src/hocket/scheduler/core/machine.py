@@ -1,6 +1,6 @@
 """The state machine: an entry of the log goes in, and what it changed comes out."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from hocket.model.api import Done
@@ -9,29 +9,38 @@ from hocket.scheduler.core.attempts import (
     backoff,
     bad_servers,
     checkpoints,
-    format_1,
     hangs,
     lifecycle,
     resources,
+    standby,
     validator,
 )
 from hocket.scheduler.core.jobs import admission, agenda, forgotten_keys, job_control, updates
 from hocket.scheduler.core.servers import operations, power_orders, presence
 from hocket.scheduler.core.state import commands, pools
-from hocket.scheduler.core.state.commands import Command, Entry, EntryOfFormat1, Refused, Result
+from hocket.scheduler.core.state.commands import Command, Entry, Refused, Result
 from hocket.scheduler.core.state.state import Changes, State
 
 DATE_SLACK_S = 1.0  # so that a date that was promised does not waver from one entry to the next
 ANSWERS_KEPT = 10_000  # for each role
 
 
-def _once(state: State, once: commands.Once) -> Result:
-    owner = f"{once.role} {once.by}".rstrip()  # format 1 named nobody
+Handlers = Mapping[type[Command], Callable[[State, Any], Result]]
+
+
+def _carry_out(state: State, command: Command, handlers: Handlers) -> Result:
+    if isinstance(command, commands.Once):
+        return _once(state, command, handlers)
+    return handlers[type(command)](state, command)
+
+
+def _once(state: State, once: commands.Once, handlers: Handlers) -> Result:
+    owner = f"{once.role} {once.by}".rstrip()
     answers = state.ledger.answers.get(owner, {})
     for known in answers, state.ledger.answers.get(once.role, {}):
         if once.call in known:
             return Done(f"An earlier try did this: {known[once.call]}")
-    result = _HANDLERS[type(once.command)](state, once.command)
+    result = _carry_out(state, once.command, handlers)
     if isinstance(result, Done):
         state.ledger.answers[owner] = answers
         answers[once.call] = result.message
@@ -49,7 +58,7 @@ def _forget_an_answer(answers: dict[str, dict[bytes, str]], role: str) -> None:
             del answers[most]
 
 
-_HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
+HANDLERS: Handlers = {
     commands.Submit: admission.submit,
     commands.Decided: validator.carry_out,
     commands.Cancel: job_control.cancel,
@@ -58,7 +67,7 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Update: updates.update,
     commands.Requeue: lifecycle.requeue,
     commands.RestartHung: hangs.restart,
-    commands.AbortGang: lifecycle.abort_gang,
+    commands.AbortGang: standby.abort_gang,
     commands.PartialRelease: lifecycle.release_partly,
     commands.Reported: presence.report,
     commands.Detached: presence.detach,
@@ -88,19 +97,14 @@ _HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.SetShares: operations.set_shares,
     commands.Revoke: operations.revoke,
     commands.HandOver: operations.hand_over,
-    commands.Once: _once,
 }
 
 
-def apply(state: State, entry: Entry) -> Changes:
+def apply(state: State, entry: Entry, handlers: Handlers = HANDLERS) -> Changes:
     ledger = state.ledger
-    changes = state.changes = Changes(of_format_1=isinstance(entry, EntryOfFormat1))
-    changes.before_format_3 = isinstance(entry, commands.EntryBeforeFormat3)
-    changes.before_format_4 = isinstance(entry, commands.EntryBeforeFormat4)
-    changes.before_format_5 = isinstance(entry, commands.EntryBeforeFormat5)
+    changes = state.changes = Changes()
     had_doubt = state.quotas_in_doubt
     if entry.epoch != ledger.epoch:
-        format_1.take_over(state)
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
@@ -112,7 +116,7 @@ def apply(state: State, entry: Entry) -> Changes:
     agenda.work(state)
     for proposal in entry.proposals:
         try:
-            result = _HANDLERS[type(proposal.command)](state, proposal.command)
+            result = _carry_out(state, proposal.command, handlers)
         except Refused as refusal:
             result = refusal.problem
         if isinstance(result, Done):

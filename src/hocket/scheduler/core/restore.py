@@ -17,12 +17,11 @@ it has begun.
 from msgspec.structs import replace
 
 from hocket.model.arrays import id_order
-from hocket.scheduler.core.attempts import standby
 from hocket.scheduler.core.attempts.holds import hold
 from hocket.scheduler.core.jobs.arrays import make_all
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted
-from hocket.scheduler.core.state.records import FORGOTTEN_REPLICA, PowerOrder
+from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder
 from hocket.scheduler.core.state.state import State
 
 FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken for a new server's
@@ -33,8 +32,7 @@ def begin_again(state: State, command: Restored) -> None:
     beyond = max(1000 * command.at_s, ledger.next_job)
     ledger.next_job = ledger.first_version = beyond
     ledger.restored_s, ledger.restored_uptime_s = command.at_s, ledger.uptime_s
-    ledger.counts_quotas_anew = not state.changes.before_format_4
-    ledger.keys_in_doubt = not state.changes.of_format_1
+    ledger.counts_quotas_anew = ledger.keys_in_doubt = True
     forgotten = (PowerOrder(FORGOTTEN_REPLICA, ledger.position),) * command.switches_off
     state.changes.notes.append("The store was restored, so every agent must register again.")
     for number, server in enumerate(state.servers):
@@ -50,13 +48,12 @@ def begin_again(state: State, command: Restored) -> None:
         elif job.may_repeat:
             state.put_job(replace(job, restored=True))
     for job in list(state.placed()):
-        standby.end(state, job)
-        state.put_job(replace(job, restored=True, version=beyond))
+        state.put_job(replace(job.with_attempt(standby=False), restored=True, version=beyond))
 
 
 def note_unlisted(state: State, command: Unlisted) -> None:
     is_soon = state.ledger.uptime_s < state.ledger.restored_uptime_s + FORGOTTEN_CALL_S
-    state.ledger.counts_quotas_anew |= is_soon and not state.changes.before_format_4
+    state.ledger.counts_quotas_anew |= is_soon
     called = {*state.ledger.unlisted, *command.servers}
     state.ledger.unlisted = tuple(
         number for number in sorted(called) if number >= len(state.servers)

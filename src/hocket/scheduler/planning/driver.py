@@ -38,8 +38,9 @@ from hocket.scheduler import timeouts
 from hocket.scheduler.core.attempts.briefing import briefing
 from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import with_new_requests
-from hocket.scheduler.core.state.records import Job, Ledger
+from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.planning.explanations import Explanations
 from hocket.scheduler.planning.planner_process import PlannerFailed, PlannerReply, Round
@@ -218,19 +219,7 @@ class Planning:
         if decisions and self._is_current():
             propose = self._proposals.propose
             results = [
-                propose(
-                    Decided(
-                        generation,
-                        _bounded(decision),
-                        seen,
-                        knew_sizes=True,
-                        more_ports=True,
-                        keeps_servers=True,
-                        counts_withdrawals=True,
-                        while_loading=was_loading,
-                    ),
-                    None,
-                )
+                propose(Decided(generation, _bounded(decision), seen, was_loading), None)
                 for decision in decisions
             ]
             await results[-1]

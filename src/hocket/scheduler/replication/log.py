@@ -21,7 +21,7 @@ from typing import Protocol
 from msgspec import Raw, Struct, msgpack
 
 from hocket.model.formats import STATE, Decoder
-from hocket.scheduler.core.state.commands import Entry, EntryOfFormat1
+from hocket.scheduler.core.state.commands import Entry
 from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
 from hocket.store.client import (
@@ -64,9 +64,6 @@ class _EntryStart(Struct, array_like=True):
 
 
 _ENTRY = Decoder[Entry](STATE, "the store's log", Entry, stored=True)
-_EARLIER_ENTRIES = {
-    b"\x01": Decoder[Entry](STATE, "the store's log", EntryOfFormat1, stored=True),
-}
 _ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart, stored=True)
 
 
@@ -90,7 +87,7 @@ def encode_entry(
 
 
 def decode_entry(data: bytes) -> Entry:
-    return _EARLIER_ENTRIES.get(data[:1], _ENTRY).decode(data)
+    return _ENTRY.decode(data)
 
 
 def position_of(data: bytes) -> int:

@@ -13,7 +13,7 @@ from hocket.model.flows import MOST_DESTINATIONS, MOST_ENTRIES
 from hocket.model.job import Outflows
 from hocket.model.messages import Flows
 from hocket.model.planning import FlowsMeasured, JobAdopted
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import FlowsSeen, Peers
@@ -87,7 +87,7 @@ class MeasuredFlows:
         news = []
         for name in [name for name, job in self._untold.items() if job.is_whole]:
             job = self._untold.pop(name)
-            if not self._log_follower.state.jobs[name].partly_released:
+            if not self._log_follower.state.jobs[name].latest.partly_released:
                 news.append(
                     FlowsMeasured(name, tuple(map(job.by_source.__getitem__, sorted(job.untold))))
                 )

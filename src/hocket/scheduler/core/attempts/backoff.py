@@ -6,12 +6,10 @@ could wait for ever beside an idle one.
 
 import heapq
 
-from msgspec.structs import replace
-
 from hocket.model.plan import Placement
 from hocket.scheduler.core.attempts import bad_servers
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
-from hocket.scheduler.core.state.records import Job
 from hocket.scheduler.core.state.state import State
 
 FIRST_BACKOFF_S = 1.0
@@ -21,8 +19,8 @@ MOST_AVOIDED = 8
 
 
 def avoiding(job: Job, server: int) -> Job:
-    others = (other for other in job.avoid if other != server)
-    return replace(job, avoid=(*others, server)[-MOST_AVOIDED:])
+    others = (other for other in job.backoff.avoid if other != server)
+    return job.with_backoff(avoid=(*others, server)[-MOST_AVOIDED:])
 
 
 def before_restart(state: State, job: Job) -> Job:
@@ -30,16 +28,16 @@ def before_restart(state: State, job: Job) -> Job:
 
     It doubles with each attempt in a row that failed early.
     """
-    doubled_s = 0.0 if job.lasted_s >= bad_servers.LASTING_S else 2 * job.backoff_s
+    doubled_s = 0.0 if job.latest.lasted_s >= bad_servers.LASTING_S else 2 * job.backoff.wait_s
     backoff_s = min(max(doubled_s, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
-    return replace(job, backoff_s=backoff_s, backoff_until_s=state.ledger.uptime_s + backoff_s)
+    return job.with_backoff(wait_s=backoff_s, until_s=state.ledger.uptime_s + backoff_s)
 
 
 def renew_avoidance(state: State, job: Job) -> Job:
     """Sets how long a job that goes back to the queue avoids the servers where it failed."""
-    if job.stop_cause != "failure" or not job.avoid:
-        return replace(job, avoid=(), avoid_until_s=0.0)
-    return replace(job, avoid_until_s=state.ledger.uptime_s + job.backoff_s + AVOID_S)
+    if job.stop_cause != "failure" or not job.backoff.avoid:
+        return job.with_backoff(avoid=(), avoid_until_s=0.0)
+    return job.with_backoff(avoid_until_s=state.ledger.uptime_s + job.backoff.wait_s + AVOID_S)
 
 
 def steer_away(state: State, job: Job, placement: Placement) -> bool:
@@ -50,11 +48,17 @@ def steer_away(state: State, job: Job, placement: Placement) -> bool:
     """
     now_s = state.ledger.uptime_s
     ends_s = {n: bad_servers.avoided_until_s(state, job.user, n) for n in placement.servers}
-    new = [number for number, end_s in ends_s.items() if end_s > now_s and number not in job.avoid]
-    if not new or len(job.avoid) >= MOST_AVOIDED:
+    new = [
+        number
+        for number, end_s in ends_s.items()
+        if end_s > now_s and number not in job.backoff.avoid
+    ]
+    if not new or len(job.backoff.avoid) >= MOST_AVOIDED:
         return False
-    until_s = max(job.avoid_until_s, min(max(ends_s.values()), now_s + AVOID_S))
-    state.put_job(replace(job, avoid=(*job.avoid, *new)[:MOST_AVOIDED], avoid_until_s=until_s))
+    until_s = max(job.backoff.avoid_until_s, min(max(ends_s.values()), now_s + AVOID_S))
+    state.put_job(
+        job.with_backoff(avoid=(*job.backoff.avoid, *new)[:MOST_AVOIDED], avoid_until_s=until_s)
+    )
     return True
 
 
@@ -65,9 +69,9 @@ def expire(state: State) -> None:
         job = state.by_state["queued"].get(job_id)
         if job is None or job.alarm_s != due_s:
             continue
-        if job.backoff_until_s:
-            job = state.put_job(replace(job, backoff_until_s=0.0))
+        if job.backoff.until_s:
+            job = state.put_job(job.with_backoff(until_s=0.0))
             state.changes.facts += introduce(job, state.ledger)
         else:
-            state.put_job(replace(job, avoid=(), avoid_until_s=0.0))
+            state.put_job(job.with_backoff(avoid=(), avoid_until_s=0.0))
             state.changes.new_requests.append(job_id)

@@ -22,7 +22,8 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from hocket.model import words
-from hocket.scheduler.core.state.records import Failures, Job, Server
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import Failures, Server
 from hocket.scheduler.core.state.state import State
 
 LASTING_S = 600.0  # an attempt that ran this long shows that its servers work
@@ -41,13 +42,15 @@ MOST_SET_ASIDE = 0.02  # of the servers, and always one
 
 def blame(state: State, job: Job, number: int) -> None:
     """Notes a failure against this server, whose task was the first of the job to fail."""
-    if job.lasted_s >= LASTING_S or job.spec.interactive:  # a shell exits as its last command did
+    if (
+        job.latest.lasted_s >= LASTING_S or job.spec.interactive
+    ):  # a shell exits as its last command did
         return
     now_s, server = state.ledger.uptime_s, state.servers[number]
     since_s = max([now_s - REMEMBERED_S, *_lasting_since_s(state, server)])
     recent = {each.user: each for each in server.failures if each.last_s > since_s}
     own = recent.pop(job.user, Failures(job.user))
-    own = replace(own, count=own.count + 1, last_s=now_s, lasted_s=job.lasted_s)
+    own = replace(own, count=own.count + 1, last_s=now_s, lasted_s=job.latest.lasted_s)
     own = replace(own, recipe=job.recipe, confirmed=own.confirmed and own.recipe == job.recipe)
     account = state.ledger.accounts[job.user]
     is_repeat = account.failing_on == (number,)
@@ -105,8 +108,8 @@ def _against_server(state: State, number: int, failures: Iterable[Failures]) -> 
 
 def _lasting_since_s(state: State, server: Server) -> list[float]:
     """The start time of each job that has been running on the server for a long while."""
-    jobs = (state.jobs[task.job] for task in server.tasks if not task.stalled)
-    began_s = (job.placed_uptime_s for job in jobs if job.state == "running")
+    jobs = (state.jobs[task.job] for task in server.tasks if not state.row_of(task).stalled)
+    began_s = (job.latest.placed_uptime_s for job in jobs if job.state == "running")
     return [at_s for at_s in began_s if state.ledger.uptime_s - at_s >= LASTING_S]
 
 
@@ -118,7 +121,7 @@ def _confirmed_by_running(state: State, number: int, failures: Failures) -> Fail
     begun_by_s = state.ledger.uptime_s - 2 * failures.lasted_s - OUTLIVED_BY_S
     confirmed = failures.confirmed or any(
         (job.user, job.recipe) == (failures.user, failures.recipe)
-        and job.placed_uptime_s <= begun_by_s
+        and job.latest.placed_uptime_s <= begun_by_s
         and number not in job.placement.servers
         for job in state.by_state["running"].values()
     )
@@ -131,7 +134,7 @@ def _pause_s(first_s: float, times_before: int) -> float:
 
 def acquit(state: State, job: Job) -> None:
     """An attempt that worked clears its servers, and confirms its recipe's failures on another."""
-    if job.stop_cause and job.lasted_s < LASTING_S:
+    if job.stop_cause and job.latest.lasted_s < LASTING_S:
         return
     for number in job.placement.servers:
         if (server := state.servers[number]).failures and not server.set_aside:

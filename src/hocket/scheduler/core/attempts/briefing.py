@@ -7,9 +7,10 @@ from copy import copy
 from hocket.model import planning
 from hocket.model.arrays import id_order
 from hocket.scheduler.core.attempts.lifecycle import lingering
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
+from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.recipes import remembered
-from hocket.scheduler.core.state.records import Job, Ledger
 from hocket.scheduler.core.state.state import State
 
 
@@ -22,7 +23,12 @@ def briefing(state: State) -> Iterator[planning.Fact]:
         *(planning.LinkChanged(*link) for link in ledger.link_gbps.items()),
         *map(state.quota_fact, ledger.quotas),
         *_sizes(state),
-        *(fact for job in state.placed() if job.partly_released for fact in lingering(state, job)),
+        *(
+            fact
+            for job in state.placed()
+            if job.latest.partly_released
+            for fact in lingering(state, job)
+        ),
         *(
             state.server_fact(number)
             for number, server in enumerate(state.servers)
@@ -48,7 +54,7 @@ def _facts(
         yield from introduce(job, ledger)
     # The last leader may have died between a switch and the plans that it calls for.
     # And a planner adopts jobs as they are, so it must be told to time those of its stand-in.
-    stale = (job for job in placed if job.untimed or (job.plan.turns and not job.timing))
+    stale = (job for job in placed if job.latest.untimed or (job.plan.turns and not job.timing))
     yield from (planning.TimingSwitched(job.id, job.timing) for job in stale)
     if not ledger.timing:
         yield planning.TimingSwitched(None, on=False)

@@ -35,9 +35,10 @@ from hocket.model.api import UNSAVED, JobStop, StopOutcome
 from hocket.model.arrays import id_order
 from hocket.model.messages import Exit
 from hocket.model.planning import StoppableChanged
-from hocket.scheduler.core.attempts.verdicts import Verdict
+from hocket.scheduler.core.attempts.outcome import AT_TIME_LIMIT
+from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
 from hocket.scheduler.core.state import recipes
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 STOPS_KEPT = 10
@@ -50,14 +51,11 @@ _OUTCOMES: dict[str, StopOutcome] = {
     "failed": "failed",
     "too_late": "killed",
 }
-_WITHOUT_EVIDENCE: list[tuple[Callable[[Job], bool], StopOutcome, str]] = [
-    (lambda job: not job.had_trainers, "unstarted", ""),
-    (lambda job: not job.spec.lasting_checkpoint, "unconfirmed", "it names no --checkpoint"),
-    (lambda job: not job.checkpoint_changed, "failed", "its checkpoint path did not change"),
-]
-_IN_FORMAT_1: list[tuple[Callable[[Job], bool], StopOutcome, str]] = [
+_WITHOUT_EVIDENCE: list[tuple[Callable[[Job, list[Exit]], bool], StopOutcome, str]] = [
+    (lambda _, ends: all(end.save != "in_time" for end in ends), "unstarted", ""),
+    (lambda job, _: not job.spec.lasting_checkpoint, "unconfirmed", "it names no --checkpoint"),
     (
-        lambda job: bool(job.spec.checkpoint) and not job.checkpoint_changed,
+        lambda _, ends: not any(end.checkpoint_changed for end in ends),
         "failed",
         "its checkpoint path did not change",
     ),
@@ -70,113 +68,79 @@ _OF_VERDICTS: dict[Verdict, StopOutcome] = {
 }
 
 
-def begin(state: State, job: Job, reason: str) -> Job:
-    number = job.stops[-1].number + 1 if job.stops else 1
-    record = JobStop(number, job.attempt, state.ledger.at_s, reason)
-    earlier = (replace(stop, output="") for stop in job.stops)
-    stops = (*earlier, record)[-STOPS_KEPT:]
-    return replace(job, stops=stops, checkpoint_changed=False, had_trainers=False)
-
-
-def begin_at_time_limit(state: State, job: Job) -> Job:
-    """Records a stop that the shims began themselves, at the time limit.
-
-    The scheduler first hears of it when a task exits.
-    """
-    crash = job.reason if job.stop_cause == "failure" else ""
-    job = begin(state, job, "it reached its time limit")
-    outcome: StopOutcome = "failed" if crash else "finished"
-    outcome = job.early_outcome if state.changes.in_any_order else outcome
-    return _amend(job, outcome=outcome, fault=crash if outcome in UNSAVED else "")
-
-
 def is_under_way(job: Job) -> bool:
-    return bool(job.stops) and job.stops[-1].took_s is None
+    return job.is_placed and bool(_reason(job))
 
 
-def may_still_save(job: Job, command_has_ended: bool) -> bool:
-    """Whether the job's tasks should get time to save.
-
-    They do not if one of them never started, since the others would wait for it in vain. They do
-    if one is held though the job has not been stopped: that one has reached its time limit.
-    """
-    if job.command_finished:
-        return False
-    if job.state != "stopping":
-        return job.spec.stoppable and bool(job.held_tasks) and not command_has_ended
-    is_pointless = is_under_way(job) and job.stops[-1].outcome == "unstarted"
-    asked = job.spec.stoppable and job.stop_cause in ("checkpoint", "time_limit")
-    return asked and not is_pointless
+def stops_of(state: State, job: Job) -> tuple[JobStop, ...]:
+    """The job's last few stops, with one that is under way."""
+    if not is_under_way(job):
+        return job.stops
+    number = job.stops[-1].number + 1 if job.stops else 1
+    at_s = state.ledger.date_of(job.latest.stopped_uptime_s)
+    earlier = (replace(stop, output="") for stop in job.stops)
+    return (*earlier, JobStop(number, job.attempt, at_s, _reason(job)))[-STOPS_KEPT:]
 
 
-def awaits_a_hold(job: Job) -> bool:
-    servers = len(job.placement.servers)
-    return servers > 1 and job.held_tasks + job.gone_tasks < servers
+def _reason(job: Job) -> str:
+    """Why the attempt is to save and run again. At a time limit the shims begin that unasked."""
+    if order := job.latest.order("checkpoint"):
+        return order.reason
+    if job.stop_cause == "time_limit" and job.spec.requeue_at_limit:
+        return AT_TIME_LIMIT
+    return job.latest.outcome.reason if job.stop_cause == "checkpoint" else ""
 
 
-def count_tasks(state: State, old: Job, held: int, gone: int = 0) -> Job:
-    """Notes that tasks are held or gone, and tells the others if that changes their orders."""
-    job = replace(old, held_tasks=old.held_tasks + held, gone_tasks=old.gone_tasks + gone)
-    is_last = awaits_a_hold(old) != awaits_a_hold(job) and (job.spec.stoppable or job.held_tasks)
-    if is_last or (job.held_tasks and not old.held_tasks):
-        state.changes.servers.update(job.placement.servers)
-    return job
+def has_unstarted_task(job: Job) -> bool:
+    return "unstarted" in map(_outcome_of, ended_tasks(job, job.latest.witnesses))
 
 
-def task_left(state: State, job: Job, number: int, end: Exit, verdict: Verdict) -> Job:
-    """Adds a task's exit to the stop's record, whose outcome is that of the first worst task."""
-    job = replace(job, checkpoint_changed=job.checkpoint_changed or end.checkpoint_changed)
-    job = replace(job, had_trainers=job.had_trainers or end.save == "in_time")
-    ran_s = _until_silent(state, job, number) if end.cause == "lost" else None
-    ran_s = ran_s if end.ran_s is None else end.ran_s
-    if ran_s is not None and (job.counted_s is None or ran_s < job.counted_s):
-        job = replace(job, counted_s=ran_s)
-    outcome = _outcome_of_task(end, verdict)
-    if _WORSE.index(outcome) <= _WORSE.index(job.stops[-1].outcome):
-        return job
-    state.changes.servers.update(job.placement.servers if outcome == "unstarted" else ())
-    fault = (end.fault if end.save else end.detail) if outcome in UNSAVED else ""
-    where = fault and f"on {state.server_name(number)}, {fault}"
-    return _amend(job, outcome=outcome, fault=where, output=end.output)
-
-
-def _until_silent(state: State, job: Job, number: int) -> float | None:
-    """How long a task is known to have run, if its server has gone silent since it was placed."""
-    since_s, back_s = state.servers[number].silent_since_s, state.servers[number].connected_s
-    is_long_over = since_s < back_s < state.ledger.uptime_s
-    if state.changes.before_format_4 or since_s <= job.placed_uptime_s or is_long_over:
-        return None
-    return max(0.0, since_s - job.launched_uptime_s)
-
-
-def task_left_early(job: Job, end: Exit, verdict: Verdict) -> Job:
-    """Keeps the exit for the record of a stop at the time limit, in case one has begun unheard."""
-    worst = max(job.early_outcome, _outcome_of_task(end, verdict), key=_WORSE.index)
-    return replace(job, early_outcome=worst)
-
-
-def _outcome_of_task(end: Exit, verdict: Verdict) -> StopOutcome:
-    is_own_wish = verdict == "requeued" and not end.save
-    return _OF_VERDICTS.get("finished" if is_own_wish else verdict) or _outcome(end)
-
-
-def _outcome(end: Exit) -> StopOutcome:
-    """Of a task whose verdict does not settle that."""
+def _outcome_of(task: EndedTask) -> StopOutcome:
+    end = task.exit
+    if settled := _OF_VERDICTS.get(task.verdict):
+        return settled
     if end.save:
         return _OUTCOMES[end.save]
-    return "failed" if end.ended_by is None else "finished"  # that other server's exit decides
+    is_decided_elsewhere = task.verdict == "requeued" or end.ended_by is not None
+    return "finished" if is_decided_elsewhere else "failed"
+
+
+def _judged(state: State, job: Job, tasks: list[EndedTask]) -> Job:
+    """The job with its stop's outcome, which is that of its worst task."""
+    worst = max(tasks, key=lambda task: (_WORSE.index(_outcome_of(task)), -task.node_rank))
+    outcome, end = _outcome_of(worst), worst.exit
+    fault = (end.fault if end.save else end.detail) if outcome in UNSAVED else ""
+    fault = fault and f"on {state.server_name(worst.row.server)}, {fault}"
+    ends = [task.exit for task in tasks]
+    for holds, instead, why in _WITHOUT_EVIDENCE:
+        if outcome == "saved" and holds(job, ends):
+            outcome, fault = instead, why
+    return _amend(job, outcome=outcome, fault=fault, output=end.output)
+
+
+def _ran_s(job: Job, task: EndedTask) -> float | None:
+    """How long a task is known to have run: by its shim's count, or until its server died."""
+    silence = task.row.silence
+    if task.exit.ran_s is not None or task.exit.cause != "lost" or not silence:
+        return task.exit.ran_s
+    if silence.until_s is not None and silence.until_s < task.row.gone_s:
+        return None
+    return max(0.0, silence.since_s - job.latest.launched_uptime_s)
 
 
 def conclude(state: State, job: Job) -> Job:
-    """Completes the stop's record, once every task is gone.
+    """Records the stop and charges for it, once every task is gone.
 
     The time needed to load the checkpoint is not counted against the job's time limit.
     """
-    for holds, instead, fault in _IN_FORMAT_1 if state.changes.of_format_1 else _WITHOUT_EVIDENCE:
-        if job.stops[-1].outcome == "saved" and holds(job):
-            job = _amend(job, outcome=instead, fault=fault)
-    outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - job.stopped_uptime_s
-    cost = 0.0 if outcome == "finished" else took_s * job.accelerators
+    if job.stop_cause == "time_limit" and not job.latest.order("checkpoint"):
+        due_s = job.latest.placed_uptime_s + (job.time_left_s or 0.0)  # when the shims began
+        job = job.with_attempt(stopped_uptime_s=min(job.latest.stopped_uptime_s, due_s))
+    attempt = job.latest
+    tasks = ended_tasks(job, range(attempt.width))
+    job = _judged(state, replace(job, stops=stops_of(state, job)), tasks)
+    outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - attempt.stopped_uptime_s
+    cost = 0.0 if outcome == "finished" else took_s * attempt.accelerators
     job = _amend(job, took_s=took_s, accelerator_s=cost)
     if outcome != "finished":
         spent = state.ledger.accounts[job.user].spent
@@ -187,14 +151,14 @@ def conclude(state: State, job: Job) -> Job:
         _set_failed_save(state, job, has_failed=True)
     if outcome == "saved":
         _set_failed_save(state, job, has_failed=False)
-    ran_s = job.lasted_s if job.counted_s is None else min(job.lasted_s, job.counted_s)
-    if outcome == "saved" or (outcome == "unconfirmed" and job.counted_s is not None):
+    counts_s = [ran_s for task in tasks if (ran_s := _ran_s(job, task)) is not None]
+    ran_s = min([attempt.lasted_s, *counts_s])
+    if outcome == "saved" or (outcome == "unconfirmed" and counts_s):
         job = replace(job, ran_s=job.ran_s + ran_s)
-    elif state.changes.before_format_4 or job.stop_cause != "checkpoint" or outcome == "finished":
+    elif job.stop_cause != "checkpoint" or outcome == "finished":
         return job  # at its time limit, what earlier attempts used decides what follows
-    elif job.counted_s is None:
-        had_begun = job.started_tasks == len(job.placement.servers)
-        ran_s = max(0.0, job.stopped_uptime_s - job.launched_uptime_s) * had_begun
+    elif not counts_s:
+        ran_s = max(0.0, attempt.stopped_uptime_s - attempt.launched_uptime_s) * attempt.all_started
     limit_used_s = job.limit_used_s + ran_s - min(job.spec.save_limit_s, ran_s / 2)
     return replace(job, limit_used_s=limit_used_s)
 
@@ -231,7 +195,7 @@ def resume(state: State, job: Job) -> Job:
     """Notes how long a job that is placed again had waited since its stop."""
     if not job.stops or job.stops[-1].attempt != job.attempt:
         return job
-    since_s = state.ledger.uptime_s - job.stopped_uptime_s
+    since_s = state.ledger.uptime_s - job.latest.stopped_uptime_s
     return _amend(job, waited_s=since_s - (job.stops[-1].took_s or 0.0))
 
 

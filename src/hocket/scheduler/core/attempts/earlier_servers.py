@@ -7,7 +7,7 @@ towards the job's size, and are bounded: the oldest go first.
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import WHOLE_SHARE_BYTES, State
 
 MOST_BYTES = 16_384
@@ -17,7 +17,7 @@ _Run = tuple[int, int, tuple[int, ...]]  # the first and last attempts, and thei
 
 def with_oldest_noted(state: State, job: Job) -> Job:
     """For a job that is about to drop its oldest placement."""
-    attempt, placement = job.placements[0]
+    attempt, placement = job.earlier[0]
     runs, first = _runs(job), attempt
     if runs and runs[-1][1:] == (attempt - 1, placement.servers):
         first = runs.pop()[0]
@@ -31,7 +31,9 @@ def with_oldest_noted(state: State, job: Job) -> Job:
 
 
 def servers_of(job: Job, attempt: int) -> tuple[int, ...] | None:
-    if placement := dict(job.placements).get(attempt):
+    if attempt and attempt == job.latest.number:
+        return job.placement.servers
+    if placement := dict(job.earlier).get(attempt):
         return placement.servers
     return next((servers for first, last, servers in _runs(job) if first <= attempt <= last), None)
 

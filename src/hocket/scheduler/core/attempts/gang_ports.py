@@ -10,7 +10,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from hocket.model.steps import PORT_OFFSET
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 # Above an agent's first port. They lie between those of jobs of one server and that for steps.
@@ -20,29 +20,29 @@ _LAST_PORT = 65_535
 
 def meeting_at(state: State, number: int) -> list[Job]:
     known = (state.jobs[each] for each in state.servers[number].gangs if each in state.jobs)
-    return [each for each in known if each.peers and each.peers[0].server == number]
+    return [each for each in known if each.is_placed and each.placement.servers[0] == number]
 
 
 def of_others(state: State, job: Job, number: int) -> tuple[int, ...]:
-    return tuple(sorted(_taken(state, number) - {job.gang_port}))
+    return tuple(sorted(_taken(state, number) - {job.latest.gang_port}))
 
 
 def _taken(state: State, number: int) -> set[int]:
     told = state.orphans_ports.get(number, {}).values()
     of_orphans = (port for port in told if port - state.servers[number].first_port in OFFSETS)
-    return {*of_orphans, *(each.gang_port for each in meeting_at(state, number))}
+    return {*of_orphans, *(each.latest.gang_port for each in meeting_at(state, number))}
 
 
-def take(state: State, job: str, number: int, goes_beyond: bool) -> int:
+def take(state: State, job: str, number: int) -> int:
     """A port on that server, for a job that is being placed.
 
-    With `goes_beyond`, it is one above that for steps if all the usual ones are taken.
+    It is one above that for steps if all the usual ones are taken.
     """
     server, live = state.servers[number], meeting_at(state, number)
     taken = {port - server.first_port for port in _taken(state, number)}
     state.put_server(number, replace(server, gangs=(*(each.id for each in live), job)))
     # The choice varies, since after a restore some agents may not have been heard yet.
     turn = state.ledger.position % len(OFFSETS)
-    beyond = range(PORT_OFFSET + 1, _LAST_PORT - server.first_port + 1) if goes_beyond else ()
+    beyond = range(PORT_OFFSET + 1, _LAST_PORT - server.first_port + 1)
     offsets = chain(OFFSETS[turn:], OFFSETS[:turn], beyond)
     return server.first_port + next((each for each in offsets if each not in taken), OFFSETS[turn])

@@ -4,22 +4,20 @@
 for a restart. A restart needs all its servers to be connected, so that their reports are fresh.
 """
 
-from msgspec.structs import replace
-
 from hocket.model import words
-from hocket.scheduler.core.attempts import lifecycle, transitions
+from hocket.scheduler.core.attempts import transitions
 from hocket.scheduler.core.state.commands import RestartHung
-from hocket.scheduler.core.state.records import Job, Task
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
 
-def task_stalled(state: State, number: int, task: Task, stalled_s: float) -> None:
+def task_stalled(state: State, task: Task, stalled_s: float) -> None:
     """Records that a task has made no loop for this long or, with 0, that it loops again."""
-    lifecycle.put_task(state, number, task, replace(task, stalled=bool(stalled_s)))
     old = state.jobs[task.job]
-    job = replace(old, stalled_tasks=old.stalled_tasks + (1 if stalled_s else -1))
+    job = old.with_row(task.node_rank, stalled=bool(stalled_s))
     if job.is_hung:
-        job = replace(job, last_loop_s=state.ledger.at_s - stalled_s)
+        job = job.with_attempt(last_loop_s=state.ledger.at_s - stalled_s)
         state.put_job(job, f"is hung: it has made no loop for {words.duration(stalled_s)}")
     else:
         state.put_job(job, "no longer counts as hung" if old.is_hung else None)
@@ -33,5 +31,5 @@ def is_due_for_restart(state: State, job: Job) -> bool:
 def restart(state: State, command: RestartHung) -> None:
     job = state.jobs.get(command.job)
     if job and job.attempt == command.attempt and is_due_for_restart(state, job):
-        quiet = words.duration(state.ledger.at_s - job.last_loop_s)
+        quiet = words.duration(state.ledger.at_s - job.latest.last_loop_s)
         transitions.stop(state, job, "hang", f"it hung, and made no loop for {quiet}")

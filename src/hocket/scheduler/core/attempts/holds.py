@@ -21,9 +21,9 @@ from hocket.model.planning import JobGone
 from hocket.scheduler.core.attempts import resources
 from hocket.scheduler.core.attempts.transitions import Event, move
 from hocket.scheduler.core.state import elements
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.plans import without_plan
-from hocket.scheduler.core.state.records import Job
 from hocket.scheduler.core.state.state import State
 
 CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
@@ -33,8 +33,9 @@ def hold(state: State, job: Job, why: Hold | None) -> Job:
     """Holds a job that has no tasks. With no cause given, it is held for its array."""
     if job.state == "queued" and not job.array:
         state.changes.facts.append(JobGone(job.id, state.ledger.uptime_s, finished=False))
-    job = replace(without_plan(_with(job, why)), room=(), standing=None, backoff_until_s=0.0)
-    job = replace(job, avoid=(), avoid_until_s=0.0, reason=why_held(state, job))
+    job = replace(without_plan(_with(job, why)), room=(), standing=None)
+    job = job.with_backoff(until_s=0.0, avoid=(), avoid_until_s=0.0)
+    job = replace(job, reason=why_held(state, job))
     return move(state, job, "hold", f"is held, because {job.reason or 'its array is'}")
 
 

@@ -15,9 +15,8 @@ from hocket.model.plan import Placement
 from hocket.model.pool import Pool
 from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.attempts import backoff
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 LEAST_PART = 1 / 32  # of what most of its pool have; sound servers may differ sixteenfold
@@ -58,31 +57,21 @@ def is_too_small(state: State, job: Job, placement: Placement) -> bool:
 def count_again(state: State, job: Job, placement: Placement) -> bool:
     """Changes what a job asks of the planner, if these servers have shrunk too far for it.
 
-    It reserves more slots. In old entries, whose planner knew no sizes, it may instead avoid the
-    servers that it no longer fits. False if there is nothing more to try, so that the same
-    placement is never refused twice.
+    It reserves more slots. False if there is nothing more to try, so that the same placement is
+    never refused twice.
     """
     spec, cluster = job.spec, state.ledger.cluster
-    if not (spec.cores or spec.memory_gib) or state.changes.of_format_1:
+    if not (spec.cores or spec.memory_gib):
         return False
-    size = ServerSize.of(pool := cluster.pool(spec.pool))
+    size = ServerSize.of(cluster.pool(spec.pool))
 
     def slots_on(number: int) -> int:
         machine = state.servers[number].machine
         return size.capped(machine.cores, machine.memory_gib).slots_for(spec)
 
-    if (slots := max(map(slots_on, placement.servers))) <= len(placement.slots):
+    if not len(placement.slots) < (slots := max(map(slots_on, placement.servers))) <= size.slots:
         return False
-    if slots <= size.slots:
-        job = replace(job, spare_slots=slots - spec.accelerators, standing=None, room=())
-    else:
-        of_pool = (n for n in range(cluster.servers) if cluster.pool_of(n) == pool)
-        new = [n for n in of_pool if n not in job.avoid and slots_on(n) > size.slots]
-        if not new:
-            return False
-        until_s = state.ledger.uptime_s + backoff.AVOID_S
-        job = replace(job, avoid=(*job.avoid, *new), avoid_until_s=until_s)
-    state.put_job(job)
+    state.put_job(replace(job, spare_slots=slots - spec.accelerators, standing=None, room=()))
     return True
 
 
@@ -91,7 +80,7 @@ def with_fewest_slots(state: State, job: Job) -> Job:
 
     A drained or fenced one counts, since a job that has to ask again loses its latest start.
     """
-    if not job.spare_slots or state.changes.before_format_3:
+    if not job.spare_slots:
         return job
     spec = job.spec
     size = ServerSize.of(pool := state.ledger.cluster.pool(spec.pool))
@@ -102,11 +91,10 @@ def with_fewest_slots(state: State, job: Job) -> Job:
 
 def note_growth(state: State) -> bool:
     """After a repair, has the `agenda` count queued jobs' slots again, from the front."""
-    if not state.changes.has_grown or state.changes.before_format_3:
+    if not state.changes.has_grown:
         return False
     jobs = [job for job in state.by_state["queued"].values() if job.spare_slots]
-    if not state.changes.before_format_4:  # a snapshot does not keep the order of that index
-        jobs.sort(key=lambda job: (job.queued_uptime_s, id_order(job.id)))
+    jobs.sort(key=lambda job: (job.queued_uptime_s, id_order(job.id)))
     for job in reversed(jobs):
         state.follow_up(job)
     return True
@@ -147,7 +135,7 @@ def judge_sizes(state: State) -> None:
 def _undersized(state: State, pool: Pool) -> set[tuple[int, float]]:
     """Of the sizes in the pool. Neither a minority nor a pool's settings can raise the standard."""
     by_size = state.counters.of_pool[pool.name].by_size
-    if len(by_size) < 2 or state.changes.of_format_1:
+    if len(by_size) < 2:
         return set()
     usual = ServerSize(0, int(_median(by_size, 0)), _median(by_size, 1))
     usual = usual.capped(

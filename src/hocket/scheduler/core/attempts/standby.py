@@ -11,57 +11,71 @@ last, when every other server can take its steps. Those wait for it as long as i
 other job, each shim starts its processes only once all the shims are there: see `agent.shim.peers`.
 """
 
-from collections.abc import Iterator
-
-from msgspec.structs import replace
-
-from hocket.model.messages import Status
-from hocket.scheduler.core.state.records import Job, Server, Task
+from hocket.model.messages import NOT_CHECKED_YET, Status
+from hocket.scheduler.core.attempts import orders, tasks
+from hocket.scheduler.core.state.commands import AbortGang
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 
 
-def tasks_of(state: State, job: Job) -> Iterator[tuple[int, Task]]:
-    """Those that are not gone, each with its server."""
-    for number in job.placement.servers:
-        if task := state.servers[number].task_of(job.id):
-            yield number, task
-
-
-def is_on_standby(state: State, job: Job) -> bool:
-    return any(task.standby for _, task in tasks_of(state, job))
-
-
-def awaits_its_peers(job: Job, task: Task) -> bool:
-    is_command = job.spec.runs_once and task.node_rank == 0 and not task.started
-    return is_command and job.started_tasks < len(job.placement.servers) - 1
+def awaits_its_peers(job: Job, node_rank: int) -> bool:
+    rows = job.latest.rows
+    is_command = job.spec.runs_once and node_rank == 0 and not rows[0].started
+    return is_command and rows.started < job.latest.width - 1
 
 
 def processes_must_wait(job: Job, node_rank: int) -> bool:
     """A task that only serves steps waits too, so that its time limit begins with the command's."""
     is_command = job.spec.runs_once and node_rank == 0
-    return not is_command and job.started_tasks < len(job.peers) > 1
+    return not (is_command or job.latest.all_started) and job.latest.width > 1
 
 
-def as_reported(server: Server, status: Status | None) -> tuple[Task, ...]:
-    """A server's tasks, with those on standby ready or not. Without a status none is ready."""
+def changed_readiness(state: State, server: Server, status: Status | None) -> list[Task]:
+    """The tasks on standby that have become ready, or ceased to be. With no status none is."""
     ready = {(task.job, task.attempt) for task in status.ready} if status else set()
-    return tuple(
-        replace(task, standby="ready" if (task.job, task.attempt) in ready else "asked")
-        if task.standby
-        else task
+    return [
+        task
         for task in server.tasks
-    )
+        if state.jobs[task.job].latest.standby
+        and (state.row_of(task).phase == "ready") != ((task.job, task.attempt) in ready)
+    ]
 
 
-def start_those_ready(state: State, number: int) -> None:
-    for job in [state.jobs[task.job] for task in state.servers[number].tasks if task.standby]:
-        if job.state == "starting" and all(t.standby == "ready" for _, t in tasks_of(state, job)):
-            end(state, job)
+def note_readiness(state: State, number: int, status: Status | None) -> None:
+    for task in changed_readiness(state, state.servers[number], status):
+        phase = "placed" if state.row_of(task).phase == "ready" else "ready"
+        job = state.jobs[task.job].with_row(task.node_rank, phase=phase)
+        if job.state == "starting" and job.latest.rows.ready == job.latest.width:
+            job = job.with_attempt(standby=False)
+        orders.put_job(state, job)
 
 
-def end(state: State, job: Job) -> None:
-    """From now on any of its tasks may have begun."""
-    for number, _ in tasks_of(state, job):
-        server = state.servers[number]
-        tasks = (replace(task, standby="") if task.job == job.id else task for task in server.tasks)
-        state.put_server(number, replace(server, tasks=tuple(tasks)))
+def abort_gang(state: State, command: AbortGang) -> None:
+    job = state.jobs.get(command.job)
+    if job and job.attempt == command.attempt and (reason := launch_obstacle(state, job)):
+        tasks.withdraw(state, job, reason)
+
+
+def launch_obstacle(state: State, job: Job) -> str | None:
+    """Why a starting job should be given up, if it should.
+
+    Once any task may have begun, that could fail the job. So it then waits for an agent that is
+    away or has only just come back, as a running job does. Until then it need not, even to stop.
+    """
+    attempt = job.latest
+    for row in attempt.rows if job.state == "starting" or attempt.standby else ():
+        server = state.servers[row.server]
+        if row.started or row.exit or (server.replica is not None and not server.problem):
+            continue
+        name = state.server_name(row.server)
+        if server.replica is None:
+            if attempt.standby:
+                return f"{name} went silent before any task had started"
+        elif attempt.standby or attempt.width == 1 or not _is_coming_back(server):
+            return f"{name} could not start its task ({server.problem})"
+    return None
+
+
+def _is_coming_back(server: Server) -> bool:
+    return server.incomplete or server.problem == NOT_CHECKED_YET

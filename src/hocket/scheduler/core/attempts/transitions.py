@@ -4,19 +4,20 @@
       ^           '---------'-> stopping -> failed, cancelled
       '----------------------------'
 
-`TRANSITIONS` has the arrows. A job that is `stopping` also has a cause: `OVERRIDES` says which
-cause may replace which, and `ENDINGS` says where the job goes once all its tasks are gone.
+`TRANSITIONS` has the arrows. A job that is `stopping` also has a cause: `outcome` derives it,
+`OVERRIDES` says which stop may still be ordered, and `ENDINGS` says where the job goes once all its
+tasks are gone.
 
 Every placement begins a new numbered *attempt*. A *restart* is an attempt that follows a failure,
 and only those count against the number that the user allowed. A job that waits for anything but
 room is `held`: see `holds`. An array's own record never runs, and has a table of its own.
 
-Only `move` changes a job's state, and only `stop` gives it a cause.
+Only `move` changes a job's state, and only `judge` gives it a cause.
 These modules decide when an event happens:
 
     place                       `validator`, on the planner's decision
-    run, and all of `ENDINGS`   `lifecycle`, on agents' reports
-    stop                        `exits`, `hangs`, `validator`, `operations` (a drain), `lifecycle`
+    run, and all of `ENDINGS`   `tasks` and `lifecycle`, on agents' reports
+    stop                        `tasks`, `hangs`, `validator`, `operations` (a drain), `lifecycle`
     cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `restore`
 """
 
@@ -27,9 +28,11 @@ from msgspec.structs import replace
 
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
-from hocket.scheduler.core.attempts import checkpoints
+from hocket.scheduler.core.attempts import orders
+from hocket.scheduler.core.attempts.outcome import Evidence
 from hocket.scheduler.core.state import elements
-from hocket.scheduler.core.state.records import Job, StopCause
+from hocket.scheduler.core.state.attempt import StopCause, StopOrder
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 Event = Literal["place", "run", "stop", "succeed", "fail", "cancel", "requeue", "hold", "release"]
@@ -64,15 +67,10 @@ OF_AN_ARRAY: dict[Event, JobState] = {
     "cancel": "cancelled",
 }
 
-# For each cause, the earlier ones that it may replace while the job is stopping.
+# The stops that may be ordered while a job is stopping already, and the causes that they replace.
 OVERRIDES: dict[StopCause, set[StopCause]] = {
     "cancellation": {"time_limit", "withdrawal", "hang", "failure", "checkpoint", "requeue"},
-    "requeue": {"time_limit", "failure", "checkpoint"},  # the script's own wish may be heard late
-    "time_limit": {"checkpoint", "failure"},  # other tasks crash when the first reaches its limit
-    "failure": {"withdrawal", "failure"},  # a task did start after all, or a better reason is known
-    "hang": set(),
-    "checkpoint": set(),
-    "withdrawal": set(),
+    "requeue": {"time_limit", "failure", "checkpoint"},
 }
 
 # The last three put the job back in the queue. If it comes from a backup, they hold it instead.
@@ -105,38 +103,33 @@ def _had_finished(state: State, job: Job) -> bool:
 def _saved_to_go_on(state: State, job: Job) -> bool:
     """A job that failed to save is not renewed, or it would repeat the same work for ever.
 
-    Nor is one whose limit came before it had started its work, twice in a row. Only format 1
-    accepted such a job with no checkpoint to look at, and took its clean exit for a save.
+    Nor is one whose limit came before it had started its work, twice in a row.
     """
     never_starts = [stop.outcome for stop in job.stops[-2:]] == ["unstarted"] * 2
-    never_starts &= not state.changes.of_format_1
     if not job.spec.requeue_at_limit or never_starts:
         return False
     outcome = job.stops[-1].outcome
-    return outcome not in UNSAVED or (
-        outcome == "unconfirmed" and not state.changes.before_format_5
-    )
+    return outcome not in UNSAVED or outcome == "unconfirmed"
 
 
 def _had_little_time(state: State, job: Job) -> bool:
     """Earlier attempts had used most of its limit, so this one may have had no time to start."""
     had_little = job.limit_used_s > (job.time_left_s or 0.0)
-    return job.spec.requeue_at_limit and had_little and not state.changes.of_format_1
+    return job.spec.requeue_at_limit and had_little
 
 
 def _may_have_run_again(state: State, job: Job) -> bool:
     """Whether the job may have had a later attempt, which the restored backup does not know of."""
     may_be_requeued = job.spec.stoppable or bool(job.spec.batch and job.spec.batch.requeue)
-    least = 1 if state.changes.before_format_5 else len(job.placement.servers)
-    may_be_withdrawn = job.started_tasks < least
+    may_be_withdrawn = not job.latest.all_started
     return job.restored and (job.has_restarts_left or may_be_requeued or may_be_withdrawn)
 
 
 def _may_have_been_renewed(state: State, job: Job) -> bool:
     """It was stopping in the backup, which may end before the exit with which it requeued."""
-    was_stopping = job.restored and job.stopped_uptime_s <= state.ledger.restored_uptime_s
+    was_stopping = job.restored and job.latest.stopped_uptime_s <= state.ledger.restored_uptime_s
     may_requeue = bool(job.spec.batch and job.spec.batch.requeue)
-    return was_stopping and may_requeue and not state.changes.before_format_5
+    return was_stopping and may_requeue
 
 
 def _may_still_be_running(state: State, job: Job) -> bool:
@@ -170,7 +163,7 @@ ENDINGS: dict[StopCause | None, list[tuple[Condition, Ending]]] = {
 def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
     """Changes a job's state and stores the job. The sentence goes into its history."""
     moves = OF_AN_ARRAY if job.array else TRANSITIONS[job.state]
-    job = state.put_job(replace(job, state=moves[event]), sentence)
+    job = orders.put_job(state, replace(job, state=moves[event]), sentence)
     if job.is_element:
         elements.tell_array(state, job)
     if job.id in state.dependents and job.is_finished:
@@ -179,26 +172,40 @@ def move(state: State, job: Job, event: Event, sentence: str | None) -> Job:
 
 
 def may_stop(job: Job, cause: StopCause) -> bool:
-    return job.stop_cause is None or job.stop_cause in OVERRIDES[cause]
+    return job.stop_cause is None or job.stop_cause in OVERRIDES.get(cause, ())
 
 
 def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     """Tells the agents to end this attempt, unless it is stopping for a cause that comes first."""
     if not may_stop(job, cause):
         return job
-    state.changes.servers.update(job.placement.servers)
+    return judge(state, job.with_attempt(orders=(*job.latest.orders, StopOrder(cause, reason))))
+
+
+def judge(state: State, job: Job, *ended: int) -> Job:
+    """Derives the outcome after a new order or these tasks' exits, and stops the job if need be."""
+    attempt, now_s = job.latest, state.ledger.uptime_s
+    is_over = attempt.rows.gone == attempt.width
+    some = (n for n in {0, *attempt.witnesses, *ended} if not attempt.rows[n].forgotten)
+    evidence = Evidence(job, range(attempt.width) if is_over else some, state.server_name)
+    outcome = evidence.outcome()
+    if not (outcome.cause or is_over):
+        outcome = attempt.outcome  # an order to stop is never taken back
+    job = job.with_attempt(outcome=outcome, witnesses=() if is_over else evidence.witnesses())
+    if not outcome.cause or (outcome.cause, outcome.reason) == (attempt.outcome.cause, job.reason):
+        return job
+    is_saving = outcome.cause == "checkpoint"
     if job.state != "stopping":
-        job = replace(job, stopped_uptime_s=state.ledger.uptime_s)
-        if not job.partly_released:
-            saving = cause == "checkpoint"
-            state.changes.facts.append(JobStopping(job.id, state.ledger.uptime_s, saving))
-    job = replace(job, stop_cause=cause, reason=reason)
-    doing = "is told to save a checkpoint" if cause == "checkpoint" else "is stopping"
-    return move(state, job, "stop", f"{doing}, because {reason}")
+        job = job.with_attempt(stopped_uptime_s=now_s)
+        if not attempt.partly_released:
+            state.changes.facts.append(JobStopping(job.id, now_s, is_saving))
+    doing = "is told to save a checkpoint" if is_saving else "is stopping"
+    job = replace(job, reason=outcome.reason)
+    return move(state, job, "stop", f"{doing}, because {outcome.reason}")
 
 
 def stop_to_save(state: State, job: Job, reason: str) -> Job:
-    return stop(state, checkpoints.begin(state, job, reason), "checkpoint", reason)
+    return stop(state, job, "checkpoint", reason)
 
 
 def ending(state: State, job: Job) -> Ending:

@@ -28,13 +28,15 @@ from hocket.scheduler.core.attempts import (
     transitions,
 )
 from hocket.scheduler.core.state import pools, recipes
+from hocket.scheduler.core.state.attempt import Attempt, Row, Rows
 from hocket.scheduler.core.state.commands import Decided
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.plans import describe, put_plan
-from hocket.scheduler.core.state.records import Job, Task
+from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
-PLACEMENTS_KEPT = 5  # of earlier attempts, only the servers are
+PLACEMENTS_KEPT = 4  # before the latest; of still earlier attempts, only the servers are
 SERVERS_NAMED = 4
 CLOCK_SLACK_S = 10.0  # a planner dates a start from its decision, which is before the log's entry
 
@@ -57,9 +59,11 @@ def carry_out(state: State, command: Decided) -> None:
     match command.decision, job:
         case Start() as start, Job(state="queued") as job:
             _start(state, job, start, command)
-        case Replan() as replan, Job(is_placed=True, partly_released=False) as job:
+        case Replan() as replan, Job(is_placed=True, latest=Attempt(partly_released=False)) as job:
             _replan(state, job, replan)
-        case Stop() as stop, Job(state="starting" | "running", partly_released=False) as job:
+        case Stop() as stop, Job(
+            state="starting" | "running", latest=Attempt(partly_released=False)
+        ) as job:
             _stop(state, job, stop)
         case RoomKept(_, servers), Job(state="queued") | Job(state="stopping") as job:
             _keep_room(state, job, servers)
@@ -105,62 +109,65 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if reason := objection(state, job, placement) or _over_quota(state, job):
         _hand_back(state, job, reason)
         return
-    is_too_small = command.knew_sizes and resources.is_too_small(state, job, placement)
+    is_too_small = resources.is_too_small(state, job, placement)
     if is_too_small or resources.count_again(state, job, placement):
         _hand_back(state, state.jobs[job.id], "a server has less than when it was submitted")
         return
     if backoff.steer_away(state, job, placement):
         _hand_back(state, state.jobs[job.id], "jobs keep failing on one of those servers")
         return
-    if not job.placements:
+    if not job.latest.number:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
-    job = checkpoints.resume(state, job)
-    if command.keeps_servers and len(job.placements) == PLACEMENTS_KEPT:
+    job = _with_latest_kept(state, checkpoints.resume(state, job))
+    attempt = _new_attempt(state, job, placement, untimed=command.while_loading)
+    placed = replace(
+        job,
+        reason="",
+        attempt=attempt.number,
+        latest=attempt,
+        room=(),
+        version=max(job.version + 1, ledger.first_version),
+        plan=start.plan,
+        profile=start.profile,
+    )
+    sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
+    transitions.move(state, placed, "place", sentence)
+    if job.spec.stoppable:  # see `checkpoints.tell_planner`
+        state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
+
+
+def _with_latest_kept(state: State, job: Job) -> Job:
+    """Remembers where the job's latest attempt ran, so that its logs can still be found."""
+    if not job.latest.number:
+        return job
+    if len(job.earlier) == PLACEMENTS_KEPT:
         job = earlier_servers.with_oldest_noted(state, job)
-    attempt = job.attempt + 1
-    has_phases = len(placement.servers) > 1 and not state.changes.of_format_1
+    earlier = (*job.earlier, (job.latest.number, job.placement))
+    return replace(job, earlier=earlier[-PLACEMENTS_KEPT:])
+
+
+def _new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
+    """Reserves the slots and the port of the job's next attempt."""
+    ledger, attempt, is_gang = state.ledger, job.attempt + 1, len(placement.servers) > 1
     peers = []
     for node_rank, number in enumerate(placement.servers):
         server = state.servers[number]
         port = server.first_port + min(placement.slots)
         peers.append(Peer(number, server.address, port, ledger.cluster.rack_of[number]))
         task = Task(job.id, attempt, node_rank, placement.slots)
-        tasks = (*server.tasks, replace(task, standby="asked") if has_phases else task)
-        state.put_server(number, replace(server, tasks=tasks))
-    first = placement.servers[0]
-    placed = replace(
-        job,
-        reason="",
-        attempt=attempt,
-        withdrawn=job.withdrawn + (job.stop_cause == "withdrawal" and command.counts_withdrawals),
-        placements=(*job.placements, (attempt, placement))[-PLACEMENTS_KEPT:],
+        state.put_server(number, replace(server, tasks=(*server.tasks, task)))
+    return Attempt(
+        attempt,
+        placement,
+        Rows.of([Row(number) for number in placement.servers]),
         peers=tuple(peers),
-        gang_port=gang_ports.take(state, job.id, first, command.more_ports) if has_phases else 0,
+        gang_port=gang_ports.take(state, job.id, placement.servers[0]) if is_gang else 0,
+        withdrawn=job.latest.withdrawn + (job.stop_cause == "withdrawal"),
+        untimed=untimed,
         placed_s=ledger.at_s,
         placed_uptime_s=ledger.uptime_s,
-        late_launch_s=0.0,
-        counted_s=None,
-        crashed_s=None,
-        first_failed=None,
-        started_tasks=0,
-        gone_tasks=0,
-        stalled_tasks=0,
-        exit_code=None,
-        failed=None,
-        stop_cause=None,
-        room=(),
-        loss=0.0,
-        partly_released=False,
-        freed_accelerator_s=0.0,
-        version=max(job.version + 1, ledger.first_version),
-        plan=start.plan,
-        profile=start.profile,
-        untimed=command.while_loading,
+        standby=is_gang,
     )
-    sentence = f"was placed on {_names(state, placement)}, {describe(start.plan)}"
-    transitions.move(state, placed, "place", sentence)
-    if job.spec.stoppable:  # see `checkpoints.tell_planner`
-        state.changes.facts.append(StoppableChanged(job.id, ledger.planner_may_stop(job)))
 
 
 def _stop(state: State, job: Job, stop: Stop) -> None:
@@ -190,12 +197,11 @@ def _objection_to_stop(state: State, job: Job) -> str | None:
     ledger = state.ledger
     if failed := ledger.failed_save(job):
         return f"job {failed}, of the same recipe, failed to save"
-    was_allowed = state.changes.of_format_1 and ledger.stops and job.is_stoppable
-    if not (was_allowed or ledger.planner_may_stop(job)):
+    if not ledger.planner_may_stop(job):
         return "its user or the site does not allow that"
-    if job.gone_tasks:
+    if job.latest.rows.gone:
         return "it is ending by itself"
-    if ledger.uptime_s - job.placed_uptime_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
+    if ledger.uptime_s - job.latest.placed_uptime_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
         return "it has only just started"
     return None
 
@@ -206,7 +212,7 @@ def _hand_back(state: State, job: Job, reason: str) -> None:
 
 
 def _replan(state: State, job: Job, replan: Replan) -> None:
-    job = replace(job, profile=replan.profile, untimed=False)
+    job = replace(job.with_attempt(untimed=False), profile=replan.profile)
     if replan.plan == job.plan:
         state.put_job(job)
     else:

@@ -1,15 +1,16 @@
 """From the facts of a task's exit to what they prove, as one table. docs/outcomes.md has it too.
 
 A job has succeeded only if every task is `finished`. That needs proof that it ended by its own
-will: an exit code of 0, and none of the facts above that row. `exits` says what each other verdict
-does to the job.
+will: an exit code of 0, and none of the facts above that row. `outcome` says what the other
+verdicts do to the job.
 """
 
-from collections.abc import Callable
-from typing import Literal
+from collections.abc import Callable, Iterable
+from typing import Literal, NamedTuple
 
 from hocket.model.messages import Exit
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.attempt import Row
+from hocket.scheduler.core.state.job import Job
 
 Verdict = Literal[
     "finished",
@@ -24,25 +25,47 @@ Verdict = Literal[
 ]
 
 
-def _only_waited(job: Job, end: Exit) -> bool:
+class EndedTask(NamedTuple):
+    node_rank: int
+    row: Row
+    exit: Exit
+    verdict: Verdict
+
+    @property
+    def code(self) -> int | None:
+        """Its exit code, unless it ended against its will."""
+        return None if self.verdict in ("lost", "refused", "stopped") else self.exit.code
+
+
+class _Context(NamedTuple):
+    """What a verdict needs to know beside the task's own exit."""
+
+    may_requeue: bool
+    is_saving: bool
+    finished_command: Exit | None
+
+
+def _only_waited(context: _Context, end: Exit) -> bool:
     """The job's command has finished on its first server, and this other one was no part of that.
 
-    It was told to end only afterwards. If it was lost, the job had no step open or cut short. It
-    has no process of its own, so an exit code means that its container has failed under its steps.
+    Any step that it was told to end was one that the command had left behind. If it was lost, no
+    step was open. It has no process of its own, so an exit code means that its container failed.
     """
-    if not job.command_finished or end.save or end.code or end.cause == "time_limit":
+    command = context.finished_command
+    if not command or end.save or end.code or end.cause == "time_limit":
         return False
-    return end.cause != "lost" or not (job.left_steps or end.cut_short)
+    if end.cause == "lost":
+        return not (command.left_steps or end.cut_short)
+    return command.left_steps or end.cut_short != "told"
 
 
-def _requeues(job: Job, end: Exit) -> bool:
+def _requeues(context: _Context, end: Exit) -> bool:
     """A job that does so as part of its save is only stopped, and keeps its place in the queue."""
-    is_saving = job.stop_cause == "checkpoint" and end.save
-    return bool(end.requeue and job.spec.batch and job.spec.batch.requeue and not is_saving)
+    return end.requeue and context.may_requeue and not (context.is_saving and end.save)
 
 
 # The first row whose condition holds applies.
-VERDICTS: list[tuple[Callable[[Job, Exit], bool], Verdict]] = [
+VERDICTS: list[tuple[Callable[[_Context, Exit], bool], Verdict]] = [
     (_requeues, "requeued"),
     (_only_waited, "finished"),
     (lambda _, end: end.cause == "lost" or end.cut_short == "step_lost", "lost"),
@@ -57,5 +80,26 @@ VERDICTS: list[tuple[Callable[[Job, Exit], bool], Verdict]] = [
 ]
 
 
-def verdict_on(job: Job, end: Exit) -> Verdict:
-    return next(verdict for holds, verdict in VERDICTS if holds(job, end))
+def ended_tasks(job: Job, node_ranks: Iterable[int]) -> list[EndedTask]:
+    """Those of these tasks of the job's latest attempt that are gone."""
+    context, rows = _context(job, finished_command(job)), job.latest.rows
+    return [
+        EndedTask(node_rank, row, row.exit, _verdict(context, row.exit))
+        for node_rank in node_ranks
+        if (row := rows[node_rank]).exit
+    ]
+
+
+def finished_command(job: Job) -> Exit | None:
+    """The exit of a command that runs once, if it has ended well by its own will."""
+    end = job.latest.rows[0].exit if job.spec.runs_once else None
+    return end if end and _verdict(_context(job, None), end) == "finished" else None
+
+
+def _context(job: Job, command: Exit | None) -> _Context:
+    may_requeue = bool(job.spec.batch and job.spec.batch.requeue)
+    return _Context(may_requeue, bool(job.latest.order("checkpoint")), command)
+
+
+def _verdict(context: _Context, end: Exit) -> Verdict:
+    return next(verdict for holds, verdict in VERDICTS if holds(context, end))

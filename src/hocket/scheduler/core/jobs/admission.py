@@ -20,9 +20,10 @@ from hocket.scheduler.core.jobs import dependencies, forgotten_keys, pacing
 from hocket.scheduler.core.state import pools
 from hocket.scheduler.core.state.array_progress import Progress
 from hocket.scheduler.core.state.commands import Refused, Submit
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
+from hocket.scheduler.core.state.ledger import Account, Spent
 from hocket.scheduler.core.state.recipes import recipe_of
-from hocket.scheduler.core.state.records import Account, Job, Spent
 from hocket.scheduler.core.state.state import State
 
 HISTORY_S = 7 * 86_400.0
@@ -59,7 +60,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     account = ledger.accounts.get(user) or Account()
     spec = _under_tenant(state, user, spec)
-    size_bytes = _size_bytes(spec, state.changes.of_format_1)
+    size_bytes = _size_bytes(spec)
     _check_key(state, account, key)
     pools.check_fit(state, spec)
     resources.check_image(state, spec)
@@ -77,7 +78,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
-    if (key_date_s(key) if state.changes.of_format_1 else _credible_date_s(state, key)) is None:
+    if _credible_date_s(state, key) is None:
         account.kept_keys.add(key)
     job_id = str(ledger.next_job)
     ledger.next_job += 1
@@ -205,20 +206,14 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
         )
 
 
-def _size_bytes(spec: JobSpec, of_format_1: bool = False) -> int:
+def _size_bytes(spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
     strings += tuple(
         filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))
     )
     others = spec.name, spec.exclude, spec.image, spec.mesh, spec.checkpoint, spec.array
     size_bytes = JOB_BYTES + STRING_BYTES * len(strings)
-    if of_format_1:
-        size_bytes += sum(len(text.encode()) for text in strings)
-        size_bytes += sum(
-            map(len, filter(None, (spec.exclude, spec.image, spec.mesh, spec.checkpoint)))
-        )
-    else:
-        size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
+    size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
     if spec.array or spec.dependency:
         size_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
         size_bytes += len(spec.dependency or "")  # which may name one job many times

@@ -14,7 +14,7 @@ from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.array_index import turn
 from hocket.scheduler.core.state.array_progress import Dropped
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 MOST_QUEUED = 100  # of one array and priority
@@ -80,4 +80,4 @@ def _end(state: State, array: Job) -> None:
         reason = f"{cancelled:,} {of_all} {'was' if cancelled == 1 else 'were'} cancelled"
         lifecycle.finish(state, replace(array, reason=reason), "cancel")
     else:
-        lifecycle.finish(state, replace(array, reason="", exit_code=0), "succeed")
+        lifecycle.finish(state, replace(array, reason=""), "succeed")

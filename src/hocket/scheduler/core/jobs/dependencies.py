@@ -13,7 +13,7 @@ from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import arrays
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 DEPENDENCIES_A_STEP = 16  # looking through so many costs as much as a step of the `agenda`

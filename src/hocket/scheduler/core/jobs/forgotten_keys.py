@@ -13,7 +13,7 @@ nothing, since the clock that gave it may have been fast.
 from hocket.model.api import Done
 from hocket.model.spec import key_date_s, key_restored_s
 from hocket.scheduler.core.state.commands import Refused, TrustKeys
-from hocket.scheduler.core.state.records import Ledger
+from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import State
 
 ROUNDING_S = 1.0  # of the time of a restore
@@ -21,7 +21,7 @@ ROUNDING_S = 1.0  # of the time of a restore
 
 def check(state: State, key: str) -> None:
     ledger = state.ledger
-    if (restored_s := key_restored_s(key)) is not None and not state.changes.of_format_1:
+    if (restored_s := key_restored_s(key)) is not None:
         is_older = restored_s != ledger.restored_s
     else:
         is_older = (

@@ -14,7 +14,7 @@ from hocket.scheduler.core.attempts import holds, lifecycle
 from hocket.scheduler.core.jobs import arrays, dependencies, forgotten_keys, pacing
 from hocket.scheduler.core.state import commands, elements
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 

@@ -19,8 +19,8 @@ from hocket.model.job_control import JobUpdate
 from hocket.scheduler.core.jobs import admission, job_control
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Refused, Update
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
-from hocket.scheduler.core.state.records import Job
 from hocket.scheduler.core.state.state import State
 
 
@@ -35,7 +35,7 @@ def update(state: State, command: Update) -> Done:
         if change.time_limit_s is not None and change.time_limit_s <= each.limit_used_s:
             used = words.duration(each.limit_used_s)
             raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
-    if change.name is not None and not state.changes.of_format_1:
+    if change.name is not None:
         more_bytes = sum(_growth_bytes(each, change.name) for each in (job, *waiting))
         if job.array:
             more_bytes += job.progress.unmade.count * _growth_bytes(job, change.name)
@@ -55,7 +55,7 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     if new == old:
         return False
     first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name)
-    size_bytes = job.size_bytes + (0 if state.changes.of_format_1 else _growth_bytes(job, new.name))
+    size_bytes = job.size_bytes + _growth_bytes(job, new.name)
     job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:

@@ -13,7 +13,7 @@ from hocket.scheduler.core.attempts import bad_servers, gang_ports, transitions
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.records import FORGOTTEN_REPLICA, Server
+from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, Server
 from hocket.scheduler.core.state.state import State
 
 MOST_TENANTS = 1_000  # with a quota, with a priority limit, with shares, or with members
@@ -51,7 +51,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
     for job in jobs:
         has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in ("killed", "failed")
         would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
-        if job.is_stoppable and not (job.stop_cause or job.gone_tasks or would_lose_work):
+        if job.is_stoppable and not (job.stop_cause or job.latest.rows.gone or would_lose_work):
             transitions.stop_to_save(state, job, f"{name} is being drained")
     staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
     leaving = words.count(len(jobs) - len(staying), "job")
@@ -101,11 +101,11 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
         raise Refused("conflict", f"{name} still holds jobs; drain it and wait, or fence it")
     if server.unheard:
         raise Refused("conflict", f"{name} has not reported since the restore; if off, fence it")
-    if command.minds_ports and (gangs := gang_ports.meeting_at(state, command.server)):
+    if gangs := gang_ports.meeting_at(state, command.server):
         why = f"job {gangs[0].id} runs on elsewhere, and still has its port there"
         raise Refused("conflict", f"{name} cannot be removed yet, since {why}")
     orders = [one for one in server.power_orders if one.replica != FORGOTTEN_REPLICA]
-    if command.minds_power_orders and orders:  # it could be added again, and would not have them
+    if orders:  # it could be added again, and would not have them
         advice = "wait, or if a replica died at that, see `hocket server reclaim`"
         raise Refused("conflict", f"a power command may still switch {name} off; {advice}")
     account_for(state, command.server, replace(disowned(state, server), removed=True))

@@ -14,7 +14,7 @@ from hocket.model.api import Done
 from hocket.scheduler.core.servers.presence import check_still_silent
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
-from hocket.scheduler.core.state.records import DEAD_REPLICA, PowerOff, PowerOrder
+from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder
 from hocket.scheduler.core.state.state import State
 
 AT_ONCE_S = 120.0  # silences that began this close together may have one cause
@@ -30,14 +30,12 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
         return f"its agent has reported this: {server.problem}"
     # Those that are fenced count too, or each fence would make room for the next.
     fenced = (n for n, other in enumerate(state.servers) if other.state == "fenced")
-    is_old = state.changes.of_format_1
-    counted = state.silent if is_old else chain(state.silent, fenced)
-    others = ((n, state.servers[n]) for n in counted if n != number)
+    others = ((n, state.servers[n]) for n in chain(state.silent, fenced) if n != number)
     together = (
         other
         for n, other in others
         if abs(other.silent_since_s - server.silent_since_s) < AT_ONCE_S
-        and (other.drained is None or (not is_old and _is_counted(state, n)))
+        and (other.drained is None or _is_counted(state, n))
     )
     if any(islice(together, most_at_once - 1, None)):
         return f"more than {most_at_once} fell silent at once, so the network may be at fault"
@@ -51,7 +49,7 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
     recent = _of_the_last_hour(state)
     if len(recent) >= most_an_hour and not _is_counted(state, number):
         return f"the limit of {most_an_hour} an hour has been reached"
-    if server.unheard and not state.changes.before_format_4:
+    if server.unheard:
         return "it has not been heard since the restore, and may have been moved or removed"
     return None
 

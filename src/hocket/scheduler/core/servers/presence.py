@@ -10,17 +10,19 @@ from hocket.model.arrays import split_id
 from hocket.model.messages import Desired, Exit, Launch, Status, TaskStatus
 from hocket.model.resources import ServerSize
 from hocket.scheduler.core.attempts import (
-    checkpoints,
-    exits,
     gang_ports,
     hangs,
     holds,
     lifecycle,
     standby,
+    tasks,
 )
+from hocket.scheduler.core.attempts.orders import orders_of
+from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import Detached, Fence, Refused, Reported, Unintelligible
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
-from hocket.scheduler.core.state.records import Job, Server, Task
+from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 
 _FENCED = Exit("lost", detail="its server was fenced")
@@ -76,87 +78,93 @@ def _launch(state: State, task: Task) -> Launch:
     job, cluster = state.jobs[task.job], state.ledger.cluster
     steered = cluster.routing == "probed"
     spec = replace(job.spec, time_limit_s=job.time_left_s) if job.limit_used_s else job.spec
-    is_over = task.started and exits.command_has_ended(state, job)
-    save = checkpoints.may_still_save(job, is_over)
+    attempt, row, orders = job.latest, state.row_of(task), orders_of(job)
     return Launch(
         job=job.id,
         attempt=job.attempt,
-        withdrawn=job.withdrawn,
+        withdrawn=attempt.withdrawn,
         node_rank=task.node_rank,
         key=job.key,
         user=job.user,
         spec=spec,
         slots=task.slots,
-        peers=job.peers,
-        gang_port=job.gang_port,
-        taken_ports=gang_ports.of_others(state, job, job.peers[task.node_rank].server),
+        peers=attempt.peers,
+        gang_port=attempt.gang_port,
+        taken_ports=gang_ports.of_others(state, job, row.server),
         version=job.version,
-        plan=own_part(job.plan, job.peers[task.node_rank].server),
-        stop=job.state == "stopping" or is_over,
+        plan=own_part(job.plan, row.server),
+        stop=orders.stop or (row.started and orders.command_ended),
         spines=cluster.spines if steered or not cluster.paths_known else 0,
         steered=steered,
         flows_seen=cluster.flows_seen,
-        save=save,
-        hold=save and checkpoints.awaits_a_hold(job),
+        save=orders.save,
+        hold=orders.hold,
         spare_slots=job.spare_slots,
-        standby=bool(task.standby) or standby.awaits_its_peers(job, task),
-        lost_peers=job.lost_peers,
-        all_held=bool(job.held_tasks) and not (save or checkpoints.awaits_a_hold(job)),
-        finished_peers=_finished_peers(state, job),
+        standby=orders.standby or standby.awaits_its_peers(job, task.node_rank),
+        lost_peers=attempt.lost_peers,
+        all_held=orders.all_held,
+        finished_peers=_finished_peers(job),
         awaits_peers=standby.processes_must_wait(job, task.node_rank),
         size=ServerSize.of(cluster.pool(spec.pool)),
     )
 
 
-def _finished_peers(state: State, job: Job) -> tuple[int, ...]:
+def _finished_peers(job: Job) -> tuple[int, ...]:
     """Any other end of a task would have stopped the job, unless a restore has forgotten it."""
     if not _outlasts_a_task(job):
         return ()
-    servers = enumerate(job.placement.servers)
-    gone = (node_rank for node_rank, number in servers if not state.servers[number].task_of(job.id))
-    return tuple(node_rank for node_rank in gone if node_rank not in job.lost_peers)
+    rows, lost = enumerate(job.latest.rows), set(job.latest.lost_peers)
+    return tuple(node_rank for node_rank, row in rows if row.exit and node_rank not in lost)
 
 
 def _outlasts_a_task(job: Job) -> bool:
-    return bool(job.gone_tasks) and job.state in ("starting", "running") and not job.spec.runs_once
+    return (
+        bool(job.latest.rows.gone)
+        and job.state in ("starting", "running")
+        and not job.spec.runs_once
+    )
 
 
-def lacks_a_finished_peer(state: State, launch: Launch) -> bool:
+def lacks_a_gone_peer(state: State, launch: Launch) -> bool:
     """`Changes` leaves this out, or a wide job's end would cost a message per pair of tasks."""
-    job, known = state.jobs.get(launch.job), len(launch.finished_peers) + len(launch.lost_peers)
-    return job is not None and _outlasts_a_task(job) and known < job.gone_tasks
+    if (job := state.jobs.get(launch.job)) is None:
+        return False
+    if _outlasts_a_task(job):
+        return len(launch.finished_peers) + len(launch.lost_peers) < job.latest.rows.gone
+    return len(launch.lost_peers) < len(job.latest.lost_peers)
 
 
-def has_news(server: Server, replica: int, status: Status) -> bool:
+def has_news(state: State, server: Server, replica: int, status: Status) -> bool:
     """Whether reporting this status would change the state."""
     if status.incarnation != server.incarnation:
         is_current = status.replaces == server.incarnation and not server.removed
         return is_current and (not status.incomplete or status.problem != server.problem)
-    progress = any(seen and _differs(task, seen) for task, seen in _pair(server, status))
-    progress = progress or standby.as_reported(server, status) != server.tasks
+    pairs = _pair(server, status)
+    progress = any(seen and _differs(state.row_of(task), seen) for task, seen in pairs)
+    progress = progress or bool(standby.changed_readiness(state, server, status))
     orphans_gone = bool(server.orphans) and not _orphans(server, status).issuperset(server.orphans)
     return server.replica != replica or progress or orphans_gone or status.problem != server.problem
 
 
-def _differs(task: Task, seen: TaskStatus) -> bool:
-    has_changed = task.stalled != bool(seen.stalled_s) or seen.held > task.held
-    return bool(seen.exit) or not task.started or has_changed
+def _differs(row: Row, seen: TaskStatus) -> bool:
+    has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
+    return bool(seen.exit) or not row.started or has_changed
 
 
 def report(state: State, command: Reported) -> None:
     """Applies an agent's status: registers a new agent, and notes which tasks began or ended."""
     number, status = command.server, command.status
     server = state.servers[number]
-    if not has_news(server, command.replica, status):
+    if not has_news(state, server, command.replica, status):
         return
-    if command.issued_ms and why_a_rival(server, status, command.issued_ms):
+    if why_a_rival(server, status, command.issued_ms):
         return
-    state.changes.in_any_order = command.in_any_order
     if status.problem and status.problem != server.problem:
         state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
     server = replace(server, problem=status.problem, incomplete=status.incomplete)
     if status.incomplete:
-        state.put_server(number, replace(server, tasks=standby.as_reported(server, None)))
+        state.put_server(number, server)
+        standby.note_readiness(state, number, None)
         return
     booted = status.incarnation != server.incarnation  # the agent is new; the machine may not be
     # With the same launch table as before, a task that is not listed never began, and still may.
@@ -169,24 +177,19 @@ def report(state: State, command: Reported) -> None:
         server = replace(_register(state, number, status), issued_ms=command.issued_ms)
     if booted or server.replica != command.replica:
         server = replace(server, connected_s=state.ledger.uptime_s)
+    if server.replica is None:
+        server = replace(server, heard_again_s=state.ledger.uptime_s)
     orphans = tuple(filter(_orphans(server, status).__contains__, server.orphans))
     restored = server.restored and bool(orphans)
-    server = replace(server, tasks=standby.as_reported(server, status))
     account_for(
         state, number, replace(server, replica=command.replica, orphans=orphans, restored=restored)
     )
     for task, seen in _pair(server, status):
-        if seen is None:
-            if booted and (task.started or not lists_all_begun):
-                lifecycle.task_not_found(state, number, task, was_unheard)
-            continue
-        if not task.started and (seen.exit is None or seen.exit.cause == "exited"):
-            lifecycle.task_started(state, number, task)
-        if seen.exit:
-            lifecycle.task_gone(state, number, task, seen.exit, command.losses.get(task.job, 0.0))
-        else:
-            _note_progress(state, number, task, seen)
-    standby.start_those_ready(state, number)
+        if seen:
+            _note_progress(state, task, seen, command.losses.get(task.job, 0.0))
+        elif booted and (state.row_of(task).started or not lists_all_begun):
+            tasks.not_found(state, task, was_unheard)
+    standby.note_readiness(state, number, status)
 
 
 def _note_forgotten_replacement(state: State, command: Reported) -> None:
@@ -201,7 +204,7 @@ def _revoke_older_credentials(state: State, command: Reported) -> None:
     """They are turned away from now on in any case, but a revocation outlasts a restore."""
     is_newer = 0 < state.servers[command.server].issued_ms < command.issued_ms
     name, known = f"server-{command.server}", state.ledger.revoked_ms
-    if is_newer and not state.changes.before_format_4:
+    if is_newer:
         state.ledger.revoked_ms = known | {name: max(command.issued_ms - 1, known.get(name, -1))}
 
 
@@ -212,11 +215,17 @@ def _with_finished(server: Server, status: Status) -> Status:
     return replace(status, tasks=(*status.tasks, *ends)) if server.restored else status
 
 
-def _note_progress(state: State, number: int, task: Task, seen: TaskStatus) -> None:
-    if task.started and task.stalled != bool(seen.stalled_s):
-        hangs.task_stalled(state, number, task, seen.stalled_s)
-    if seen.held > task.held:
-        lifecycle.task_held(state, number, task.job)
+def _note_progress(state: State, task: Task, seen: TaskStatus, loss: float) -> None:
+    row, end = state.row_of(task), seen.exit
+    if not row.started and (end is None or end.save or end.cause in ("exited", "time_limit")):
+        tasks.started(state, task)
+    if end:
+        tasks.gone(state, task, end, loss)
+        return
+    if row.started and row.stalled != bool(seen.stalled_s):
+        hangs.task_stalled(state, task, seen.stalled_s)
+    if seen.held and row.phase != "held":
+        tasks.held(state, task)
 
 
 def account_for(state: State, number: int, server: Server) -> None:
@@ -226,9 +235,7 @@ def account_for(state: State, number: int, server: Server) -> None:
     state.put_server(number, server := replace(server, holdings=holdings))
     if (old.orphans, old.unheard) != (server.orphans, server.unheard):  # see `_may_finish`
         state.changes.servers.update(state.orphans_ports.get(number, ()))
-    for gone in (
-        old.orphans if old.orphans != server.orphans and not state.changes.of_format_1 else ()
-    ):
+    for gone in old.orphans if old.orphans != server.orphans else ():
         if (array := split_id(gone)[0]) in state.arrays:  # it may have room for another element
             state.follow_up(state.jobs[array])
     if not state.unheard:
@@ -237,8 +244,7 @@ def account_for(state: State, number: int, server: Server) -> None:
 
 def _register(state: State, number: int, status: Status) -> Server:
     server = state.servers[number]
-    if server.restored or not state.changes.before_format_4:  # a fence may have come between
-        holds.note_released(state, number, status)
+    holds.note_released(state, number, status)
     orphans = _orphans(server, status)
     state.changes.notes.append(
         f"The agent of {state.server_name(number)} registered as {status.incarnation}, "
@@ -278,8 +284,8 @@ def detach(state: State, command: Detached) -> None:
     silent = [number for number in command.servers if number in state.attached[command.replica]]
     for number in silent:
         server = replace(state.servers[number], replica=None, silent_since_s=state.ledger.uptime_s)
-        tasks = standby.as_reported(server, None)
-        state.put_server(number, replace(server, power_failure="", tasks=tasks))
+        state.put_server(number, replace(server, power_failure=""))
+        standby.note_readiness(state, number, None)
     if silent:
         more = f" and {len(silent) - 1} more" if silent[1:] else ""
         state.changes.notes.append(
@@ -311,7 +317,7 @@ def fence(state: State, command: Fence) -> Done:
     server = check_still_silent(state, number, command.incarnation, command.silent_since_s)
     account_for(state, number, replace(disowned(state, server), fenced=command.reason))
     for task in server.tasks:
-        lifecycle.task_lost(state, number, task, _FENCED)
+        tasks.lost(state, task, _FENCED)
     return Done(f"{name} is fenced, and its {server.busy_slots} reserved slots are free.")
 
 

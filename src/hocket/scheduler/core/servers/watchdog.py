@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterator
 from itertools import chain
 
 from hocket.scheduler.core.attempts.hangs import is_due_for_restart
-from hocket.scheduler.core.attempts.lifecycle import launch_obstacle
+from hocket.scheduler.core.attempts.standby import launch_obstacle
 from hocket.scheduler.core.state.commands import (
     AbortGang,
     Command,
@@ -15,7 +15,7 @@ from hocket.scheduler.core.state.commands import (
     PartialRelease,
     RestartHung,
 )
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 SWEEP_S = 1.0  # how often a leader that is in touch looks
@@ -54,7 +54,7 @@ def _is_saving(state: State, job: Job) -> bool:
     If so it is not partly released, since its tasks may exit at different times and the planner
     expects all its servers back together.
     """
-    in_time = state.ledger.uptime_s - job.stopped_uptime_s < job.spec.save_limit_s
+    in_time = state.ledger.uptime_s - job.latest.stopped_uptime_s < job.spec.save_limit_s
     heard = all(state.servers[number].replica is not None for number in job.placement.servers)
     return job.stop_cause == "checkpoint" and in_time and heard
 
@@ -71,4 +71,4 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
             yield RestartHung(job.id, job.attempt)
     for job in chain(state.by_state["starting"].values(), state.by_state["stopping"].values()):
         if launch_obstacle(state, job):
-            yield AbortGang(job.id, job.attempt, awaits_exits=True)
+            yield AbortGang(job.id, job.attempt)

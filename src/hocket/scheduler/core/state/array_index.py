@@ -4,7 +4,7 @@ from bisect import bisect_left, insort
 from collections import Counter, defaultdict
 
 from hocket.model.api import JobState
-from hocket.scheduler.core.state.records import PLACED, Job
+from hocket.scheduler.core.state.job import PLACED, Job
 
 
 class ArrayIndex:

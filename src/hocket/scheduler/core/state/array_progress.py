@@ -21,6 +21,7 @@ class Progress(Struct, frozen=True, omit_defaults=True, gc=False):
     ended: dict[JobState, int] = {}
     dropped: Dropped | None = None
     first_failed: str = ""  # an element
+    exit_code: int | None = None  # of that element
     started_s: float | None = None
 
     def with_ended(self, state: JobState, count: int) -> "Progress":

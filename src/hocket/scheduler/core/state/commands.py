@@ -22,7 +22,7 @@ from hocket.model.messages import Status
 from hocket.model.planning import Decision
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.state.records import PowerOrder
+from hocket.scheduler.core.state.server import PowerOrder
 
 
 class _Command(Struct, frozen=True, tag=True, array_like=True):
@@ -115,10 +115,6 @@ class Decided(_Command, frozen=True):
     generation: int  # of the planner that decided
     decision: Decision
     seen: int | None = None  # the position in the log up to which it had been told the facts
-    knew_sizes: bool = False  # it keeps jobs off servers that are too small; earlier ones did not
-    more_ports: bool = False  # see `gang_ports.take`; false only in older entries
-    keeps_servers: bool = False  # see `earlier_servers`; likewise
-    counts_withdrawals: bool = False  # likewise false only there
     while_loading: bool = False  # so best-fit stood in, which gives no turns
 
 
@@ -127,7 +123,6 @@ class AbortGang(_Command, frozen=True):
 
     job: str
     attempt: int
-    awaits_exits: bool = False  # which show whether any process began; false only in older entries
 
 
 class RestartHung(_Command, frozen=True):
@@ -149,8 +144,7 @@ class Reported(_Command, frozen=True):
     replica: int  # the one that its agent is connected to
     status: Status
     losses: dict[str, float] = {}  # by exited job, the share of its time lost to the network
-    in_any_order: bool = False  # see `exits.shows_the_limit`; false only in older entries
-    issued_ms: int = 0  # the date of its agent's credentials; likewise 0
+    issued_ms: int = 0  # the date of its agent's credentials
 
 
 class Detached(_Command, frozen=True):
@@ -226,8 +220,6 @@ class SetPool(_Command, frozen=True):
 
 class RemoveServer(_Command, frozen=True):
     server: int
-    minds_ports: bool = False  # see `gang_ports`; false only in older entries
-    minds_power_orders: bool = False  # likewise
 
 
 class SetLink(_Command, frozen=True):
@@ -331,22 +323,6 @@ class Entry(Struct, frozen=True, array_like=True):
     @property
     def uptime_s(self) -> float:
         return self.at_s if self.counted_s is None else self.counted_s
-
-
-class EntryBeforeFormat5(Entry, frozen=True):
-    pass
-
-
-class EntryBeforeFormat4(EntryBeforeFormat5, frozen=True):
-    pass
-
-
-class EntryBeforeFormat3(EntryBeforeFormat4, frozen=True):
-    pass
-
-
-class EntryOfFormat1(EntryBeforeFormat3, frozen=True):
-    """It is applied by the rules of its time: see `format_1`."""
 
 
 Result = Acknowledgement | Done | Problem | None

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from hocket.model.api import ServerState
 from hocket.model.pool import Pool
-from hocket.scheduler.core.state.records import Server
+from hocket.scheduler.core.state.server import Server
 
 
 @dataclass

@@ -20,7 +20,8 @@ import msgspec
 from msgspec import Struct, msgpack
 from msgspec.structs import fields, replace
 
-from hocket.scheduler.core.state.records import Job, Ledger
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.snapshot import Image
 from hocket.scheduler.core.state.state import State
 

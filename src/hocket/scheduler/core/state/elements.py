@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hocket.model.api import FINISHED, JobState
 from hocket.model.arrays import element_id, split_id
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 
@@ -76,8 +76,7 @@ def tell_array(state: State, element: Job) -> None:
         state.put_job(replace(array, array=replace(progress, started_s=state.ledger.at_s)))
     elif element.state in FINISHED:
         if element.state == "failed" and not progress.first_failed:
-            progress = replace(progress, first_failed=element.id)
-            array = replace(array, exit_code=element.exit_code)
+            progress = replace(progress, first_failed=element.id, exit_code=element.exit_code)
         state.put_job(replace(array, array=progress.with_ended(element.state, 1)))
     state.follow_up(array)
 
@@ -87,7 +86,7 @@ def _unmade(state: State, job_id: str) -> Job | None:
     if index is None or (array := state.jobs.get(array_id)) is None or not array.array:
         return None
     job = replace(array, id=job_id, array=None, state="held", reason="", history=())
-    job = replace(job, holds=(), awaits=(), unmet="", exit_code=None, as_submitted=None)
+    job = replace(job, holds=(), awaits=(), unmet="", as_submitted=None)
     job = replace(job, may_repeat=False)
     if index in array.array.unmade:
         return job

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.model.spec import JobSpec
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 
 WORDS_KEPT = 8192
 LONGEST_WORD = 256

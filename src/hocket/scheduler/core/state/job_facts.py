@@ -6,23 +6,24 @@ from msgspec.structs import replace
 
 from hocket.model.job import Request
 from hocket.model.planning import Fact, JobAdopted, JobGone, JobQueued, JobStopping, RoomKept
-from hocket.scheduler.core.state.records import Job, Ledger
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.state import State
 
 
 def introduce(job: Job, ledger: Ledger) -> list[Fact]:
     """The facts that make a job known to a planner. There are none for a held or finished job."""
     facts: list[Fact] = []
-    if job.state == "queued" and not job.backoff_until_s:
+    if job.state == "queued" and not job.backoff.until_s:
         facts.append(JobQueued(_request(job, ledger)))
         if job.standing:
             facts.append(job.standing)
-    elif job.is_placed and not job.partly_released:
-        request, launched_s = _request(job, ledger), job.launched_uptime_s
+    elif job.is_placed and not job.latest.partly_released:
+        request, launched_s = _request(job, ledger), job.latest.launched_uptime_s
         facts.append(JobAdopted(request, job.placement, launched_s, job.plan, job.profile))
         if job.state == "stopping":
             saving = job.stop_cause == "checkpoint"
-            facts.append(JobStopping(job.id, job.stopped_uptime_s, saving))
+            facts.append(JobStopping(job.id, job.latest.stopped_uptime_s, saving))
     if facts and job.room:
         facts.append(RoomKept(job.id, job.room))
     return facts

@@ -5,7 +5,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from hocket.model.plan import Pin, Plan
-from hocket.scheduler.core.state.records import Job
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
 PLANS_INDEXED = 32

@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from hocket.model.formats import STATE, Decoder
 from hocket.model.frames import FrameReader, frame
 from hocket.model.planning import RecipeLearned
-from hocket.scheduler.core.state.records import NO_CLUSTER, Job, Ledger, Server
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.ledger import NO_CLUSTER, Ledger
+from hocket.scheduler.core.state.server import Server
 from hocket.scheduler.core.state.state import State
 
 CHUNK_BYTES = 128 * 1024  # everything else waits while one is made, for about 2 ms

@@ -13,11 +13,14 @@ from hocket.model.api import JobEvent, JobState
 from hocket.model.arrays import split_id
 from hocket.model.planning import Fact, QuotaSet, ServerChanged, ServersSized
 from hocket.scheduler.core.state.array_index import ArrayIndex
+from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import Refused, Result
 from hocket.scheduler.core.state.counters import ServerCounters
 from hocket.scheduler.core.state.interning import interned
+from hocket.scheduler.core.state.job import PLACED, Job
+from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
-from hocket.scheduler.core.state.records import PLACED, Job, Ledger, Server
+from hocket.scheduler.core.state.server import Server, Task
 
 HISTORY_EVENTS = 40
 FREE_EVENTS = 5  # of a job's history; any more count towards its size
@@ -39,11 +42,6 @@ class Changes:
     saves: dict[tuple[str, str], str] = field(default_factory=dict)
     resized: set[str] = field(default_factory=set)  # pools whose servers' sizes may have changed
     has_grown: bool = False  # the smallest server of some pool may have
-    before_format_5: bool = False
-    before_format_4: bool = False
-    before_format_3: bool = False
-    of_format_1: bool = False  # then the rules of that time apply: see `format_1`
-    in_any_order: bool = False  # as the entry's `Reported` says
     side_effects: int = 0  # about how many jobs it changed that no command named
 
 
@@ -94,6 +92,9 @@ class State:
             return job
         raise Refused("not_found", f"there is no job {job_id}, or it finished long ago")
 
+    def row_of(self, task: Task) -> Row:
+        return self.jobs[task.job].latest.rows[task.node_rank]
+
     def count(self, name: JobState) -> int:
         """The jobs in a state, with the elements of arrays that have no records yet."""
         return len(self.by_state[name]) + self.unmade[name]
@@ -130,7 +131,7 @@ class State:
 
     def admitted(self, array: str) -> int:
         """How many elements count against an array's limit, orphans among them."""
-        orphans = () if self.changes.of_format_1 else self.orphaned_elements.get(array, ())
+        orphans = self.orphaned_elements.get(array, ())
         return self.arrays[array].admitted + len(orphans)
 
     def put_job(self, job: Job, event: str | None = None) -> Job:
@@ -156,7 +157,7 @@ class State:
             self._count_active(job, -1)
             self.finished[job.id] = self.finished_of[job.user][job.id] = None
             self._count_finished(job, +1)
-        if job.is_placed and job.gone_tasks and not job.partly_released:
+        if job.is_placed and job.latest.rows.gone and not job.latest.partly_released:
             self.partly_gone.add(job.id)
         else:
             self.partly_gone.discard(job.id)
@@ -243,8 +244,6 @@ class State:
 
     def _with_event(self, job: Job, event: str) -> Job:
         history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
-        if self.changes.of_format_1:
-            return replace(job, history=history)
         if job.array:
             return replace(job, history=history[-ARRAY_EVENTS:])
         if self.active_bytes_of[job.user] > WHOLE_SHARE_BYTES:

@@ -1,0 +1,60 @@
+"""The orders that all the tasks of an attempt share, derived from its record.
+
+Its servers are told anew only when these change, which is a few times in an attempt.
+"""
+
+from typing import NamedTuple
+
+from hocket.scheduler.core.attempts import checkpoints, verdicts
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.state import State
+
+
+class Orders(NamedTuple):
+    """`Launch` explains those that it has too."""
+
+    standby: bool
+    all_started: bool
+    stop: bool
+    command_ended: bool  # it runs once, so the other tasks are to end too
+    save: bool
+    hold: bool
+    all_held: bool
+    has_lost_peers: bool
+
+
+def orders_of(job: Job) -> Orders:
+    attempt, rows, save = job.latest, job.latest.rows, _may_still_save(job)
+    awaits_a_hold = attempt.width > 1 and rows.held + rows.gone < attempt.width
+    return Orders(
+        standby=attempt.standby,
+        all_started=attempt.all_started,
+        stop=job.state == "stopping",
+        command_ended=job.spec.runs_once and rows[0].phase == "gone",
+        save=save,
+        hold=save and awaits_a_hold,
+        all_held=bool(rows.held) and not (save or awaits_a_hold),
+        has_lost_peers=bool(attempt.lost_peers),
+    )
+
+
+def put_job(state: State, job: Job, event: str | None = None) -> Job:
+    """Stores a job, and has its servers told if that changes their orders."""
+    old = state.jobs.get(job.id)
+    if job.is_placed and old and old.is_placed and orders_of(old) != orders_of(job):
+        state.changes.servers.update(job.placement.servers)
+    return state.put_job(job, event)
+
+
+def _may_still_save(job: Job) -> bool:
+    """Whether the job's tasks should get time to save.
+
+    They do not if one of them never started, since the others would wait for it in vain. They do
+    if one is held though the job has not been stopped: that one has reached its time limit.
+    """
+    if not job.spec.stoppable or verdicts.finished_command(job):
+        return False
+    if job.state != "stopping":
+        return bool(job.latest.rows.held)
+    is_pointless = checkpoints.is_under_way(job) and checkpoints.has_unstarted_task(job)
+    return job.stop_cause in ("checkpoint", "time_limit") and not is_pointless

@@ -1,0 +1,275 @@
+"""How an attempt ends, as one function of its stop orders and its rows.
+
+Each exit has a verdict (see `verdicts`), `CLAIMS` says what it calls for, and the first of `RULES`
+that applies gives the outcome. Ties go to the earliest failure and then to the lowest node rank, so
+the order of the reports plays no part. docs/outcomes.md has the same rules.
+
+The final outcome reads every row. Until then, the outcome only has to stop the other tasks and say
+why, so it reads a few `witnesses`.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from typing import Literal
+
+from msgspec.structs import replace
+
+from hocket.model import words
+from hocket.scheduler.core.attempts.verdicts import EndedTask, Verdict, ended_tasks
+from hocket.scheduler.core.state.attempt import NO_OUTCOME, Outcome, Row, StopCause
+from hocket.scheduler.core.state.job import Job
+
+BRIEF_SILENCE_S = 15.0  # an agent restarts within this
+LIMIT_SLACK_S = 5.0  # a failure that is heard this shortly before a time limit's exit is its effect
+AT_TIME_LIMIT = "it reached its time limit"
+
+Claim = Literal[
+    "finished",
+    "requeue",
+    "limit",
+    "lost",
+    "crash",
+    "saved",  # though the log has no order to save
+    "forgotten",
+    "unstarted",
+    "told",  # it ended because the job was ending, so any other claim is the better reason
+]
+
+CLAIMS: dict[Verdict, Claim] = {
+    "finished": "finished",
+    "requeued": "requeue",
+    "out of time": "limit",
+    "lost": "lost",
+    "failed": "crash",
+    "signalled": "saved",
+    "unstarted": "unstarted",
+    "refused": "told",
+    "stopped": "told",
+}
+
+
+class Evidence:
+    """Some or all of the rows of a job's latest attempt, sorted by what they claim."""
+
+    def __init__(self, job: Job, node_ranks: Iterable[int], name_of: Callable[[int], str]) -> None:
+        self.job, self.attempt, self.name_of = job, job.latest, name_of
+        self._node_ranks = list(node_ranks)
+        self.tasks = ended_tasks(job, self._node_ranks)
+        self.claiming = defaultdict[Claim, list[EndedTask]](list)
+        for task in self.tasks:
+            self.claiming[self._claim(task)].append(task)
+
+    def outcome(self) -> Outcome:
+        return next(filter(None, (rule(self) for _, rule in RULES)), NO_OUTCOME)
+
+    def witnesses(self) -> tuple[int, ...]:
+        """The first task of each kind, and a server that is still silent."""
+        last_first = sorted(self.tasks, key=_precedence, reverse=True)
+        firsts = {(self._claim(task), task.verdict): task.node_rank for task in last_first}
+        rows = self.attempt.rows
+        silent = (rank for rank in self._node_ranks if rows[rank].silence and not rows[rank].exit)
+        return tuple(sorted({*firsts.values(), *silent}))
+
+    def first(self, claim: Claim) -> EndedTask | None:
+        return min(self.claiming[claim], key=_precedence, default=None)
+
+    def is_past_limit(self, task: EndedTask) -> bool:
+        left_s = self.job.time_left_s
+        return left_s is not None and task.row.gone_s >= self.attempt.placed_uptime_s + left_s
+
+    def silent_at_the_crash(self) -> Row | None:
+        """A server that was away as another's task crashed, and for long enough to be the cause."""
+        crashes = sorted((task.row.gone_s, task.node_rank) for task in self.claiming["crash"])[:2]
+        for node_rank in sorted(self._node_ranks):
+            row = self.attempt.rows[node_rank]
+            heard_s = next((at_s for at_s, other in crashes if other != node_rank), None)
+            if not row.silence or heard_s is None or row.silence.since_s > crashes[0][0]:
+                continue
+            since_s, until_s = row.silence.since_s, row.silence.until_s
+            if until_s is None or (until_s >= heard_s and until_s - since_s > BRIEF_SILENCE_S):
+                return row
+        return None
+
+    def first_to_run(self) -> EndedTask | None:
+        """A task that may have run the job's command. One that only serves steps has not."""
+        ran = (task for task in self.tasks if task.exit.cause != "unstarted")
+        own = (task for task in ran if not (self.job.spec.runs_once and task.node_rank))
+        return min(own, key=lambda task: task.node_rank, default=None)
+
+    def server_at_fault(self, task: EndedTask) -> int:
+        is_step = task.exit.cause == "exited" and task.exit.cut_short == "step_lost"
+        return self._server_of(task.exit.lost_peer) if is_step else task.row.server
+
+    def in_words(self, task: EndedTask) -> str:
+        end, name = task.exit, self.name_of(self.server_at_fault(task))
+        if task.verdict == "stopped" and end.ended_by is not None:
+            return f"it was ended on {self.name_of(self._server_of(end.ended_by))}"
+        match end.cause, end.cut_short:
+            case "exited", "step_lost":
+                return f"its step on {name} was lost"
+            case "exited", "step_refused":
+                return "it could not start a step, since it was ending on one of its servers"
+            case "exited", "told" if not end.code:
+                return f"it was told to end on {name} before it had finished"
+            case "exited", _ if end.detail:
+                return f"{end.detail} on {name}"
+        what = {
+            "exited": f"exited with code {end.code}",
+            "spawn_failed": "could not be started",
+            "unstarted": "was not started",
+            "lost": "was lost",
+        }[end.cause]
+        return f"task {task.node_rank} on {name} {what}" + (end.detail and f" ({end.detail})")
+
+    def _server_of(self, node_rank: int) -> int:
+        """An agent may name a node rank that the job does not have."""
+        return self.attempt.rows[min(node_rank, self.attempt.width - 1)].server
+
+    def _claim(self, task: EndedTask) -> Claim:
+        end, claim = task.exit, CLAIMS[task.verdict]
+        saved_at_limit = end.save and not self.job.restored and self.is_past_limit(task)
+        is_limit = end.cause == "time_limit" or (saved_at_limit and not self.attempt.orders)
+        if is_limit and claim != "requeue":
+            return "limit"
+        if claim == "crash" and end.cut_short and end.rank is None:
+            return "told"
+        return "forgotten" if task.row.forgotten else claim
+
+
+def _precedence(task: EndedTask) -> tuple[object, ...]:
+    """Among tasks of one claim, the likeliest cause is the least."""
+    end = task.exit
+    is_a_root = end.cause in ("spawn_failed", "time_limit")
+    return not is_a_root, end.ended_by is not None, end.rank is None, end.failed_s, task.node_rank
+
+
+Rule = Callable[[Evidence], Outcome | None]
+
+
+def _ordered(*causes: StopCause) -> Rule:
+    def rule(evidence: Evidence) -> Outcome | None:
+        order = next(filter(None, map(evidence.attempt.order, causes)), None)
+        return Outcome(order.cause, order.reason) if order else None
+
+    return rule
+
+
+def _withdrawn(evidence: Evidence) -> Outcome | None:
+    """A server that could not start its task may have recovered, and run it before it heard."""
+    order = evidence.attempt.order("withdrawal")
+    if not order or len(evidence.claiming["finished"]) == evidence.attempt.width:
+        return None
+    if task := evidence.first_to_run():
+        return Outcome("failure", f"{order.reason}, and task {task.node_rank} may have run")
+    return Outcome("withdrawal", order.reason)
+
+
+def _requeued_itself(evidence: Evidence) -> Outcome | None:
+    return Outcome("requeue", "it requeued itself") if evidence.claiming["requeue"] else None
+
+
+def _out_of_time(evidence: Evidence) -> Outcome | None:
+    """Other tasks crash when one ends at its limit, so only an earlier failure comes first."""
+    if not (task := evidence.first("limit")):
+        return None
+    heard_s = min(each.row.gone_s for each in evidence.claiming["limit"])
+    had_failed = any(
+        each.row.gone_s < heard_s - LIMIT_SLACK_S and not evidence.is_past_limit(each)
+        for each in (*evidence.claiming["lost"], *evidence.claiming["crash"])
+    )
+    waited_in_vain = evidence.claiming["forgotten"] and not evidence.job.spec.requeue_at_limit
+    if (had_failed or waited_in_vain) and not evidence.attempt.order("checkpoint"):
+        return None
+    detail = task.exit.detail if task.exit.cause == "time_limit" else ""
+    return Outcome("time_limit", detail or AT_TIME_LIMIT, task.code)
+
+
+def _out_of_memory(evidence: Evidence) -> Outcome | None:
+    """It is no fault of the server. A task that only ran steps ends well, and the script fails."""
+    if not (crash := evidence.first("crash")):
+        return None
+    killed = (each for each in evidence.tasks if each.exit.out_of_memory_gib is not None)
+    if not (task := min(killed, key=_precedence, default=None)):
+        return None
+    name = evidence.name_of(task.row.server)
+    reason = f"{name} as a whole ran out of memory, and killed one of its processes"
+    if limit_gib := task.exit.out_of_memory_gib:
+        limit = f"where it may use {words.size(limit_gib)} (see --memory)"
+        reason = f"it ran out of memory on {name}, {limit}"
+    failed = task if task.code else crash
+    return Outcome("failure", reason, failed.code, failed.exit.rank)
+
+
+def _lost(evidence: Evidence) -> Outcome | None:
+    """When a server dies, the processes on the others fail too, and may be heard of first."""
+    if not (task := evidence.first("lost")):
+        return None
+    if (cut_off := _cut_off(evidence)) and cut_off.avoid == task.row.server:
+        return replace(cut_off, exit_code=None)
+    reason = evidence.in_words(task)
+    if crash := evidence.first("crash"):
+        reason += f", which may be why {evidence.in_words(crash)}"
+    return Outcome("failure", reason, avoid=evidence.server_at_fault(task))
+
+
+def _cut_off(evidence: Evidence) -> Outcome | None:
+    if not ((crash := evidence.first("crash")) and (row := evidence.silent_at_the_crash())):
+        return None
+    reason = f"{evidence.name_of(row.server)} went silent, and then {evidence.in_words(crash)}"
+    return Outcome("failure", reason, crash.code, avoid=row.server)
+
+
+def _crashed(evidence: Evidence) -> Outcome | None:
+    if not (task := evidence.first("crash")):
+        return None
+    return replace(_failure_of(evidence, task), failed_rank=task.exit.rank, suspect=task.row.server)
+
+
+def _saved_unasked(evidence: Evidence) -> Outcome | None:
+    if not evidence.claiming["saved"]:
+        return None
+    when = " after the backup that was restored" if evidence.job.restored else ""
+    return Outcome("checkpoint", f"it was told to save{when}")
+
+
+def _forgotten(evidence: Evidence) -> Outcome | None:
+    task = evidence.first("forgotten")
+    return _failure_of(evidence, task) if task else None
+
+
+def _unstarted(evidence: Evidence) -> Outcome | None:
+    if not (task := evidence.first("unstarted")):
+        return None
+    if evidence.first_to_run():
+        return _failure_of(evidence, task)
+    return Outcome("withdrawal", evidence.in_words(task))
+
+
+def _told_to_end(evidence: Evidence) -> Outcome | None:
+    task = evidence.first("told")
+    return Outcome("failure", evidence.in_words(task), task.code) if task else None
+
+
+def _failure_of(evidence: Evidence, task: EndedTask) -> Outcome:
+    return Outcome("failure", evidence.in_words(task), task.code, avoid=task.row.server)
+
+
+# The first rule that gives an outcome applies. If none does, the attempt has succeeded.
+RULES: list[tuple[str, Rule]] = [
+    ("cancelled", _ordered("cancellation")),
+    ("requeued", _ordered("requeue")),
+    ("hung", _ordered("hang")),
+    ("withdrawn", _withdrawn),
+    ("requeued itself", _requeued_itself),
+    ("time limit", _out_of_time),
+    ("stopped", _ordered("time_limit", "checkpoint")),
+    ("out of memory", _out_of_memory),
+    ("server lost", _lost),
+    ("server cut off", _cut_off),
+    ("crashed", _crashed),
+    ("declared failed", _ordered("failure")),
+    ("saved unasked", _saved_unasked),
+    ("exit forgotten", _forgotten),
+    ("not started", _unstarted),
+    ("told to end", _told_to_end),
+]

@@ -1,0 +1,129 @@
+"""What happens to one task: it starts, is held, or is gone. Each changes its row, and no other.
+
+A task is gone only on proof: by its agent, by a fence, or by never leaving `standby`. Nothing frees
+a slot for any other reason.
+"""
+
+from bisect import insort
+
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit
+from hocket.model.planning import TaskLeft
+from hocket.scheduler.core.attempts import lifecycle, orders
+from hocket.scheduler.core.attempts.transitions import judge, move, stop
+from hocket.scheduler.core.state.attempt import Silence
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.job_facts import reintroduce
+from hocket.scheduler.core.state.server import Task
+from hocket.scheduler.core.state.state import State
+
+SHORT_LOGS_KEPT = 64
+
+_NOT_FOUND = Exit("lost", detail="its agent came back without it")
+
+
+def started(state: State, task: Task) -> None:
+    job = state.jobs[task.job].with_row(task.node_rank, phase="running", started=True)
+    attempt = job.latest
+    if attempt.standby:  # it began against its orders, so there is no proof left
+        job = job.with_attempt(standby=False)
+    if state.servers[attempt.rows[task.node_rank].server].connected_s > attempt.placed_uptime_s:
+        job = job.with_attempt(late_launch_s=state.ledger.uptime_s - attempt.placed_uptime_s)
+    if job.spec.runs_once:  # see `standby.awaits_its_peers`
+        state.changes.servers.add(attempt.rows[0].server)
+    if attempt.all_started:
+        job = replace(job, standing=None)  # until then it may be withdrawn
+    if job.state == "starting" and attempt.all_started:
+        job = move(state, job, "run", "is running")
+        if job.latest.late_launch_s and not attempt.partly_released:
+            state.changes.facts += reintroduce(job, state.ledger)
+    else:
+        orders.put_job(state, job)
+
+
+def held(state: State, task: Task) -> None:
+    orders.put_job(state, state.jobs[task.job].with_row(task.node_rank, phase="held"))
+
+
+def gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
+    job, number = state.jobs[task.job], state.row_of(task).server
+    server = state.servers[number]
+    others = tuple(other for other in server.tasks if other.job != task.job)
+    state.put_server(number, replace(server, tasks=others))
+    if job.latest.partly_released:
+        state.changes.facts.append(TaskLeft(number))
+        job = lifecycle.stop_billing(state, job, tasks=1)
+    now_s, silence = state.ledger.uptime_s, _silence(state, job, number)
+    job = job.with_row(task.node_rank, phase="gone", exit=end, gone_s=now_s, silence=silence)
+    job = job.with_attempt(loss=loss) if loss else job
+    if end.code and not job.stop_cause:
+        job = _with_a_silent_peer(state, job)
+    job = judge(state, _note_lost_output(state, job, task, end), task.node_rank)
+    if job.latest.rows.gone < job.latest.width:
+        orders.put_job(state, job)
+    else:
+        lifecycle.end_attempt(state, job)
+
+
+def not_found(state: State, task: Task, was_unheard: bool) -> None:
+    """Its server's new agent knows nothing of it.
+
+    So it is if the task ended between a backup and its restore, and the others may then be saving
+    or finishing. They are left alone, and it counts as lost only once they have all gone.
+    """
+    job = state.jobs[task.job]
+    if was_unheard and job.state == "running" and job.latest.width > 1 and not job.spec.runs_once:
+        name = state.server_name(state.row_of(task).server)
+        event = f"cannot succeed, since a restore forgot how task {task.node_rank} on {name} ended"
+        is_first = not job.latest.lost_peers
+        state.put_job(job.with_row(task.node_rank, forgotten=True), event if is_first else None)
+    lost(state, task, _NOT_FOUND)
+
+
+def lost(state: State, task: Task, end: Exit) -> None:
+    """Its server has been rebooted or fenced, which harms no job that was still on standby."""
+    job = state.jobs[task.job]
+    if job.latest.standby:
+        withdraw(state, job, f"{state.server_name(state.row_of(task).server)} went down")
+        return
+    insort(lost_peers := list(job.latest.lost_peers), task.node_rank)
+    orders.put_job(state, job.with_attempt(lost_peers=tuple(lost_peers)))
+    gone(state, task, end)
+
+
+def withdraw(state: State, job: Job, reason: str) -> None:
+    """Gives up a start. One on standby ends at once, since no agent has anything to stop."""
+    attempt = stop(state, job, "withdrawal", reason).latest
+    for number in attempt.placement.servers if attempt.standby else ():
+        if task := state.servers[number].task_of(job.id):
+            gone(state, task, Exit("unstarted"))
+
+
+def _silence(state: State, job: Job, number: int) -> Silence | None:
+    server = state.servers[number]
+    if server.replica is None:
+        return Silence(server.silent_since_s)
+    is_recent = server.heard_again_s > job.latest.placed_uptime_s
+    return Silence(server.silent_since_s, server.heard_again_s) if is_recent else None
+
+
+def _with_a_silent_peer(state: State, job: Job) -> Job:
+    """So that a first crash is put down to a dead server at once, and not only at its fence."""
+    for node_rank, row in enumerate(job.latest.rows if state.silent else ()):
+        if row.server in state.silent and not row.exit:
+            job = job.with_row(node_rank, silence=_silence(state, job, row.server))
+            return job.with_attempt(witnesses=(*job.latest.witnesses, node_rank))
+    return job
+
+
+def _note_lost_output(state: State, job: Job, task: Task, end: Exit) -> Job:
+    if end.short_log:
+        short_logs = sorted((*job.short_logs, (task.attempt, task.node_rank)))
+        job = replace(job, short_logs=tuple(short_logs[-SHORT_LOGS_KEPT:]))
+    if not end.lost_output:
+        return job
+    name = state.server_name(state.row_of(task).server)
+    told = f"in attempt {task.attempt} on {name}, {end.lost_output}"
+    event = None if job.lost_output else f"lost output: {told}"
+    return orders.put_job(state, replace(job, lost_output=told), event)

@@ -1,0 +1,212 @@
+"""An attempt: one placement of a job, with a row for each of its tasks.
+
+Rows and stop orders are the facts. `attempts.outcome` derives from them how the attempt ends, and
+the counts are kept beside the rows so that no report has to read them all.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from typing import Literal, get_args
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hocket.model.messages import Exit, Peer
+from hocket.model.plan import Placement
+
+ROWS_A_PAGE = 128
+
+# Why an attempt is told to stop. `transitions` says what follows each.
+StopCause = Literal[
+    "cancellation",
+    "time_limit",
+    "withdrawal",  # a server could not start its task, and no task is known to have run
+    "hang",
+    "failure",
+    "checkpoint",  # it is to save and be queued again
+    "requeue",  # a batch script is to run again from its beginning, as by `scontrol requeue`
+]
+
+Phase = Literal[
+    "placed",
+    "ready",  # its agent could start it; see `standby`
+    "running",
+    "held",  # it is ending, and awaits the order to signal its trainers; see `checkpoints`
+    "gone",  # it is proven to have no process left
+]
+
+TaskProgress = Literal["starting", "running", "ran", "may have run", "never ran"]
+TASK_PROGRESS: tuple[TaskProgress, ...] = get_args(TaskProgress)
+
+
+class Silence(Struct, frozen=True, array_like=True, gc=False):
+    """The uptimes between which a server's agent was not heard."""
+
+    since_s: float
+    until_s: float | None = None  # none: it had not come back
+
+
+class Row(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What is known of one task."""
+
+    server: int
+    phase: Phase = "placed"
+    started: bool = False  # its agent has said so; this stays when it is gone
+    stalled: bool = False  # it has stopped looping
+    exit: Exit | None = None
+    gone_s: float = 0.0  # the uptime when the exit was recorded
+    silence: Silence | None = None  # its server's latest during the attempt, noted with the exit
+    forgotten: bool = False  # a restore lost its real exit, so it counts as lost
+
+    @property
+    def progress(self) -> TaskProgress:
+        if self.exit is None:
+            return "running" if self.started else "starting"
+        if self.exit.cause == "unstarted":
+            return "never ran"
+        if self.started:
+            return "ran"
+        return "may have run" if self.exit.cause == "lost" else "never ran"
+
+
+class Rows(Struct, frozen=True, omit_defaults=True, gc=False):
+    """An attempt's rows by node rank, and their counts. A change copies only one page of them."""
+
+    pages: tuple[tuple[Row, ...], ...] = ()
+    ready: int = 0
+    started: int = 0
+    stalled: int = 0
+    held: int = 0
+    gone: int = 0
+
+    @classmethod
+    def of(cls, rows: Sequence[Row]) -> "Rows":
+        firsts = range(0, len(rows), ROWS_A_PAGE)
+        pages = tuple(tuple(rows[first : first + ROWS_A_PAGE]) for first in firsts)
+        return cls(pages, *map(sum, zip(*map(_counts, rows), strict=True)))
+
+    def __getitem__(self, node_rank: int) -> Row:
+        return self.pages[node_rank // ROWS_A_PAGE][node_rank % ROWS_A_PAGE]
+
+    def __iter__(self) -> Iterator[Row]:
+        return chain.from_iterable(self.pages)
+
+    def put(self, node_rank: int, row: Row) -> "Rows":
+        number, place = divmod(node_rank, ROWS_A_PAGE)
+        pages, page = list(self.pages), list(self.pages[number])
+        old, page[place] = page[place], row
+        pages[number] = tuple(page)
+        counts = self.ready, self.started, self.stalled, self.held, self.gone
+        columns = zip(counts, _counts(old), _counts(row), strict=True)
+        return Rows(tuple(pages), *(count - less + more for count, less, more in columns))
+
+
+def _counts(row: Row) -> tuple[bool, ...]:
+    """What a row adds to each count, in the order of the fields of `Rows`."""
+    phase = row.phase
+    return phase == "ready", row.started, row.stalled, phase == "held", phase == "gone"
+
+
+class StopOrder(Struct, frozen=True, array_like=True, gc=False):
+    """A person, the planner or the watchdog has asked for the attempt to end."""
+
+    cause: StopCause
+    reason: str
+
+
+class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
+    """How an attempt ends. With no cause it has succeeded, or nothing has gone wrong so far."""
+
+    cause: StopCause | None = None
+    reason: str = ""
+    exit_code: int | None = None
+    failed_rank: int | None = None  # the first process to fail, if the failure is the job's own
+    suspect: int | None = None  # that process's server; see `bad_servers`
+    avoid: int | None = None  # a server that the next attempt should keep off
+
+
+NO_OUTCOME = Outcome()
+NO_ROWS = Rows()
+
+
+class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Every placement makes a new one. Times named `uptime` are by `Ledger.uptime_s`."""
+
+    number: int
+    placement: Placement
+    rows: Rows = NO_ROWS  # until it is over
+    ran: bytes = b""  # from then on: for each task, its index in `TASK_PROGRESS`
+    peers: tuple[Peer, ...] = ()  # where its tasks listen, by node rank, until it is over
+    gang_port: int = 0  # if it has several servers; see `gang_ports`
+    withdrawn: int = 0  # how many earlier attempts never ran
+    untimed: bool = False  # it was placed while the planner loaded, which has not planned it since
+
+    placed_s: float = 0.0
+    placed_uptime_s: float = 0.0
+    late_launch_s: float = 0.0  # by so much at most, a lost connection put off a task's start
+    standby: bool = False  # no task may start yet; see `standby`
+    last_loop_s: float = 0.0  # while it is hung, about when it last looped
+    lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
+
+    orders: tuple[StopOrder, ...] = ()
+    witnesses: tuple[int, ...] = ()  # the node ranks of the few rows that decide `outcome` so far
+    outcome: Outcome = NO_OUTCOME  # final once every task is gone
+    stopped_uptime_s: float = 0.0  # when its tasks were told to stop
+
+    loss: float = 0.0  # the share of its time that it lost to the network
+    partly_released: bool = False  # some tasks linger, and the servers of the rest are free again
+    freed_accelerator_s: float = 0.0  # what the slots that it no longer holds had taken
+
+    @property
+    def width(self) -> int:
+        """How many servers it has."""
+        return len(self.placement.servers)
+
+    @property
+    def accelerators(self) -> int:
+        return self.width * len(self.placement.slots)
+
+    @property
+    def live_accelerators(self) -> int:
+        """Those of its tasks that are not gone yet."""
+        return (self.width - self.rows.gone) * len(self.placement.slots)
+
+    @property
+    def held_accelerators(self) -> int:
+        """What counts against its quota: all its accelerators, until it is partly released."""
+        return self.live_accelerators if self.partly_released else self.accelerators
+
+    def accelerator_s(self, uptime_s: float) -> float:
+        """The accelerator-seconds that it has used by this uptime."""
+        return self.freed_accelerator_s + self.held_accelerators * (uptime_s - self.placed_uptime_s)
+
+    @property
+    def all_started(self) -> bool:
+        return self.rows.started == self.width
+
+    @property
+    def launched_uptime_s(self) -> float:
+        """From when its time limit is counted. Agents count from the start of its processes."""
+        return self.placed_uptime_s + self.late_launch_s
+
+    @property
+    def lasted_s(self) -> float:
+        """How long it had run when it was told to stop."""
+        return self.stopped_uptime_s - self.placed_uptime_s
+
+    def order(self, cause: StopCause) -> StopOrder | None:
+        for order in self.orders:
+            if order.cause == cause:
+                return order
+        return None
+
+    def progress(self, node_rank: int) -> TaskProgress:
+        return TASK_PROGRESS[self.ran[node_rank]] if self.ran else self.rows[node_rank].progress
+
+    def closed(self) -> "Attempt":
+        """What is kept once it is over. The rows of a wide job would take megabytes."""
+        ran = bytes(TASK_PROGRESS.index(row.progress) for row in self.rows)
+        return replace(self, rows=NO_ROWS, ran=ran, peers=(), lost_peers=(), witnesses=())
+
+
+NO_ATTEMPT = Attempt(0, Placement((), ()))

@@ -1,0 +1,238 @@
+"""What is known of a job, across its attempts.
+
+It is frozen and replaced whole, so that a snapshot can be taken at once and written at leisure.
+"""
+
+from msgspec import Struct, field
+from msgspec.structs import asdict, replace
+
+from hocket.model.api import FINISHED, Hold, JobEvent, JobState, JobStop
+from hocket.model.arrays import split_id
+from hocket.model.cluster import Cluster
+from hocket.model.dependencies import Dependency
+from hocket.model.job import Profile, Request
+from hocket.model.job_control import JobUpdate
+from hocket.model.mesh import Mesh
+from hocket.model.plan import Placement, Plan
+from hocket.model.planning import Standing
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.array_progress import Progress
+from hocket.scheduler.core.state.attempt import NO_ATTEMPT, Attempt, StopCause
+from hocket.scheduler.core.state.packed_specs import unpack
+
+PLACED: tuple[JobState, ...] = ("starting", "running", "stopping")
+
+
+class Backoff(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What holds a queued job back after a failure. Times are uptimes. See `attempts.backoff`."""
+
+    wait_s: float = 0.0  # before its latest restart
+    until_s: float = 0.0  # when that wait ends; 0 once it has
+    avoid: tuple[int, ...] = ()  # servers on which it, or its user's other jobs, failed
+    avoid_until_s: float = 0.0
+
+
+NO_BACKOFF = Backoff()
+
+
+class Job(Struct, frozen=True, omit_defaults=True, gc=False):
+    """A job as the scheduler knows it. Times named `uptime` are by `Ledger.uptime_s`."""
+
+    id: str
+    user: str
+    key: str  # of its submission
+    stored_spec: JobSpec | bytes = field(name="spec")  # read it as `spec`; see `packed_specs`
+    size_bytes: int  # roughly what it costs a replica to remember
+    submitted_s: float
+    timing: bool  # it may be given turns; its user can switch that while it runs
+    recipe: str = ""  # shared by its user's jobs that run alike
+    spare_slots: int = 0  # that it reserves only for their cores or memory
+    state: JobState = "queued"
+    reason: str = ""  # why it is held, stopping or finished
+    cancelled: bool = False  # from the request on, while it may still be stopping or held
+    restored: bool = False  # it comes from a backup, and may have run since
+    may_repeat: bool = False  # it is held for its key; see `forgotten_keys`
+    released_to: int | None = None  # a server where it ran, after a release that the backup lacks
+    finished_s: float | None = None
+    finished_uptime_s: float = 0.0
+    history: tuple[JobEvent, ...] = ()
+    event_bytes: int = 0  # the part of its size that is for its history
+
+    array: Progress | None = None  # if this is the record of an array, which itself never runs
+    holds: tuple[Hold, ...] = ()
+    awaits: tuple[Dependency, ...] = ()  # on jobs that have not ended
+    unmet: str = ""  # why one of its dependencies can never be met
+    as_submitted: JobUpdate | None = None  # what updates have replaced in its spec
+    revised: int = 0  # a position in the log; a planner that had not seen it may not start the job
+
+    attempt: int = 0  # rises with every placement, and jumps at a release after a restore
+    latest: Attempt = NO_ATTEMPT
+    earlier: tuple[tuple[int, Placement], ...] = ()  # the few attempts before that, numbered
+    earlier_servers: bytes = b""  # of those before them; see `earlier_servers`
+    restarts_used: int = 0  # attempts that followed a failure, of the `spec.restarts` allowed
+    backoff: Backoff = NO_BACKOFF
+
+    lost_output: str = ""  # where and why some of what it printed was last lost
+    short_logs: tuple[tuple[int, int], ...] = ()  # the attempts and node ranks that lack their end
+
+    stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save, once over
+    queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
+    ran_s: float = 0.0  # in the attempts that ended with a checkpoint
+    limit_used_s: float = 0.0  # of its time limit, by stopped attempts since it last failed
+    room: tuple[int, ...] = ()  # servers that the planner is emptying for it
+    # Its place in the queue and promised start, until all its tasks have started.
+    standing: Standing | None = None
+
+    version: int = 0  # of its plan
+    plan: Plan = Plan()
+    profile: Profile | None = None  # its loop and burst, declared or learned
+
+    @property
+    def accelerators(self) -> int:
+        """Those that it reserves, and is charged for. It may use only `spec.accelerators`."""
+        return self.spec.accelerators + self.spare_slots
+
+    @property
+    def spec(self) -> JobSpec:
+        """What the user asked for."""
+        stored = self.stored_spec
+        return unpack(stored) if isinstance(stored, bytes) else stored
+
+    @property
+    def placement(self) -> Placement:
+        return self.latest.placement
+
+    @property
+    def stop_cause(self) -> StopCause | None:
+        """Why its latest attempt was told to stop."""
+        return self.latest.outcome.cause
+
+    @property
+    def exit_code(self) -> int | None:
+        """That of the first process to fail, or 0 on success."""
+        if self.state == "succeeded":
+            return 0
+        return self.array.exit_code if self.array else self.latest.outcome.exit_code
+
+    def with_attempt(self, **fields: object) -> "Job":
+        return replace(self, latest=replace(self.latest, **fields))
+
+    def with_row(self, node_rank: int, **fields: object) -> "Job":
+        rows = self.latest.rows
+        return self.with_attempt(rows=rows.put(node_rank, replace(rows[node_rank], **fields)))
+
+    def with_backoff(self, **fields: object) -> "Job":
+        backoff = replace(self.backoff, **fields)
+        return replace(self, backoff=NO_BACKOFF if backoff == NO_BACKOFF else backoff)
+
+    @property
+    def submitted_spec(self) -> JobSpec:
+        return replace(self.spec, **asdict(self.as_submitted)) if self.as_submitted else self.spec
+
+    @property
+    def progress(self) -> Progress:
+        assert self.array
+        return self.array
+
+    @property
+    def is_element(self) -> bool:
+        return "_" in self.id
+
+    @property
+    def index(self) -> int:
+        return int(self.id.partition("_")[2])
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether it is an element that is held only until its array lets it into the queue."""
+        is_free = not (self.holds or self.unmet or self.cancelled)
+        return self.state == "held" and self.is_element and is_free
+
+    @property
+    def may_have_run(self) -> bool:
+        """Whether a restore holds it for what it may have done itself, and not just for its key."""
+        return "restore" in self.holds and (self.restored or not self.may_repeat)
+
+    @property
+    def is_placed(self) -> bool:
+        return self.state in PLACED
+
+    @property
+    def is_hung(self) -> bool:
+        """Whether every task has stalled.
+
+        Not once one has ended: the rest may be saving results.
+        """
+        rows = self.latest.rows
+        return self.state == "running" and not rows.gone and rows.stalled == self.latest.width
+
+    @property
+    def is_finished(self) -> bool:
+        return self.state in FINISHED
+
+    @property
+    def has_restarts_left(self) -> bool:
+        return self.restarts_used < self.spec.restarts
+
+    @property
+    def may_restart(self) -> bool:
+        is_own_fault = self.latest.outcome.failed_rank is not None
+        only_if_lost = self.spec.batch and self.spec.batch.only_if_lost
+        return self.has_restarts_left and not (is_own_fault and only_if_lost)
+
+    @property
+    def is_stoppable(self) -> bool:
+        """Whether it may be told to save. Not if it comes from a backup, since it would be held."""
+        return self.spec.stoppable and not self.restored
+
+    @property
+    def time_left_s(self) -> float | None:
+        """The time limit of its next or present attempt."""
+        limit_s = self.spec.time_limit_s
+        return limit_s and max(0.1, limit_s - self.limit_used_s)
+
+    @property
+    def alarm_s(self) -> float:
+        """The uptime at which its backoff or its avoidance of servers ends. 0 if neither."""
+        backoff = self.backoff
+        return backoff.until_s or backoff.avoid_until_s if self.state == "queued" else 0.0
+
+    @property
+    def held_accelerators(self) -> int:
+        return self.latest.held_accelerators if self.is_placed else 0
+
+    def mesh(self, cluster: Cluster) -> Mesh:
+        """Its declared mesh. Empty if that no longer fits, because servers have changed in size."""
+        width = cluster.pool(self.spec.pool).accelerators_per_server
+        try:
+            return self.spec.mesh_between_servers(width)
+        except ValueError:
+            return ()
+
+    @property
+    def request(self) -> Request:
+        spec, time_left_s = self.spec, self.time_left_s
+        return Request(
+            name=self.id,
+            accelerators=self.accelerators,
+            submit_s=self.queued_uptime_s,
+            declared=spec.declared,
+            time_limit_s=time_left_s and time_left_s + self.ran_s,
+            priority=spec.priority,
+            tenant=spec.tenant,
+            timing=self.timing,
+            user=self.user,
+            recipe=self.recipe or None,
+            stoppable=self.is_stoppable,
+            ran_s=self.ran_s,
+            stops=self.stops[-1].number if self.stops and self.ran_s else 0,
+            avoid=self.backoff.avoid,
+            grace_s=spec.grace_s,
+            save_limit_s=spec.save_limit_s if spec.stoppable else 0.0,
+            number=int(split_id(self.id)[0]),
+            pool=spec.pool,
+            exclude=spec.exclude,
+            learned=None if self.profile == spec.declared else self.profile,
+            cores=spec.cores or 0,
+            memory_gib=spec.memory_gib or 0.0,
+        )

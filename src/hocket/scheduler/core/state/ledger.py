@@ -1,0 +1,94 @@
+"""What is known of the site: the log's position, its settings, and its users' accounts."""
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from hocket.model.cluster import Cluster
+from hocket.model.job import RecipeStats
+from hocket.model.usage import FairShare
+from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.server import PowerOff
+
+NO_CLUSTER = Cluster(rack_of=(), link_gbps=(), spines=1)
+
+
+class Spent(Struct, frozen=True, array_like=True):
+    accelerator_s: float = 0.0
+    lost_accelerator_s: float = 0.0
+    stops: int = 0
+    stop_accelerator_s: float = 0.0
+
+    def charged(self, accelerator_s: float, loss: float) -> "Spent":
+        lost_s = self.lost_accelerator_s + accelerator_s * loss
+        return replace(
+            self, accelerator_s=self.accelerator_s + accelerator_s, lost_accelerator_s=lost_s
+        )
+
+    def stopped(self, accelerator_s: float) -> "Spent":
+        saving_s = self.stop_accelerator_s + accelerator_s
+        return replace(self, stops=self.stops + 1, stop_accelerator_s=saving_s)
+
+
+class Account(Struct):
+    """What is kept about a user after their jobs are forgotten."""
+
+    forgotten_until_s: float = 0.0  # a key dated up to here may have made a forgotten job
+    kept_keys: set[str] = set()  # keys with no usable date, which must be remembered for good
+    spent: dict[str, Spent] = {}  # by tenant
+    failing_on: tuple[int, ...] = ()  # the last two servers to fail its jobs; one after a success
+    busy_until_s: float = 0.0  # see `pacing`
+
+
+class Ledger(Struct):
+    """All of the state but its jobs and servers: the log's position, settings and accounts."""
+
+    epoch: int = 0
+    position: int = 0
+    leader: int | None = None
+    successor: int | None = None  # the replica that has been asked to take over
+    at_s: float = 0.0  # the date, to be shown to people; the leader's clock may be wrong
+    uptime_s: float = 0.0  # for the planner, and all else that measures time, since it never jumps
+    origin_s: float = 0.0  # the date less the uptime
+    generation: int = 0  # rises whenever the planner must be built anew
+    next_job: int = 1
+    first_version: int = 1
+    restored_s: int = 0  # when the store was last restored
+    restored_uptime_s: float = 0.0
+    keys_in_doubt: bool = False  # from then until an operator trusts them
+    counts_quotas_anew: bool = False  # until all servers have first been heard since
+    unlisted: tuple[int, ...] = ()  # servers whose agents have called since, though they were lost
+    untold_attempt: int = 0  # the highest that any server has left out of `Status.released`
+    cluster: Cluster = NO_CLUSTER
+    link_gbps: dict[int, float] = {}  # where it is not as built
+    timing: bool = True
+    stops: bool = True  # the planner may stop jobs that allow it
+    most_save_limit_s: float = 3600.0
+    most_grace_s: float = 3600.0
+    quotas: dict[str, int] = {}
+    priority_limits: dict[str, int] = {}  # by tenant, where it is not 0
+    members: dict[str, tuple[str, ...]] = {}  # by tenant
+    accounts: dict[str, Account] = {}
+    fair_share: FairShare = field(default_factory=FairShare)
+    power_offs: tuple[PowerOff, ...] = ()
+    recipes: dict[str, dict[str, RecipeStats]] = {}  # by user, then recipe, oldest first
+    failed_saves: dict[str, dict[str, str]] = {}  # likewise: the job, until another save succeeds
+    revoked_ms: dict[str, int] = {}  # by identity: what was issued up to then is void
+    agenda: dict[str, dict[str, None]] = {}  # by user, the jobs that need a follow-up
+    # By role and person, and then by request, recent answers for retries, oldest first.
+    answers: dict[str, dict[bytes, str]] = {}
+
+    @property
+    def tenants(self) -> set[str]:
+        """Those that an operator has set up."""
+        return {*self.members, *self.quotas, *self.priority_limits, *self.fair_share.shares}
+
+    def date_of(self, uptime_s: float) -> float:
+        return self.origin_s + uptime_s
+
+    def failed_save(self, job: Job) -> str | None:
+        """The job of this one's recipe that failed to save, unless any has saved since."""
+        return self.failed_saves.get(job.user, {}).get(job.recipe) if job.spec.stoppable else None
+
+    def planner_may_stop(self, job: Job) -> bool:
+        can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
+        return self.stops and can_show_a_save and not self.failed_save(job)

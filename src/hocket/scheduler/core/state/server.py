@@ -1,0 +1,134 @@
+"""What is known of a server. Like a job, it is frozen and replaced whole."""
+
+from msgspec import Struct
+
+from hocket.model.api import ServerState
+from hocket.model.messages import Holding, Meeting
+from hocket.model.resources import UNMEASURED, Machine
+
+
+class Task(Struct, frozen=True, array_like=True, gc=False):
+    """A job's part on one server, which holds these slots until it is gone. See also its `Row`."""
+
+    job: str
+    attempt: int
+    node_rank: int
+    slots: tuple[int, ...]
+
+
+FORGOTTEN_REPLICA = 1_000_000  # of a power order that stands for any that a restore forgot
+DEAD_REPLICA = 1_000_001  # of one whose replica an operator has declared dead
+
+
+class PowerOrder(Struct, frozen=True, array_like=True, gc=False):
+    """A replica may be running the power command for this server. See `power_orders`."""
+
+    replica: int
+    position: int  # of the entry that opened it
+
+
+class PowerOff(Struct, frozen=True, array_like=True, gc=False):
+    """A server that was switched off. It counts against the limit for an hour."""
+
+    server: int
+    silent_since_s: float
+    uptime_s: float
+
+
+class Failures(Struct, frozen=True, array_like=True, gc=False):
+    """One user's early failures on a server, since it last ran a job well. Times are uptimes."""
+
+    user: str
+    count: int = 0
+    last_s: float = 0.0
+    times_avoided: int = 0
+    avoided_until_s: float = 0.0
+    recipe: str = ""  # of the latest
+    lasted_s: float = 0.0  # how long that ran
+    confirmed: bool = False  # that recipe works on another server
+
+
+class Server(Struct, frozen=True, omit_defaults=True, gc=False):
+    incarnation: str = ""
+    address: str = ""
+    first_port: int = 0
+    launch_table: str = ""  # the id of its agent's record of the tasks that have begun
+    machine: Machine = UNMEASURED
+    problem: str = ""  # why its agent wants no new jobs
+    undersized: bool = False  # it has far less than most of its pool; see `resources`
+    incomplete: bool = False  # its agent last said that it cannot account for some processes
+    replica: int | None = None  # the one its agent is connected to
+    # The uptime when it last fell silent, which identifies that silence.
+    silent_since_s: float = 0.0
+    heard_again_s: float = 0.0  # the uptime when a silence last ended
+    connected_s: float = 0.0  # the uptime when its agent last started, or came to that replica
+    tasks: tuple[Task, ...] = ()
+    orphans: tuple[str, ...] = ()  # jobs that run here, though the log has no such task
+    restored: bool = False  # from a restore until it is known to have no orphans
+    drained: str | None = None  # the reason
+    fenced: str | None = None  # the reason
+    removed: bool = False
+    power_orders: tuple[PowerOrder, ...] = ()  # while there is one, nothing is placed here
+    power_failure: str = ""  # why it was not switched off, in its latest silence
+    failures: tuple[Failures, ...] = ()
+    avoided_until_s: float = 0.0  # by everybody's jobs
+    avoided_for: str = ""  # the user whose failure last caused that, and who cannot renew it
+    set_aside: str = ""  # the reason
+    set_aside_for: str = ""  # likewise
+    set_aside_until_s: float = 0.0
+    times_set_aside: int = 0  # in a row
+    gangs: tuple[str, ...] = ()  # jobs that may still have a port here; see `gang_ports`
+    orphans_meeting: Meeting | None = None  # it counts only while there are orphans
+    holdings: tuple[Holding, ...] = ()  # of the orphans that a restore left it
+    issued_ms: int = 0  # the date of the credentials with which its agent registered
+
+    @property
+    def state(self) -> ServerState:
+        if self.removed:
+            return "removed"
+        if self.fenced is not None:
+            return "fenced"
+        if self.replica is None:
+            return "silent" if self.address else "unregistered"
+        if self.drained is not None or self.set_aside:
+            return "drained"
+        return "unready" if self.problem or self.power_orders or self.undersized else "up"
+
+    @property
+    def size(self) -> tuple[int, float] | None:
+        """The cores and memory that its agent found, if it is in service."""
+        is_out = self.removed or self.drained is not None or self.fenced is not None
+        return (
+            None
+            if is_out or not self.machine.cores
+            else (self.machine.cores, self.machine.memory_gib)
+        )
+
+    @property
+    def found_size(self) -> tuple[int, float] | None:
+        """The same, even while it is drained or fenced."""
+        machine = self.machine
+        return None if self.removed or not machine.cores else (machine.cores, machine.memory_gib)
+
+    @property
+    def planned_size(self) -> tuple[int, float]:
+        """Its cores and memory, for the planner. Zeros if it takes no jobs whatever they are."""
+        is_out = self.removed or self.drained is not None or self.fenced is not None
+        machine = UNMEASURED if is_out or self.undersized else self.machine
+        return machine.cores, machine.memory_gib
+
+    @property
+    def usable(self) -> bool:
+        return self.state == "up" and not self.orphans
+
+    @property
+    def unheard(self) -> bool:
+        """Whether it has not reported since a restore, so that anything may be running on it."""
+        return self.restored and not self.orphans and not self.removed
+
+    @property
+    def busy_slots(self) -> int:
+        return sum(len(task.slots) for task in self.tasks)
+
+    def task_of(self, job: str) -> Task | None:
+        return next((task for task in self.tasks if task.job == job), None)
