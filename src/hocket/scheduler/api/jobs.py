@@ -251,7 +251,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
     slots = min(job.accelerators, size.slots)
     return api.JobDetail(
         **asdict(summary(replica.state, job)),
-        spec=job.spec,
+        spec=job.spec.as_shown(),
         cores=size.cores_of(job.spec, slots),
         memory_gib=size.memory_of(job.spec, slots),
         tasks=[_task_view(replica.state, job, number) for number in job.placement.servers],

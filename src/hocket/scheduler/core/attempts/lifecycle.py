@@ -36,6 +36,7 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import put_plan
+from hocket.scheduler.core.state.sizes import login_bytes
 from hocket.scheduler.core.state.state import State
 
 _OUTCOMES: dict[Event, str] = {"succeed": "succeeded", "fail": "failed", "cancel": "was cancelled"}
@@ -165,6 +166,8 @@ def _requeue(state: State, job: Job, sentence: str) -> None:
 def finish(state: State, job: Job, event: Event) -> None:
     job = replace(job.with_backoff(until_s=0.0), plan=Plan(job.plan.turns), room=(), standing=None)
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
+    size_bytes = job.size_bytes - login_bytes(job.spec)
+    job = replace(job, stored_spec=job.spec.without_secrets(), size_bytes=size_bytes)
     move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
 
 

@@ -7,8 +7,6 @@ key with no date is kept for good instead. So is one dated far ahead, since such
 refuse the user's next keys. No clock has to be right for any of this.
 """
 
-import re
-
 from msgspec.structs import replace
 
 from hocket.model import words
@@ -24,22 +22,18 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account, Spent
 from hocket.scheduler.core.state.recipes import recipe_of
+from hocket.scheduler.core.state.sizes import STRING_BYTES, login_bytes, text_bytes
 from hocket.scheduler.core.state.state import State
 
 HISTORY_S = 7 * 86_400.0
 HISTORY_BYTES = 150_000_000
 ACTIVE_BYTES = 300_000_000
 JOB_BYTES = 1_200
-STRING_BYTES = 60
-WIDE_STRING_BYTES = 30  # more, for one that is not ASCII
 PART_BYTES = 300  # of each dependency, and each further range of an array
 
 KEY_AHEAD_S = 3600.0
 KEPT_KEYS = 300_000
 TENANTS_OF_A_USER = 100
-
-_BEYOND_A_BYTE = re.compile(r"[^\x00-\xff]")
-_BEYOND_TWO_BYTES = re.compile(r"[^\x00-\uffff]")
 
 
 def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
@@ -53,8 +47,8 @@ def has_room(held: int, wanted: int, all_held: int, capacity: int) -> bool:
 def submit(state: State, command: Submit) -> Acknowledgement:
     user, key, spec, ledger = command.user, command.key, command.spec, state.ledger
     if known := state.by_key[user].get(key):
-        first = state.jobs[known].submitted_spec
-        if spec not in (first, replace(first, tenant=DEFAULT_TENANT)):
+        first = state.jobs[known].submitted_spec.without_secrets()
+        if spec.without_secrets() not in (first, replace(first, tenant=DEFAULT_TENANT)):
             raise Refused("conflict", f"the key {key} already made job {known}, which differs")
         return Acknowledgement(known, duplicate=True, spare_slots=state.jobs[known].spare_slots)
 
@@ -207,22 +201,14 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
 
 
 def _size_bytes(spec: JobSpec) -> int:
-    strings = (*spec.command, *spec.env, *spec.env.values(), spec.workdir or "")
+    strings = (*spec.command, *spec.env, *spec.env.values(), *spec.pass_env, spec.workdir or "")
     strings += tuple(
         filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))
     )
     others = spec.name, spec.exclude, spec.image, spec.mesh, spec.checkpoint, spec.array
-    size_bytes = JOB_BYTES + STRING_BYTES * len(strings)
+    size_bytes = JOB_BYTES + STRING_BYTES * len(strings) + login_bytes(spec)
     size_bytes += sum(map(text_bytes, filter(None, (*strings, *others))))
     if spec.array or spec.dependency:
         size_bytes += PART_BYTES * ((spec.array or "").count(",") + len(dependencies.of(spec)))
         size_bytes += len(spec.dependency or "")  # which may name one job many times
     return size_bytes
-
-
-def text_bytes(text: str) -> int:
-    """Python keeps every letter as wide as the widest, and its UTF-8 too once that was made."""
-    if text.isascii():
-        return len(text)
-    width = 4 if _BEYOND_TWO_BYTES.search(text) else 2 if _BEYOND_A_BYTE.search(text) else 1
-    return WIDE_STRING_BYTES + width * len(text) + len(text.encode())

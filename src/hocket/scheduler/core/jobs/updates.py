@@ -21,6 +21,7 @@ from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
+from hocket.scheduler.core.state.sizes import text_bytes
 from hocket.scheduler.core.state.state import State
 
 
@@ -77,7 +78,7 @@ def _growth_bytes(job: Job, name: str) -> int:
     """A job keeps the name that it was submitted with, beside any other."""
     old = job.spec.name
     first = job.as_submitted.name if job.as_submitted else old
-    return (name != first) * admission.text_bytes(name) - (old != first) * admission.text_bytes(old)
+    return (name != first) * text_bytes(name) - (old != first) * text_bytes(old)
 
 
 def _in_words(change: JobUpdate) -> str:

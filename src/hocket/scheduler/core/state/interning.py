@@ -36,6 +36,7 @@ def _interned_spec(spec: JobSpec) -> JobSpec:
         spec,
         command=tuple(map(_shared, spec.command)),
         env={name: _shared(value) for name, value in spec.env.items()},
+        login_env=spec.login_env and {n: _shared(value) for n, value in spec.login_env.items()},
         workdir=spec.workdir and _shared(spec.workdir),
         tenant=_shared(spec.tenant),
         declared=spec.declared and _first_equal(spec.declared),
