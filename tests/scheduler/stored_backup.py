@@ -48,7 +48,7 @@ async def write(folder: Path) -> Path:
         for number, chunk in enumerate(chunks):
             assert await log.put_chunk(position, number, chunk)
         assert await log.publish_snapshot(Manifest(position, len(chunks), sum(map(len, chunks))))
-        await operator.back_up(folder / "backup")
+        await operator.copy_store(folder / "backup")
     return folder / "backup"
 
 

@@ -16,6 +16,7 @@ from hocket.model.frames import frame
 from hocket.model.messages import Desired, Ping
 from hocket.model.routes import JOBS
 from hocket.model.spec import JobSpec
+from hocket.scheduler.backup import back_up
 from hocket.scheduler.core.servers.presence import check_still_silent
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.core.state.commands import Entry, Refused
@@ -27,7 +28,7 @@ from hocket.site.identity import Identity
 from hocket.store.managed import peers, supervisor
 from hocket.store.managed.rules import Order
 from hocket.store.operator import operate
-from tests.scheduler.invariants import loaded, validate
+from tests.scheduler.invariants import contents, loaded, validate
 from tests.scheduler.served import Served, request
 from tests.scheduler.stored_backup import FOLDER, TURNS
 from tests.store.members import running_members
@@ -79,6 +80,33 @@ def test_a_stored_backup_can_be_restored(tmp_path: Path, version: int) -> None:
     ]
 
 
+def test_a_backup_is_a_snapshot_with_no_log(tmp_path: Path) -> None:
+    old, new = tmp_path / "old", tmp_path / "new"
+    old.write_bytes(lzma.decompress((FOLDER / "format-5.db.xz").read_bytes()))
+
+    async def story() -> None:
+        async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
+            await operator.restore(old, frozenset())
+            before = await follow(Log(members.new_client()))
+            with (
+                patch("hocket.scheduler.backup.apply", side_effect=KeyError("planted")),
+                pytest.raises(HocketError, match=r"planted.*new.with-log is a plain copy"),
+            ):
+                await back_up(operator, new)
+            await back_up(operator, new)
+            await operator.restore(new, frozenset())
+            after = await follow(log := Log(members.new_client()))
+            assert contents(after.state) == contents(before.state)
+            assert before.snapshot.position < after.snapshot.position == before.position
+            assert not await log.entries(before.position - 2, 9)
+            assert await log.append((1, after.position), 2, STATE.encode(ENTRY))
+
+    asyncio.run(story())
+    assert b"Submit" in (tmp_path / "new.with-log").read_bytes()
+    assert b"Submit" not in new.read_bytes()
+    assert new.stat().st_mode & 0o777 == 0o600
+
+
 @pytest.mark.parametrize(
     ("entry", "words"),
     [
@@ -97,9 +125,9 @@ def test_neither_a_log_nor_a_backup_of_another_format_is_used(
             with pytest.RaisesGroup(pytest.RaisesExc(FormatMismatch, match=f"log {words}")):
                 await follow(log)
             with pytest.raises(HocketError, match=f"no backup was saved.*log {words}"):
-                await operator.back_up(tmp_path / "backup")
+                await back_up(operator, tmp_path / "backup")
             with patch("hocket.store.operator.check_backup"):  # as the other release would
-                await operator.back_up(tmp_path / "backup")
+                await operator.copy_store(tmp_path / "backup")
             await members.write(1)
             with pytest.raises(FormatMismatch, match=f"nothing was done.*backup {words}"):
                 await operator.restore(tmp_path / "backup", frozenset())

@@ -106,12 +106,12 @@ def test_a_backup_is_taken_from_a_sound_member_or_not_at_all(tmp_path: Path) -> 
             await members.start(*members.all)
             await members.until_voting(*members.all)
             wreck.damage(AHEAD, "database", "one bit wrong")
-            await operator.back_up(backup)
+            await operator.copy_store(backup)
             assert all(value in backup.read_bytes() for value in wreck.acknowledged.values())
             for member in BEHIND, STALE:
                 wreck.damage(member, "database", "one bit wrong")
             with pytest.raises(HocketError, match=r"no backup was saved.*wrong checksum"):
-                await operator.back_up(backup)
+                await operator.copy_store(backup)
 
     asyncio.run(story())
 

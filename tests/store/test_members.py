@@ -314,7 +314,7 @@ def test_empty_disks_wait_for_a_backup_and_old_clients_are_shut_out(tmp_path: Pa
         backup = tmp_path / "backup"
         async with running_members(tmp_path) as members, operate(members.site) as operator:
             await members.write(1)
-            await operator.back_up(backup)
+            await operator.copy_store(backup)
             await members.write(2)
             await members.kill(A, B, C)
             for member in members.all:

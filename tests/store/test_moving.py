@@ -38,7 +38,7 @@ def test_machines_that_come_back_wait_for_a_restore(tmp_path: Path) -> None:
             await members.write(1)
             old = [members.copy_disk(member) for member in members.all]
             await members.write(2)  # as they did elsewhere
-            await operator.back_up(tmp_path / "backup")
+            await operator.copy_store(tmp_path / "backup")
             await members.kill(*members.all)
             issue_for(members, local_replicas(3, "localhost"))
             issue_for(members, home)

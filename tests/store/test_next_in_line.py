@@ -53,7 +53,7 @@ def test_a_seed_that_is_made_ahead_is_checked_like_any_other(tmp_path: Path) -> 
 
 
 def test_a_seed_that_is_not_needed_holds_nothing_up_and_leaves_no_process(tmp_path: Path) -> None:
-    etcdctl = seed._etcdctl
+    etcdctl = seed.etcdctl
 
     async def story() -> None:
         next_has_hung = asyncio.Event()
@@ -67,7 +67,7 @@ def test_a_seed_that_is_not_needed_holds_nothing_up_and_leaves_no_process(tmp_pa
 
         async with wrecked(tmp_path) as wreck, asyncio.timeout(2 * DEADLINE_S):
             members = wreck.members
-            with patch.object(seed, "_etcdctl", hang_the_next):
+            with patch.object(seed, "etcdctl", hang_the_next):
                 await members.start(*members.all)
                 await members.until_voting(*members.all)
             assert len(Etcd.find(members.disk(BEHIND))) == 1

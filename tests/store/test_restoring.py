@@ -38,7 +38,7 @@ def test_a_clock_that_was_once_ahead_lets_no_old_disk_undo_a_restore(tmp_path: P
                 await members.start(A, B, C)
                 await members.until_voting(A, B, C)
             await members.write(1)
-            await operator.back_up(tmp_path / "backup")
+            await operator.copy_store(tmp_path / "backup")
             await members.kill(A, B, C)
             for member in A, B:
                 members.swap_disk(member, None)
@@ -62,7 +62,7 @@ def test_the_replica_need_not_see_the_backup_and_stops_nothing_if_it_cannot_take
     async def story() -> None:
         async with running_members(tmp_path) as members, operate(members.site) as operator:
             await members.write(1)
-            await operator.back_up(backup)
+            await operator.copy_store(backup)
             await members.write(2)
             await members.kill(C)
             pids = members.pid(A), members.pid(B)
@@ -105,7 +105,7 @@ def test_a_restore_that_is_killed_is_all_or_nothing_and_can_be_run_again(
 
         async with running_members(tmp_path) as members, operate(members.site) as operator:
             await members.write(1)
-            await operator.back_up(backup)
+            await operator.copy_store(backup)
             await members.write(2)
             with patch.object(owner, step, hang):
                 restoring = asyncio.create_task(operator.restore(backup, frozenset()))
@@ -147,7 +147,7 @@ def test_a_restore_is_not_carried_out_long_afterwards_by_a_replica_that_was_paus
 
         async with running_members(tmp_path) as members, operate(members.site) as operator:
             await members.write(1)
-            await operator.back_up(backup)
+            await operator.copy_store(backup)
             await members.stop_replica(A)
             with pausing("_look"), pausing("_serve_report"):
                 await members.start(A)
@@ -190,7 +190,7 @@ def test_a_restore_that_is_ordered_while_a_seed_is_made_is_carried_out(tmp_path:
 
         async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
             await members.write(1)
-            await operator.back_up(backup)
+            await operator.copy_store(backup)
             await members.write(2)
             await members.kill(A)
             with patch.object(seed, "unpack", unpack_once_ordered):
@@ -221,7 +221,7 @@ def test_a_running_member_whose_time_of_the_last_restore_goes_wrong_is_not_belie
             return next((etcd.pid for etcd in Etcd.find(members.disk(C))), 0)
 
         async with running_members(tmp_path) as members, operate(members.site) as operator:
-            await operator.back_up(tmp_path / "backup")
+            await operator.copy_store(tmp_path / "backup")
             await operator.restore(tmp_path / "backup", frozenset())
             await members.until_voting(A, B, C)
             members.store, urls = members.new_client(), members.site.store_urls
@@ -279,7 +279,7 @@ def test_a_store_that_needs_a_second_for_each_answer_is_joined_saved_and_restore
     async def story() -> None:
         async with running_members(tmp_path) as members, operate(members.site) as operator:
             with patch.object(Gateway, "call", slowly):
-                await operator.back_up(tmp_path / "backup")
+                await operator.copy_store(tmp_path / "backup")
                 await members.kill(C)
                 await members.start(C)
                 await members.until_voting(A, B, C)
@@ -301,7 +301,7 @@ def test_of_two_restores_at_once_the_one_that_is_passed_over_says_so(tmp_path: P
 
             for number in 1, 2:
                 await members.write(number)
-                await one.back_up(tmp_path / str(number))
+                await one.copy_store(tmp_path / str(number))
             with (
                 patch.object(one._peers, "give_backup", lose_to_the_other),
                 pytest.raises(HocketError, match="another restore"),
@@ -340,7 +340,7 @@ def test_a_restore_does_not_take_an_interrupted_one_for_its_own(
         async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
             for number in 1, 2:
                 await members.write(number)
-                await operator.back_up(tmp_path / str(number))
+                await operator.copy_store(tmp_path / str(number))
             with patch.object(seed, "seed_from_backup", make_once_ordered):
                 first = asyncio.create_task(operator.restore(tmp_path / "1", frozenset()))
                 await seeding.wait()
@@ -364,7 +364,7 @@ def test_a_restore_does_not_take_an_interrupted_one_for_its_own(
 def test_a_restore_whose_order_was_dropped_says_so(tmp_path: Path) -> None:
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
-            await operator.back_up(tmp_path / "backup")
+            await operator.copy_store(tmp_path / "backup")
             await members.write(1)
             with (
                 patch.object(supervisor, "ORDER_LIFE_S", -1.0),
@@ -384,7 +384,7 @@ def test_a_site_s_own_etcd_is_backed_up_though_it_began_as_one_of_ours(tmp_path:
             await members.insist(Put(RESTORED_KEY, b"1234"))  # as docs/deploying.md says
             own = structs.replace(members.site, store_endpoints=members.site.store_urls)
             async with operate(own) as operator:
-                await operator.back_up(tmp_path / "backup")
+                await operator.copy_store(tmp_path / "backup")
 
     asyncio.run(story())
 
@@ -396,7 +396,7 @@ def test_a_restore_from_a_machine_whose_clock_is_a_little_ahead_is_seen_to_be_do
 
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
-            await operator.back_up(tmp_path / "backup")
+            await operator.copy_store(tmp_path / "backup")
             with (
                 patch("hocket.store.operator.time", ahead),
                 patch("hocket.store.operator.MOST_CLOCK_ERROR_S", 600),  # as a slow seed hides 5 s

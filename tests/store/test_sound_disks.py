@@ -34,7 +34,7 @@ def cut_at_the_last_frame(file: Path) -> None:
 def test_a_passing_trouble_does_not_condemn_the_only_true_copy(
     tmp_path: Path, trouble: str
 ) -> None:
-    etcdctl, struck = seed._etcdctl, list[Path]()
+    etcdctl, struck = seed.etcdctl, list[Path]()
 
     async def fail_once(folder: Path, *arguments: str | bytes | Path) -> bytes:
         if struck or arguments[0] != "put" or not folder.is_relative_to(tmp_path / f"disk{A}"):
@@ -58,7 +58,7 @@ def test_a_passing_trouble_does_not_condemn_the_only_true_copy(
             await members.write(1)
             await members.kill(A, B)
             members.swap_disk(B, old)
-            with patch.object(seed, "_etcdctl", fail_once):
+            with patch.object(seed, "etcdctl", fail_once):
                 await members.start(A, B, C)
                 assert await members.written() == [0, 1]
             assert struck

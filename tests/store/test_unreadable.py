@@ -25,7 +25,7 @@ def test_a_backup_is_restored_over_a_log_that_the_replica_cannot_read(
 ) -> None:
     async def story() -> None:
         async with running_members(tmp_path, count=1) as members, operate(members.site) as operator:
-            await operator.back_up(tmp_path / "backup")
+            await operator.copy_store(tmp_path / "backup")
             async with asyncio.timeout(DEADLINE_S):
                 while not await head(Log(members.store)):
                     with suppress(OutcomeUnknown):

@@ -53,9 +53,11 @@ def create(site: SiteFolder = None) -> None:
 @store.command()
 def backup(file: Path, site: SiteFolder = None) -> None:
     """Save every job and setting to a file, while the cluster runs."""
+    from hocket.scheduler.backup import back_up
+
     if not file.parent.is_dir():
         raise HocketError(f"there is no folder {file.parent}; make it first")
-    _run(site, lambda operator: operator.back_up(file))
+    _run(site, lambda operator: back_up(operator, file))
     with after_a_change():
         typer.echo(f"Saved and checked {file}. It holds users' commands and environments.")
 

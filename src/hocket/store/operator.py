@@ -19,7 +19,6 @@ from hocket.store.client import Delete, Range, Store, StoreReplaced
 from hocket.store.gateway import Gateway, OutcomeUnknown
 from hocket.store.layout import MARK_KEY, SOURCE_KEY
 from hocket.store.managed import maintenance
-from hocket.store.managed.disk import sync
 from hocket.store.managed.process import run_tool
 from hocket.store.managed.rules import (
     Order,
@@ -159,13 +158,13 @@ class Operator:
                 "a recovery was ordered at the same time; agree on one, and run that again"
             )
 
-    async def back_up(self, target: Path) -> None:
-        """Writes a backup, which holds all that was acknowledged before this call."""
+    async def copy_store(self, target: Path) -> None:
+        """Writes a checked copy, with all that was acknowledged before this call."""
         target = await asyncio.to_thread(target.resolve)
         failures = []
         async for endpoint in self._current_endpoints():
             try:
-                return await self._back_up_from(endpoint, target)
+                return await self._copy_from(endpoint, target)
             except HocketError as error:
                 failures.append(f"from {endpoint}, {error}")
                 log.warning("No backup could be taken %s", failures[-1])
@@ -173,7 +172,7 @@ class Operator:
             raise HocketError(f"no backup was saved: {failures[0]}")
         raise HocketError("the store has no leader; `hocket store status` says what to do")
 
-    async def _back_up_from(self, endpoint: str, target: Path) -> None:
+    async def _copy_from(self, endpoint: str, target: Path) -> None:
         if self._site.store_endpoints:
             await self._drop_a_stale_mark(endpoint)
         credentials = self._site.store_credentials_file(self._me)
@@ -182,15 +181,9 @@ class Operator:
             f"--cert={credentials}",
             f"--key={credentials}",
         )
-        with tempfile.TemporaryDirectory(dir=target.parent) as private:
-            draft = Path(private) / "backup"
-            save = "snapshot", "save", draft, f"--endpoints={endpoint}", "--command-timeout=600s"
-            await run_tool(find_programs().etcdctl, *save, *tls, cwd=draft.parent)
-            await _check_backup(draft, "its log")
-            draft.chmod(0o600)
-            sync(draft)
-            draft.rename(target)
-        sync(target.parent)
+        save = "snapshot", "save", target, f"--endpoints={endpoint}", "--command-timeout=600s"
+        await run_tool(find_programs().etcdctl, *save, *tls, cwd=target.parent)
+        await _check_backup(target, "its log")
 
     async def _drop_a_stale_mark(self, endpoint: str) -> None:
         """A site's own etcd may have one from our backup, which a restore by hand left behind."""

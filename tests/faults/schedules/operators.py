@@ -11,6 +11,7 @@ from pathlib import Path
 from hocket.model import api, routes
 from hocket.model.errors import HocketError
 from hocket.model.messages import RELEASED_ATTEMPTS
+from hocket.scheduler import backup
 from hocket.site.authority import issue
 from hocket.site.config import load_site
 from hocket.site.create import export_site
@@ -86,7 +87,7 @@ def restore_twice(scene: Scene) -> None:
 
 
 def back_up(scene: Scene) -> None:
-    scene.operate(lambda operator: operator.back_up(scene.rig.records / "backup"))
+    scene.operate(lambda operator: backup.back_up(operator, scene.rig.records / "backup"))
 
 
 def restore_backup(scene: Scene) -> None:

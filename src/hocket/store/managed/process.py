@@ -89,18 +89,19 @@ class Etcd:
             await asyncio.sleep(0.02)
 
 
-async def run_tool(program: Path, *arguments: object, cwd: Path) -> bytes:
+async def run_tool(program: Path, *arguments: object, cwd: Path, given: bytes = b"") -> bytes:
     """Run etcdctl or etcdutl to its end, and return what it printed."""
     tool = await asyncio.create_subprocess_exec(
         program,
         *(word if isinstance(word, bytes) else str(word) for word in arguments),
         cwd=cwd,
         env=ENVIRONMENT,
+        stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
     )
     try:
-        printed, complaint = await tool.communicate()
+        printed, complaint = await tool.communicate(given)
     finally:
         if tool.returncode is None:
             tool.kill()

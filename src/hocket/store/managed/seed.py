@@ -10,7 +10,7 @@ import contextlib
 import hashlib
 import shutil
 import time
-from collections.abc import Callable, Coroutine, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -47,13 +47,13 @@ _NO_FAULT_OF_THE_DATA = (
 
 
 async def seed_from_nothing(scratch: Path, generation: int) -> None:
-    await _with_lone_etcd(scratch, None, partial(_save, generation, None, False))
+    await with_lone_etcd(scratch, None, partial(_save, generation, None, False))
 
 
 async def seed_from_backup(scratch: Path, backup: Path, generation: int) -> None:
     with backup.open("rb") as file:
         source = await asyncio.to_thread(digest_of, file)
-    await _with_lone_etcd(scratch, backup, partial(_save, generation, None, True, source=source))
+    await with_lone_etcd(scratch, backup, partial(_save, generation, None, True, source=source))
     await _check_seed(scratch, generation)
 
 
@@ -73,7 +73,7 @@ async def seed_from_member(
     logged = await asyncio.to_thread(_copy_member, member, scratch / "lone")
     save = partial(_save, generation, life.generation if life.marked else None, is_restore)
     with _blaming_the_data(scratch):
-        before, was_full = await _with_lone_etcd(scratch, member, save)
+        before, was_full = await with_lone_etcd(scratch, member, save)
         values = await _check_seed(scratch, generation)
     values.pop(RESTORED_KEY, None)
     contents.check_applied(values | before, [] if was_full else logged)
@@ -82,7 +82,7 @@ async def seed_from_member(
 async def seed_from_remains(scratch: Path, member: Path, generation: int) -> None:
     """From a damaged member's database alone, which is a moment behind its log."""
     save = partial(_save, generation, None, True)
-    await _with_lone_etcd(scratch, member / DATABASE, save, bare=True)
+    await with_lone_etcd(scratch, member / DATABASE, save, bare=True)
     if HEAD_KEY not in await _check_seed(scratch, generation):
         raise Damaged("its database is empty")
 
@@ -116,7 +116,7 @@ def _blaming_the_data(scratch: Path) -> Iterator[None]:
 
 async def check_backup(scratch: Path, backup: Path, what: str, *, bare: bool = False) -> Values:
     """Reads all of a backup or a seed, and returns its small values. `what` names it."""
-    values = await _with_lone_etcd(scratch, backup, partial(_inspect, what), bare=bare)
+    values = await with_lone_etcd(scratch, backup, partial(_inspect, what), bare=bare)
     contents.check_mark(values, None)
     return values
 
@@ -133,7 +133,7 @@ async def _check_seed(scratch: Path, generation: int) -> Values:
     return values
 
 
-async def _with_lone_etcd(
+async def with_lone_etcd(
     scratch: Path,
     source: Path | None,
     work: Callable[[Path], Coroutine[None, None, T]],
@@ -194,46 +194,49 @@ async def _save(
     source: bytes = b"none",
 ) -> tuple[Values, bool]:
     """Returns the mark and the restore's time as they were, and whether the store was full."""
-    before = dict(await _read(folder, contents.PREFIX + b"-", "--prefix"))
+    before = dict(await read(folder, contents.PREFIX + b"-", "--prefix"))
     contents.check_mark(before, former_generation)
-    was_full = bool((await _etcdctl(folder, "alarm", "disarm")).strip())
-    await _etcdctl(folder, "defrag")  # which builds the database's tree anew, from its keys alone
+    was_full = bool((await etcdctl(folder, "alarm", "disarm")).strip())
+    await etcdctl(folder, "defrag")  # which builds the database's tree anew, from its keys alone
     restored = b"%d" % time.time() if is_restore else before.get(RESTORED_KEY)
     if restored and is_restore:
-        await _etcdctl(folder, "put", SOURCE_KEY, source)
-        await _etcdctl(folder, "put", RESTORED_KEY, restored)
+        await etcdctl(folder, "put", SOURCE_KEY, source)
+        await etcdctl(folder, "put", RESTORED_KEY, restored)
         await asyncio.sleep(1)  # so that the stamp is earlier than all that follows
-    await _etcdctl(folder, "put", MARK_KEY, contents.mark(generation, restored))
-    await _etcdctl(folder, "snapshot", "save", folder.parent / SEED)
+    await etcdctl(folder, "put", MARK_KEY, contents.mark(generation, restored))
+    await etcdctl(folder, "snapshot", "save", folder.parent / SEED)
     return before, was_full
 
 
 async def _inspect(what: str, folder: Path) -> Values:
-    inspection, last, end = contents.Inspection(what), contents.PREFIX, contents.PREFIX + b"~"
-    while True:
-        items = await _read(folder, last, end, f"--limit={_KEYS_A_READ}")
-        for key, value in items:
-            if key != last:
-                inspection.feed(key, value)
-                await asyncio.sleep(0)
-        if len(items) < _KEYS_A_READ:
-            inspection.finish()
-            return inspection.values
-        last = items[-1][0]
+    inspection = contents.Inspection(what)
+    async for key, value in read_range(folder, contents.PREFIX, contents.PREFIX + b"~"):
+        inspection.feed(key, value)
+        await asyncio.sleep(0)
+    inspection.finish()
+    return inspection.values
 
 
-async def _read(folder: Path, *keys: bytes | str) -> list[tuple[bytes, bytes]]:
-    answer = await _etcdctl(folder, "get", *keys, "--write-out=protobuf")
+async def read_range(folder: Path, first: bytes, end: bytes) -> AsyncIterator[tuple[bytes, bytes]]:
+    while first:
+        items = await read(folder, first, end, f"--limit={_KEYS_A_READ + 1}")
+        for item in items[:_KEYS_A_READ]:
+            yield item
+        first = items[-1][0] if len(items) > _KEYS_A_READ else b""
+
+
+async def read(folder: Path, *keys: bytes | str) -> list[tuple[bytes, bytes]]:
+    answer = await etcdctl(folder, "get", *keys, "--write-out=protobuf")
     items = (protobuf.decode(item) for item in protobuf.repeated(answer, 2))
     return [(protobuf.text(item, 1), protobuf.text(item, 5)) for item in items]
 
 
-async def _etcdctl(folder: Path, *arguments: str | bytes | Path) -> bytes:
+async def etcdctl(folder: Path, *arguments: str | bytes | Path, given: bytes = b"") -> bytes:
     """Runs etcdctl against the lone etcd, which answers only once it has applied its whole log."""
     if any(isinstance(word, bytes) and b"\0" in word for word in arguments):
         raise Damaged("one of its keys cannot be read")
     while not (folder / _SOCKET).exists():  # noqa: ASYNC110 (nothing else tells us)
         await asyncio.sleep(0.01)
     patience = f"--dial-timeout={_DEADLINE}", f"--command-timeout={_DEADLINE}"
-    endpoint = f"--endpoints=unix://{_SOCKET}"
-    return await run_tool(find_programs().etcdctl, endpoint, *patience, *arguments, cwd=folder)
+    words = f"--endpoints=unix://{_SOCKET}", *patience, *arguments
+    return await run_tool(find_programs().etcdctl, *words, cwd=folder, given=given)

@@ -1,0 +1,92 @@
+"""A backup: a copy of the store whose log has been replaced by a snapshot of the state at its end.
+
+What a log means depends on the rules of the release that wrote it. A snapshot is only data, which
+any later release can migrate. It is made here from the copy, so no replica's memory has a part in
+it. The file is still one that etcd's own tools can restore.
+"""
+
+import tempfile
+import zlib
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+from msgspec import json, msgpack
+
+from hocket.model.errors import HocketError
+from hocket.scheduler.core.machine import apply
+from hocket.scheduler.core.state import snapshot
+from hocket.scheduler.core.state.state import State
+from hocket.scheduler.replication.log import decode_entry, encode_entry
+from hocket.store import layout
+from hocket.store.managed import seed
+from hocket.store.managed.disk import sync
+from hocket.store.operator import Operator
+
+
+async def back_up(operator: Operator, target: Path) -> None:
+    """Writes a backup, which holds all that was acknowledged before this call."""
+    target = target.resolve()  # noqa: ASYNC240 (nothing else runs meanwhile)
+    with tempfile.TemporaryDirectory(dir=target.parent) as private:
+        copy, draft = Path(private, "copy"), Path(private, "backup")
+        await operator.copy_store(copy)
+        try:
+            with tempfile.TemporaryDirectory() as scratch:
+                await seed.with_lone_etcd(Path(scratch), copy, partial(_replace_the_log, draft))
+                await seed.check_backup(Path(scratch), draft, "the backup")
+        except Exception as error:  # such as an entry that has halted the replicas
+            _publish(copy, kept := target.with_name(f"{target.name}.with-log"))
+            raise HocketError(
+                f"{target} was not saved, because the log could not be made into a snapshot "
+                f"({error!r}); {kept} is a plain copy of the store, which can be restored too"
+            ) from error
+        _publish(draft, target)
+
+
+def _publish(draft: Path, target: Path) -> None:
+    draft.chmod(0o600)
+    sync(draft)
+    draft.rename(target)
+    sync(target.parent)
+
+
+async def _replace_the_log(target: Path, folder: Path) -> None:
+    etcdctl = partial(seed.etcdctl, folder)
+    if (state := await _replay(folder)).ledger.position:
+        await etcdctl("alarm", "disarm")  # the store may be full
+        for prefix in layout.LOG_PREFIX, layout.CHUNK_PREFIX:
+            await etcdctl("del", prefix, "--prefix")
+        for key, value in _values(state):
+            answer = await etcdctl("put", key, "--write-out=json", given=value)
+        await etcdctl("compaction", "--physical", str(json.decode(answer)["header"]["revision"]))
+        await etcdctl("defrag")
+    await etcdctl("snapshot", "save", target)
+
+
+async def _replay(folder: Path) -> State:
+    loader = snapshot.Loader()
+    for _, value in await seed.read(folder, layout.MANIFEST_KEY):
+        position = layout.open_manifest(value).position
+        keys = layout.chunk_key(position, 0), layout.chunk_key(position + 1, 0)
+        async for chunk in seed.read_range(folder, *keys):
+            loader.feed(layout.open_chunk(*chunk))
+    state = loader.finish()
+    keys = layout.entry_key(state.ledger.position + 1), layout.LOG_PREFIX + b"~"
+    async for entry in seed.read_range(folder, *keys):
+        apply(state, decode_entry(layout.open_entry(*entry)))
+    return state
+
+
+def _values(state: State) -> Iterator[tuple[bytes, bytes]]:
+    ledger = state.ledger
+    manifest = layout.Manifest(position := ledger.position)
+    for number, chunk in enumerate(snapshot.encode(state)):
+        yield layout.chunk_key(position, number), zlib.compress(chunk)
+        manifest = layout.Manifest(position, number + 1, manifest.size_bytes + len(chunk))
+    yield layout.MANIFEST_KEY, msgpack.encode(manifest)
+    yield layout.DRAFT_KEY, b"%d" % position
+    # The store checks its head against the last entry. This empty one is never applied.
+    last = encode_entry(
+        ledger.epoch, position, ledger.leader or 0, ledger.at_s, ledger.uptime_s, []
+    )
+    yield layout.entry_key(position), layout.seal(layout.entry_key(position), last)
