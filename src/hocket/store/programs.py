@@ -1,4 +1,4 @@
-"""Finding a safe etcd, or fetching Debian's without root: `python -m` this module."""
+"""Finding a supported etcd, or fetching Debian's without root: `python -m` this module."""
 
 import functools
 import os
@@ -17,9 +17,8 @@ from msgspec import Struct
 from hocket.model.errors import HocketError
 
 HOW_TO_INSTALL = (
-    "install etcd 3.4.21 or later, but not 3.5.0 to 3.5.4, so that etcd and etcdctl (from 3.6, "
-    "etcdutl too) are in one folder on the PATH; on Debian 12 or Ubuntu 24.04, "
-    "`apt-get install etcd-server etcd-client`"
+    "install etcd 3.4 (from 3.4.23) or 3.5 (from 3.5.16), so that etcd and etcdctl are in one "
+    "folder on the PATH; on Debian or Ubuntu 24.04, `apt-get install etcd-server etcd-client`"
 )
 # Settings in the caller's environment, such as ETCD_* or a proxy, must not reach etcd.
 ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
@@ -33,17 +32,13 @@ class Programs(Struct, frozen=True):
     def etcdctl(self) -> Path:
         return self.etcd.with_name("etcdctl")
 
-    @property
-    def restorer(self) -> Path:
-        return self.etcd.with_name("etcdutl") if self.version >= (3, 6) else self.etcdctl
 
+def is_supported(version: tuple[int, ...]) -> bool:
+    """Each series from the first release on which the store's tests have passed.
 
-def is_safe(version: tuple[int, ...]) -> bool:
-    """Whether this etcd keeps its writes.
-
-    3.5.0 to 3.5.2 lose writes in a crash, and so does a lone member before 3.4.21 and 3.5.5.
+    Another series has other options and files, and some earlier releases lose writes in a crash.
     """
-    return (3, 4, 21) <= version < (3, 5, 0) or version >= (3, 5, 5)
+    return (3, 4, 23) <= version < (3, 5) or (3, 5, 16) <= version < (3, 6)
 
 
 @functools.cache
@@ -52,10 +47,11 @@ def find_programs() -> Programs:
     for folder in (*os.get_exec_path(), *map(str, _own_folders())):
         if etcd := shutil.which("etcd", path=folder):
             programs = Programs(Path(etcd).absolute(), _version(etcd))
-            if not is_safe(programs.version):
-                problems.append(f"{etcd} is a version that can lose acknowledged writes")
-            elif not (programs.etcdctl.exists() and programs.restorer.exists()):
-                problems.append(f"{etcd} has no {programs.restorer.name} beside it")
+            if not is_supported(programs.version):
+                version = ".".join(map(str, programs.version)) or "unknown"
+                problems.append(f"{etcd} is version {version}, which Hocket does not support")
+            elif not programs.etcdctl.exists():
+                problems.append(f"{etcd} has no etcdctl beside it")
             else:
                 return programs
     raise HocketError("; ".join([*(problems or ["there is no etcd"]), HOW_TO_INSTALL]))

@@ -90,7 +90,7 @@ class Etcd:
 
 
 async def run_tool(program: Path, *arguments: object, cwd: Path, given: bytes = b"") -> bytes:
-    """Run etcdctl or etcdutl to its end, and return what it printed."""
+    """Run etcdctl to its end, and return what it printed."""
     tool = await asyncio.create_subprocess_exec(
         program,
         *(word if isinstance(word, bytes) else str(word) for word in arguments),

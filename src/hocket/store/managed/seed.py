@@ -124,7 +124,7 @@ async def check_backup(scratch: Path, backup: Path, what: str, *, bare: bool = F
 async def unpack(snapshot: Path, folder: Path, options: Mapping[str, object]) -> None:
     """Turn a seed or a backup into a member's data. Its checksum is verified on the way."""
     settings = (f"--{name}={value}" for name, value in {"data-dir": DATA, **options}.items())
-    await run_tool(find_programs().restorer, "snapshot", "restore", snapshot, *settings, cwd=folder)
+    await run_tool(find_programs().etcdctl, "snapshot", "restore", snapshot, *settings, cwd=folder)
 
 
 async def _check_seed(scratch: Path, generation: int) -> Values:
