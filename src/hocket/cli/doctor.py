@@ -245,6 +245,7 @@ def _cluster(site: Site) -> Iterator[Finding]:
         yield Finding("ok", f"servers agree to within {MOST_CLOCK_ERROR_MS:.0f} ms", "clocks")
     yield from _racks(view)
     yield from _job_limits([server for server in servers if server.machine != UNMEASURED])
+    yield from _rdma_counters([server for server in servers if server.machine != UNMEASURED])
 
 
 def _servers(counts: Mapping[ServerState, int]) -> Iterator[Finding]:
@@ -296,6 +297,18 @@ def _job_limits(servers: Sequence[ServerView]) -> Iterator[Finding]:
         advice = "set `container_runtime` in site.toml there, and restart the agent"
         what = f"jobs with an image fail on {words.listing(without, 3)}; {advice}"
         yield Finding("warning", what, "containers")
+
+
+def _rdma_counters(servers: Sequence[ServerView]) -> Iterator[Finding]:
+    uncounted = [
+        f"{server.name} ({ports})"
+        for server in servers
+        if (ports := server.machine.uncounted_ports)
+    ]
+    if uncounted:
+        what = f"no counter of bytes sent can be read on {words.listing(uncounted, 3)}"
+        effect = "jobs that use those ports are measured only if they have a gate"
+        yield Finding("warning", f"{what}; {effect}", "RDMA")
 
 
 def _racks(view: ClusterView) -> Iterator[Finding]:

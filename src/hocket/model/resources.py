@@ -67,6 +67,7 @@ class Machine(Struct, frozen=True, omit_defaults=True, gc=False):
     memory_gib: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
     unenforced: dict[Limit, Line] = {}  # with the reason
     container_runtime: Line = ""
+    uncounted_ports: Line = ""  # the RDMA ports whose bytes sent cannot be read
 
 
 UNMEASURED = Machine()

@@ -1,6 +1,7 @@
 """The kernel's counts of bytes sent: by each TCP connection, RDMA port and network interface."""
 
 import asyncio
+import logging
 import socket
 import struct
 from collections.abc import Container, Mapping
@@ -10,8 +11,8 @@ from typing import Any, NamedTuple, Protocol
 
 from hocket.agent.network import netlink
 from hocket.agent.network.packets import Ends
+from hocket.agent.network.rdma import RDMA_DEVICES, PortCounter, find_counters
 
-RDMA_DEVICES = Path("/sys/class/infiniband")
 MOST_CONNECTIONS = 65_536  # that are measured
 SOCKETS_A_TURN = 200  # of the event loop
 
@@ -31,6 +32,8 @@ _DESTINATION, _INTERFACE = 1, 4  # attributes of a route
 _STATISTICS_OF = struct.Struct("=4xII")  # an interface, and which statistics
 _LINK_STATISTICS = 1
 _BYTES_SENT_AT = 24
+
+log = logging.getLogger(__name__)
 
 
 class Counters(Protocol):
@@ -108,17 +111,22 @@ class PortCounters:
     """Bytes sent by RDMA port. RDMA bypasses sockets, so this shows when but not to whom."""
 
     def __init__(self, devices: Path = RDMA_DEVICES) -> None:
-        self._files = sorted(devices.glob("*/ports/*/counters/port_xmit_data"))
+        self._counters = find_counters(devices)
+        self._warned: set[str] = set()
 
-    async def survey(self) -> dict[Path, int]:
+    async def survey(self) -> dict[PortCounter, int]:
         sent = {}
-        for file in self._files:
-            with suppress(OSError, ValueError):
-                sent[file] = self.read(file)
+        for port, counter in self._counters.items():
+            if counter:
+                with suppress(OSError, ValueError):
+                    sent[counter] = self.read(counter)
+            if counter not in sent and port not in self._warned:
+                self._warned.add(port)
+                log.warning("RDMA port %s is not measured: no counter of it can be read.", port)
         return sent
 
-    def read(self, file: Path) -> int:
-        return 4 * int(file.read_bytes())  # it counts words
+    def read(self, counter: PortCounter) -> int:
+        return counter.sent_bytes()
 
 
 class InterfaceCounter:
