@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from hocket.site.config import Site
+from tests.agent.fake_nvidia import FakeNvidia
 from tests.agent.rig import AgentProcess, Scheduler, has_cgroups, make_site
 
 
@@ -37,3 +38,12 @@ def either_way(request: pytest.FixtureRequest, unstarted: AgentProcess) -> None:
 def agent(unstarted: AgentProcess, scheduler: Scheduler) -> AgentProcess:
     unstarted.start(scheduler)
     return unstarted
+
+
+@pytest.fixture
+def nvidia(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> FakeNvidia:
+    fake = FakeNvidia(tmp_path)
+    monkeypatch.setenv("PATH", str(fake.bin), prepend=":")
+    for name, folder in ("DEV", fake.dev), ("DRIVER", fake.driver), ("PCI_DEVICES", fake.pci):
+        monkeypatch.setattr(f"hocket.agent.executor.devices.{name}", folder)
+    return fake

@@ -131,7 +131,14 @@ class Scheduler:
 
     def _commit(self, incarnation: str, launches: tuple[Launch, ...]) -> None:
         last = self.desired
-        self.desired = Desired(last.epoch, last.position + 1, last.server, incarnation, launches)
+        self.desired = Desired(
+            last.epoch,
+            last.position + 1,
+            last.server,
+            incarnation,
+            launches,
+            accelerators=last.accelerators,
+        )
 
     def _accept(self, replica: int) -> None:
         with suppress(OSError):
@@ -193,6 +200,7 @@ class AgentProcess:
         self.server = server
         self.runtime = data.with_name("run")
         self.cgroups = has_cgroups()
+        self.devices: str | None = ""  # emulated, even on a machine that has a GPU
         self.prefix: list[str] = []
         self.program = "from hocket.cli.main import main; main()"
         self.tags = agent_tags(data)
@@ -204,6 +212,7 @@ class AgentProcess:
         options = [f"--site={self.site.folder}", f"--server={self.server}", f"--data={self.data}"]
         options += [f"--runtime={self.runtime}", *["--no-cgroups"] * (not self.cgroups)]
         options.append("--ramp-up=0")  # for which `Scheduler` would have to take note of exits
+        options += [] if self.devices is None else [f"--devices={self.devices}"]
         return [*hocket, "agent", *options]
 
     def spawn(self, *options: str, single_user: bool = True) -> None:

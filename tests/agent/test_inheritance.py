@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.executor.devices import deny
+from hocket.agent.executor.device_filter import deny
 from hocket.agent.shim.cgroups import Cgroup, own_cgroup
 from hocket.agent.shim.workdir import make_work_folder
 from hocket.model.messages import FromAgent, Launch, Meeting, Peer

@@ -8,9 +8,10 @@ import os
 import signal
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import get_args
 
@@ -19,7 +20,7 @@ from hocket.agent.background import BackgroundHandler
 from hocket.agent.checks.health_check import HealthCheck
 from hocket.agent.executor.accounts import Accounts
 from hocket.agent.executor.containers import ContainerRuntime
-from hocket.agent.executor.devices import Devices
+from hocket.agent.executor.devices import find_devices
 from hocket.agent.executor.disk import AgentDisk, AuditFile, check_format, mark_format
 from hocket.agent.executor.disk_calls import DiskCalls
 from hocket.agent.executor.launcher import find_launcher
@@ -29,14 +30,17 @@ from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.runner import ProcessRunner
 from hocket.agent.executor.shim_code import shim_code
 from hocket.agent.network.namespace import Namespace
+from hocket.agent.network.rdma import uncounted_ports
 from hocket.agent.network.runner import NetworkRunner
 from hocket.agent.shim.cgroups import Cgroup, folder_of, own_cgroup
 from hocket.agent.shim.launch_table import LaunchTable
 from hocket.agent.shim.shm import new_tmpfs
 from hocket.agent.shim.tags import name_of
 from hocket.agent.telemetry.stalls import Stalls
+from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.resources import Limit, Machine
+from hocket.model.spec import as_line
 from hocket.site.config import Site
 from hocket.site.identity import Identity
 from hocket.site.tls import client_context
@@ -57,14 +61,14 @@ class AgentSettings:
     cgroups: bool = False
     cgroup_parent: str = ""  # empty: the agent's own
     limits: bool = False
-    devices: Sequence[str] = ()
+    devices: Sequence[str] | None = ()  # empty: they are emulated; none: NVIDIA's, if any
     private_shm: bool = False
     launcher: Sequence[str] = ()
     container_runtime: Sequence[str] = ()
     route_hook: Sequence[str] = ()
     enter_network: Sequence[str] = ()
     spine_addresses: Sequence[str] = ()
-    health_check: HealthCheck | None = None
+    health_check: HealthCheck = field(default_factory=HealthCheck)
     ramp_up_s: float = 0.0
 
 
@@ -86,7 +90,11 @@ async def serve(settings: AgentSettings) -> None:
         processes = ProcessRunner(host, routes, audit_lines.written, group, network.open)
         runner = NetworkRunner(processes, network, settings.server, settings.spine_addresses, group)
         replicas = [(replica.host, replica.agent_port) for replica in site.replicas]
-        agent = Agent(
+
+        def is_idle() -> bool:
+            return not (agent.state.launches or host.table.entries())
+
+        agent: Agent = Agent(
             replicas,
             tls,
             settings.address,
@@ -95,7 +103,7 @@ async def serve(settings: AgentSettings) -> None:
             audit.append,
             host.table.id,
             network=runner,
-            health_check=settings.health_check,
+            health_check=_health_check(settings.health_check, host, is_idle),
             ramp_up_s=settings.ramp_up_s,
             stalls=Stalls(processes, runner.progress, time.monotonic()),
             steps=processes,
@@ -132,12 +140,16 @@ def _host(settings: AgentSettings, tls: ssl.SSLContext) -> Host:
         raise HocketError("the agent needs Linux 5.4 or later, built with CONFIG_PROC_CHILDREN")
     tags = agent_tags(settings.data_folder)
     cgroups = _cgroups_folder(tags, settings.cgroup_parent) if settings.cgroups else None
+    table = _launch_table(settings, tags, tls)
+    limits = _limits(settings, cgroups / name_of(tags.start)) if cgroups else None
+    hides_devices = limits is not None and "devices" not in limits.unenforced
     return Host(
         disk=AgentDisk(settings.data_folder),
         tags=tags,
-        table=_launch_table(settings, tags, tls),
+        table=table,
         cgroups=cgroups,
-        limits=_limits(settings, cgroups / name_of(tags.start)) if cgroups else None,
+        limits=limits,
+        devices=find_devices(settings.devices, settings.runtime_folder / "gpus", hides_devices),
         guards_ports=_guards_ports(settings, cgroups / name_of(tags.start)) if cgroups else False,
         private_shm=settings.private_shm and _can_mount(),
         accounts=_accounts(settings),
@@ -192,7 +204,7 @@ def _limits(settings: AgentSettings, trial: Path) -> Limits | None:
     if not settings.limits:
         return None
     jobs_are_root = settings.accounts is None and os.geteuid() == 0
-    return find_limits(Cgroup(trial), Devices(settings.devices), jobs_are_root)
+    return find_limits(Cgroup(trial), jobs_are_root)
 
 
 def _guards_ports(settings: AgentSettings, trial: Path) -> bool:
@@ -206,15 +218,26 @@ def _container_runtime(settings: AgentSettings) -> ContainerRuntime | None:
     return ContainerRuntime.find(list(settings.container_runtime))
 
 
+def _health_check(
+    check: HealthCheck, host: Host, is_idle: Callable[[], bool]
+) -> HealthCheck | None:
+    if host.devices.is_real:
+        return replace(check, check_devices=partial(host.devices.check, is_idle=is_idle))
+    return check if check.command else None
+
+
 def _machine(host: Host) -> Machine:
     runtime = host.container_runtime.program.name if host.container_runtime else ""
+    uncounted = as_line(words.listing(ports)) if (ports := uncounted_ports()) else ""
     if host.limits is None:
         why = "its agent has no cgroups, or was started with --single-user or --no-limits"
-        return Machine(unenforced=dict.fromkeys(get_args(Limit), why), container_runtime=runtime)
-    gaps = host.limits.gaps()
+        return Machine(0, 0.0, dict.fromkeys(get_args(Limit), why), runtime, uncounted)
+    gaps = {limit: as_line(why) for limit, why in host.limits.unenforced.items()}
+    if not host.devices.is_real:
+        gaps["devices"] = "no GPU was found, so accelerators are emulated; see --devices"
     for limit, why in gaps.items():
         log.warning("Jobs are not kept to their %s: %s.", limit, why)
-    return Machine(len(host.limits.cores), host.limits.memory_gib, gaps, runtime)
+    return Machine(len(host.limits.cores), host.limits.memory_gib, gaps, runtime, uncounted)
 
 
 def _can_mount() -> bool:

@@ -67,9 +67,12 @@ def agent(
         ),
     ] = None,
     devices: Annotated[
-        str,
-        typer.Option(help="The slots' device files, in order. Separate several lists by spaces."),
-    ] = "/dev/nvidia[0-63]",
+        str | None,
+        typer.Option(
+            help="The slots' device files, in order. Separate several lists by spaces. "
+            "By default NVIDIA's GPUs, if there are any. With '', accelerators are emulated."
+        ),
+    ] = None,
     private_shm: Annotated[
         bool, typer.Option(help="Give each job a /dev/shm of its own, unless --single-user.")
     ] = True,
@@ -95,10 +98,9 @@ def agent(
         str,
         typer.Option(help="A command that enters the jobs' network namespace, if they have one."),
     ] = "",
-    # A check takes a broken server out before jobs fail on it. That gain was not measured. It is
-    # off because Hocket knows no command that needs what the site's jobs need, and every job ends
-    # later by a check's length. Name one if you know such a command. See journal/bad-servers.md and
-    # journal/fencing-without-a-person.md.
+    # NVIDIA's GPUs are always checked. A further check takes out a server with another fault before
+    # jobs fail on it. That gain was not measured. It is off because the command is the site's own.
+    # Name one for file systems, the network or other accelerators. See journal/bad-servers.md.
     health_check: Annotated[
         str,
         typer.Option(
@@ -127,10 +129,12 @@ def agent(
     import uvloop
 
     from hocket.agent.checks.health_check import HealthCheck
+    from hocket.agent.executor.devices import LAB_VARIABLE
     from hocket.agent.service import AgentSettings, serve_until_signalled
 
     found, uid = find_site(site), os.geteuid()
-    check = _words(health_check)
+    # A lab's servers share one machine, so its GPUs belong to none of them.
+    usual_devices = () if single_user and LAB_VARIABLE in os.environ else None
     settings = AgentSettings(
         site=found,
         server=found.only("server") if server is None else server,
@@ -143,14 +147,14 @@ def agent(
         cgroups=uid == 0 if cgroups is None else cgroups,
         cgroup_parent=cgroup_parent and str(Path("/", cgroup_parent)),
         limits=not single_user if limits is None else limits,
-        devices=_words(devices),
+        devices=usual_devices if devices is None else _words(devices),
         private_shm=private_shm and not single_user,
         launcher=_words(launcher),
         container_runtime=_words(found.container_runtime),
         route_hook=_words(route_hook),
         enter_network=_words(enter_network),
         spine_addresses=_ipv4_addresses(spine_addresses),
-        health_check=HealthCheck(check, health_every, health_timeout) if check else None,
+        health_check=HealthCheck(_words(health_check), health_every, health_timeout),
         ramp_up_s=ramp_up,
     )
     start_logging(Identity.server(settings.server))

@@ -1,11 +1,13 @@
-"""Health checks that ship with Hocket, for an agent's `--health-check`."""
+"""`hocket check-nvidia`: an agent's check of its GPUs, to run by hand."""
 
+import asyncio
 from typing import Annotated
 
 import typer
 
 from hocket.agent.checks import nvidia
-from hocket.agent.checks.health_check import ACCELERATORS_VARIABLE
+from hocket.agent.checks.health_check import ACCELERATORS_VARIABLE, HealthCheck
+from hocket.model.errors import HocketError
 
 
 def check_nvidia(
@@ -17,7 +19,13 @@ def check_nvidia(
         ),
     ] = None,
 ) -> None:
-    """Check this server's NVIDIA GPUs: their number, memory errors, pending resets and heat."""
-    problems = nvidia.check(accelerators)
+    """Check this server's NVIDIA GPUs: their number, memory, fabric, modes and clocks."""
+    try:
+        gpus = asyncio.run(nvidia.survey(HealthCheck.timeout_s))
+        problems = list(filter(None, gpus.values()))
+        if accelerators not in (None, len(gpus)):
+            problems.insert(0, nvidia.wrong_count(len(gpus), accelerators or 0))
+    except HocketError as error:
+        problems = [str(error)]
     typer.echo("; ".join(problems) or "No GPU reports a fault.")
     raise typer.Exit(bool(problems))

@@ -18,6 +18,7 @@ from typing import Self
 import psutil
 from msgspec.structs import replace
 
+from hocket.agent.executor.devices import LAB_VARIABLE
 from hocket.client import Client, OutcomeUnknown, Refused
 from hocket.lab import power, wiring
 from hocket.lab.fabric import Fabric
@@ -180,7 +181,7 @@ class Lab:
             }
         node = self._node(f"server{server}", "agent", server=server, **network)
         node.command += ["--single-user", "--no-cgroups", f"--runtime={node.runtime}"]
-        node.environment[power.SERVER_VARIABLE] = str(server)
+        node.environment |= {power.SERVER_VARIABLE: str(server), LAB_VARIABLE: "1"}
         return node
 
     def _missing(self, client: Client) -> str | None:

@@ -16,7 +16,11 @@ class ProgramResult(NamedTuple):
 
 
 async def run_program(
-    command: Sequence[str], limit_s: float, stdin: str = "", variables: Mapping[str, str] = {}
+    command: Sequence[str],
+    limit_s: float,
+    stdin: str = "",
+    variables: Mapping[str, str] = {},
+    output_bytes: int = OUTPUT_BYTES,
 ) -> ProgramResult:
     """Runs a program under timeout(1), so that the limit holds even if this process is paused."""
     loop = asyncio.get_running_loop()
@@ -37,7 +41,7 @@ async def run_program(
             finally:
                 with suppress(ProcessLookupError):
                     os.killpg(process.pid, signal.SIGKILL)
-            printed.seek(max(0, printed.seek(0, os.SEEK_END) - OUTPUT_BYTES))
+            printed.seek(max(0, printed.seek(0, os.SEEK_END) - output_bytes))
             output = " ".join(printed.read().decode(errors="replace").split())
     except OSError as error:
         return ProgramResult(None, f"it could not be started: {error}")

@@ -10,7 +10,6 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hocket.agent.executor.devices import Devices
 from hocket.agent.executor.limits import Limits
 from hocket.model.errors import HocketError
 from hocket.model.messages import Launch
@@ -86,12 +85,12 @@ def test_a_job_opens_only_its_own_devices(server: AgentProcess, scheduler: Sched
     scheduler.desire(
         job("1", script, size=size),
         job("2", script, size=size, slots=(2, 1), spare_slots=1),
-        job("3", script, size=size, slots=(3,)),
     )
     assert scheduler.exit_of("1").is_success and scheduler.exit_of("2").is_success
     assert scheduler.log("1").split() == ["0", "0", "gpu0", "/dev/full", "/dev/urandom"]
     assert scheduler.log("2").split() == ["0", "2", "gpu2", "/dev/urandom"]
-    assert scheduler.exit_of("3").detail == "the device file of slot 3 is missing"
+    scheduler.desire(job("3", script, size=size, slots=(3,)))
+    eventually(lambda: "gpu3 of slot 3 is missing" in scheduler.status.problem)
 
 
 @pytest.mark.parametrize("shim_dies", [False, True])
@@ -110,7 +109,7 @@ def test_limits_outlast_the_agent_and_no_cgroup_outlasts_the_job(
     server.start(scheduler, single_user=False)
     assert scheduler.exit_of("1").out_of_memory_gib == (None if shim_dies else 0.25)
     assert not any(map(Path.exists, folders))
-    assert "no device file /dev/nvidia" in scheduler.machine.unenforced["devices"]
+    assert "no GPU was found" in scheduler.machine.unenforced["devices"]
 
 
 def test_an_agent_that_limits_nothing_says_so(agent: AgentProcess, scheduler: Scheduler) -> None:
@@ -122,7 +121,7 @@ def test_jobs_that_fill_a_server_get_what_they_asked_and_together_no_more_than_i
     data: st.DataObject, slots: int, cores: int, memory_gib: float
 ) -> None:
     size = ServerSize(slots, cores, memory_gib)
-    limits = Limits(range(cores), memory_gib, Devices([]), {})
+    limits = Limits(range(cores), memory_gib, {})
     free, taken, given_gib = data.draw(st.permutations(range(slots))), list[int](), 0.0
     while free:
         asks: dict[str, Any] = {

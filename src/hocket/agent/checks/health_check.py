@@ -1,8 +1,8 @@
-"""Runs the operator's health check, when `core.health` says so."""
+"""Checks the accelerators and runs the operator's health check, when `core.health` says so."""
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from hocket.agent.core.events import Event, HealthCheckDue, HealthChecked
@@ -15,9 +15,11 @@ log = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class HealthCheck:
-    command: Sequence[str]
+    command: Sequence[str] = ()
     every_s: float = 60.0
     timeout_s: float = 30.0
+    # Is given the number of slots and the timeout, and says what is wrong.
+    check_devices: Callable[[int, float], Awaitable[str]] | None = None
 
     async def remind(self, tell: Callable[[Event], None]) -> None:
         while True:
@@ -25,8 +27,13 @@ class HealthCheck:
             tell(HealthCheckDue())
 
     async def run(self, accelerators: int, tell: Callable[[Event], None]) -> None:
-        variables = {ACCELERATORS_VARIABLE: str(accelerators)}
-        code, output = await run_program(self.command, self.timeout_s, variables=variables)
-        if code != 0:
-            log.warning("The health check failed: %s", output)
-        tell(HealthChecked("" if code == 0 else output))
+        failure = ""
+        if self.check_devices:
+            failure = await self.check_devices(accelerators, self.timeout_s)
+        if self.command:
+            variables = {ACCELERATORS_VARIABLE: str(accelerators)}
+            code, output = await run_program(self.command, self.timeout_s, variables=variables)
+            failure = failure or ("" if code == 0 else output)
+        if failure:
+            log.warning("The health check failed: %s", failure)
+        tell(HealthChecked(failure))

@@ -1,66 +1,115 @@
-"""The health check for NVIDIA accelerators, from what `nvidia-smi --query --xml-format` says.
+"""NVIDIA GPUs and their faults, from what `nvidia-smi --query --xml-format` says.
 
-It only reads, so it is safe beside running jobs. A field that a driver or a model lacks, or gives
-as N/A, counts as sound.
+It only reads, so it is safe beside running jobs. A field that a driver or a model lacks counts as
+sound. journal/gpu-health.md says which fields are left out, and why.
 """
 
-import subprocess
+import re
 from collections.abc import Iterator
-from xml.etree import ElementTree
+from typing import NamedTuple
+from xml.etree.ElementTree import Element, ParseError, fromstring
 
 from hocket.model import words
+from hocket.model.errors import HocketError
+from hocket.site.programs import run_program
 
-COMMAND = "nvidia-smi", "--query", "--xml-format"
+PROGRAM = "nvidia-smi"
+MOST_REPORT_BYTES = 16 << 20  # eight GPUs take a quarter of a MiB
 
-_UNREACHABLE = ("GPU is lost", "GPU requires reset", "Unknown Error")
-_BAD_IF_YES = {
-    "remapped_rows/remapped_row_failure": "has run out of spare memory rows",
-    "remapped_rows/remapped_row_pending": "needs a reset to replace a memory row",
-    "retired_pages/pending_retirement": "needs a reset to retire a memory page",
-    "ecc_errors/aggregate/sram_threshold_exceeded": "has had too many SRAM errors",
-    "gpu_reset_status/reset_required": "needs a reset",
-}
-_RECOVERY_ACTIONS = ("reset", "reboot", "drain")
+_REPORT = re.compile(r"<nvidia_smi_log>.*</nvidia_smi_log>", re.DOTALL)
+_PROCESSES = re.compile(r"<processes>.*?</processes>", re.DOTALL)  # jobs choose these names
+_NO_VALUE = re.compile(r"|N/A|Not Supported|Insufficient Permissions|.*deprecated")
+_NO_ANSWER = re.compile(r"GPU is lost|GPU requires reset")
+
+# A field's path, the values that are faults, and what they mean. The most serious come first.
+_RULES = [
+    ("temperature/gpu_temp", r"\D+", "does not answer ({})"),
+    ("gpu_recovery_action", "(?!None$).+", "needs this, says its driver: {}"),
+    ("gpu_reset_status/.+", "Yes", "needs a reset"),
+    ("ecc_errors/unrepairable_memory", "Yes", "has memory that cannot be repaired"),
+    ("ecc_errors/.+/sram_threshold_exceeded", "Yes", "has had too many SRAM errors"),
+    ("remapped_.+_failure", "Yes", "has run out of spare memory rows"),
+    ("(ecc_errors|remapped_|retired_pages).*pending.*", "Yes", "needs a reset to repair memory"),
+    (
+        "ecc_errors/volatile/(.*uncorrectable.*|double_bit/total)",
+        r"[1-9]\d*",
+        "has had uncorrectable memory errors since its last reset: {}",
+    ),
+    ("fabric/state", "(?!Completed$).+", "waits for nvidia-fabricmanager (fabric state: {})"),
+    ("fabric/status", "(?!(NVML_)?Success$).+", "could not join the NVLink fabric: {}"),
+    ("fabric/health/route_.+", "True", "has a broken NVLink route"),
+    ("fabric/health/bandwidth", "Degraded", "has degraded NVLink bandwidth"),
+    ("fabric/health/incorrect_configuration", "(?!None$).+", "has a misconfigured fabric: {}"),
+    ("fabric/health/summary", "(?!Healthy$).+", "has this NVLink fabric health: {}"),
+    ("mig_mode/current_mig", "Enabled", "is in MIG mode, but a slot is a whole GPU"),
+    ("compute_mode", "Prohibited", "is in compute mode Prohibited"),
+    ("clocks_.+_hw_thermal_slowdown", "Active", "is slowed down, because it is too hot"),
+    ("clocks_.+_hw_power_brake_slowdown", "Active", "is slowed down by its power brake"),
+    ("clocks_.+_hw_slowdown", "Active", "is slowed down by its hardware"),
+]
+_FAULTS = [(re.compile(path), re.compile(bad, re.IGNORECASE), says) for path, bad, says in _RULES]
 
 
-def check(expected: int | None) -> list[str]:
-    """What is wrong, if anything."""
+class Gpu(NamedTuple):
+    uuid: str
+    bus: str  # as the kernel writes it: 0000:19:00.0
+    file: str  # its name in /dev
+
+
+async def survey(timeout_s: float) -> dict[Gpu, str]:
+    """As `parse`. Raises `HocketError` if the driver fails without naming a GPU."""
+    command = PROGRAM, "--query", "--xml-format"
+    code, output = await run_program(command, timeout_s, output_bytes=MOST_REPORT_BYTES)
+    gpus = parse(output)
+    if not gpus or (code != 0 and not any(gpus.values())):
+        how = f"exited with code {code}" if code else "lists no GPU"
+        raise HocketError(f"{PROGRAM} {how}: {re.sub('<.*>', '', output).strip()[:300]}")
+    return gpus
+
+
+def parse(output: str) -> dict[Gpu, str]:
+    """The GPUs in the order of their buses, each with its worst fault or an empty string."""
+    if not (report := _REPORT.search(output)):
+        return {}
     try:
-        run = subprocess.run(COMMAND, capture_output=True, text=True, errors="replace")
-    except OSError as error:
-        return [f"cannot run nvidia-smi: {error.strerror}"]
-    if run.returncode != 0 and "<gpu" not in run.stdout:
-        return [f"nvidia-smi exited with code {run.returncode}: {run.stdout}{run.stderr}".strip()]
-    found = list(problems(run.stdout, expected))
-    return found or [f"nvidia-smi exited with code {run.returncode}"] * bool(run.returncode)
+        elements = fromstring(_PROCESSES.sub("", report[0])).findall("gpu")
+    except ParseError as error:
+        raise HocketError(f"cannot read the report of {PROGRAM}: {error}") from None
+    gpus = {}
+    for index, element in enumerate(elements):
+        fields, bus = dict(_fields(element)), element.get("id", "")
+        file = f"nvidia{fields.get('minor_number', '')}"
+        gpu = Gpu(fields.get("uuid", ""), bus.lower().lstrip("0").zfill(12), file)
+        fault = next(_faults(fields), "")
+        gpus[gpu] = fault and f"GPU {index} ({bus}) {fault}"
+    return gpus
 
 
-def problems(report: str, expected: int | None) -> Iterator[str]:
-    try:
-        gpus = ElementTree.fromstring(report.lstrip()).findall("gpu")
-    except ElementTree.ParseError:
-        yield f"nvidia-smi said: {report.strip()[:200]}"
-        return
-    if expected not in (None, len(gpus)):
-        yield f"it has {words.count(len(gpus), 'GPU')}, and the cluster file says {expected}"
-    for index, gpu in enumerate(gpus):
-        if fault := next(_faults(gpu), None):
-            yield f"GPU {index} ({gpu.get('id')}) {fault}"
+def wrong_count(found: int, expected: int) -> str:
+    return f"it has {words.count(found, 'GPU')}, and the cluster file says {expected}"
 
 
-def _faults(gpu: ElementTree.Element) -> Iterator[str]:
-    """What is wrong with a GPU, the most serious first."""
-    if said := next((s for s in _UNREACHABLE if s in gpu.findtext("temperature/gpu_temp", "")), ""):
-        yield f"does not answer ({said})"
-    yield from (fault for path, fault in _BAD_IF_YES.items() if gpu.findtext(path) == "Yes")
-    action = gpu.findtext("gpu_recovery_action", "")
-    if any(word in action.lower() for word in _RECOVERY_ACTIONS):
-        yield f"needs this, says its driver: {action}"
-    counts = [each for each in gpu.iterfind("ecc_errors/volatile/*") if "uncorrect" in each.tag]
-    counts += gpu.iterfind("ecc_errors/volatile/double_bit/total")
-    if errors := sum(int(each.text) for each in counts if each.text and each.text.isdigit()):
-        yield f"has had {words.count(errors, 'uncorrectable memory error')} since its last reset"
-    if any(
-        each.tag.endswith("_hw_thermal_slowdown") and each.text == "Active" for each in gpu.iter()
-    ):
-        yield "is slowed down, because it is too hot"
+def _fields(element: Element, prefix: str = "") -> Iterator[tuple[str, str]]:
+    for child in element:
+        if len(child):
+            yield from _fields(child, f"{prefix}{child.tag}/")
+        elif not _NO_VALUE.fullmatch(value := (child.text or "").strip().strip("[]")):
+            yield prefix + child.tag, value
+
+
+def _faults(fields: dict[str, str]) -> Iterator[str]:
+    for value in filter(_NO_ANSWER.search, fields.values()):
+        yield f"does not answer ({value})"
+    for paths, bad, says in _FAULTS:
+        values = (fields[path] for path in filter(paths.fullmatch, fields))
+        yield from map(says.format, filter(bad.fullmatch, values))
+    widths = "pci/pci_gpu_link_info/link_widths"
+    now, most = (fields.get(f"{widths}/{which}_link_width") for which in ("current", "max"))
+    if now and most and now != most and _is_wired_at_full_width(fields):
+        yield f"has lost PCIe lanes: its link is {now} of {most}"
+
+
+def _is_wired_at_full_width(fields: dict[str, str]) -> bool:
+    """True on an HGX board. A card's socket may be narrow, and Grace reaches its GPUs over C2C."""
+    is_module = "fabric/state" in fields or "SXM" in fields.get("product_name", "")
+    return is_module and fields.get("c2c_mode") != "Enabled"

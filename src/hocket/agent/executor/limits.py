@@ -1,4 +1,4 @@
-"""A task's limits: the cores, memory and devices of its slots, which its cgroup enforces.
+"""A task's limits: the cores and memory of its slots, which its cgroup enforces.
 
 They follow from the task's slots alone. So no two tasks' limits overlap, and a new agent needs to
 know nothing of what an earlier one gave out.
@@ -19,7 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from hocket.agent.executor.devices import Devices, deny
+from hocket.agent.executor.device_filter import deny
 from hocket.agent.executor.ports import deny_ports
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import TaskLimits
@@ -27,7 +27,6 @@ from hocket.model import words
 from hocket.model.errors import HocketError
 from hocket.model.messages import Launch
 from hocket.model.resources import Limit
-from hocket.model.spec import as_line
 
 JOBS_SHARE_OF_MEMORY = 0.95  # the rest is for the system, the agent and the shims
 GIB = 1 << 30
@@ -41,7 +40,6 @@ class Limits:
 
     cores: Sequence[int]  # neighbours in the list are neighbours in the hardware
     memory_gib: float
-    devices: Devices
     unenforced: dict[Limit, str]  # with the reason
     holds_shims: bool = False
 
@@ -57,21 +55,10 @@ class Limits:
             limits["holds_shim"] = self.holds_shims
         if "memory" not in self.unenforced:
             limits["memory_gib"] = size.memory_of(spec, len(launch.slots))
-        if "devices" not in self.unenforced and (numbers := self.devices.numbers()):
-            if missing := set(launch.accelerators) - numbers.keys():
-                raise HocketError(f"the device file of slot {min(missing)} is missing")
-            others = numbers.keys() - set(launch.accelerators)
-            limits["hidden"] = sorted(number for slot in others for number in numbers[slot])
         return limits
 
-    def gaps(self) -> dict[Limit, str]:
-        """What `hocket doctor` should say is not enforced here."""
-        absent = f"there is no device file {words.listing(self.devices.patterns)}; see --devices"
-        gaps: dict[Limit, str] = {} if self.devices.numbers() else {"devices": absent}
-        return {limit: as_line(why) for limit, why in (gaps | self.unenforced).items()}
 
-
-def find_limits(trial: Cgroup, devices: Devices, jobs_are_root: bool) -> Limits:
+def find_limits(trial: Cgroup, jobs_are_root: bool) -> Limits:
     """Measures the machine, and tries each kind of limit on an empty cgroup."""
     cores = sorted(os.sched_getaffinity(0), key=_place_of)
     memory_gib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / GIB
@@ -90,7 +77,7 @@ def find_limits(trial: Cgroup, devices: Devices, jobs_are_root: bool) -> Limits:
             unenforced[limit] = str(error)
     holds_shims = "cores" not in unenforced and _can_hold_shims(trial, jobs_are_root)
     trial.remove()
-    return Limits(cores, memory_gib, devices, unenforced, holds_shims)
+    return Limits(cores, memory_gib, unenforced, holds_shims)
 
 
 def enforce(cgroup: Cgroup, limits: TaskLimits) -> None:

@@ -41,6 +41,7 @@ class Readiness:
         if time.monotonic() - self._failed_s > FAILURE_COUNTS_S:
             self._failure = ""
         problem = self._shared_memory_problem() or self._disk_problem or self._failure
+        problem = self._host.devices.missing() or problem
         if self._host.disk_calls.is_hung:
             problem = f"the disk of {self._host.disk.folder} does not answer"
         if self._doubts:
