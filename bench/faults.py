@@ -1,7 +1,7 @@
 """The promises under faults: several real clusters side by side, each judged by every checker.
 
-docs/fault-testing.md has the method. It exits with 1 on a violation, or if a schedule never brought
-about its situation, and then keeps the records and the nodes' logs.
+tests/faults/README.md has the method. It exits with 1 on a violation, or if a schedule never
+brought about its situation, and then keeps the records and the nodes' logs.
 """
 
 import argparse

@@ -41,7 +41,7 @@ Of the 133 scripts for the bugs that reviews found, 130 show theirs mended at 9c
 
 ## The independent check
 
-It judged running clusters against [the checklist](../docs/checklist.md), at a load of 35 to 230. *Wide* runs are as before. *Core* is new: racing writers and replayed tries, and every replica's answers compared.
+It judged running clusters against [the checklist](../tests/faults/checklist.md), at a load of 35 to 230. *Wide* runs are as before. *Core* is new: racing writers and replayed tries, and every replica's answers compared.
 *Alike* is new too: a job of two servers must end as it does with no fault.
 
 | commit | seed | kind | faults | jobs | violations |

@@ -1,6 +1,6 @@
 # Checking the fixes a third time
 
-An independent check judged running clusters against [the checklist](../docs/checklist.md) [once more](checking-the-fixes-again.md). In 10 runs there were 575 faults
+An independent check judged running clusters against [the checklist](../tests/faults/checklist.md) [once more](checking-the-fixes-again.md). In 10 runs there were 575 faults
 and 5,931 jobs. No acknowledged job was lost, ran twice or shared a slot, outside what a restore may forget. **It found four broken promises.** Three were mended in dd0452e, and
 [our own runs](#our-own-runs) came after that. Seven runs had violations,
 most of them missed deadlines on an overloaded machine, so this check says little about deadlines.

@@ -1,6 +1,6 @@
 # Checking the fixes again
 
-An independent check, by somebody who wrote none of the code, judged running clusters against [the checklist](../docs/checklist.md) once more,
+An independent check, by somebody who wrote none of the code, judged running clusters against [the checklist](../tests/faults/checklist.md) once more,
 [in the same way](checking-the-fixes.md#how). In 22 runs there were 2,817 faults and 31,854 jobs. No acknowledged job was lost, ran twice or shared a slot,
 outside what a restore may forget. **It found seven broken promises.** Five were mended by d733e23, and two were still there.
 
@@ -102,7 +102,7 @@ The last two runs are of the seven clusters that gave up in the second.
 
 - **P2.** No job ran twice: each of the 23 ran in one attempt only. The checker excuses an attempt that never began only after a fault of its own making.
 - **P7.** In the three of the second run, a shim had passed on an order before its peer's agent heard it. The checker now accepts that, and an independent check tightened that change.
-- **Half a model** is `shutdown-on-a-word`, which shows the first of the [known issues](../README.md#known-issues).
+- **Half a model** is `shutdown-on-a-word`, which shows the first of the [known issues](../docs/known-issues.md).
 - **`gang-waits` and `outage-while-starting`** wait for half a gang's processes, and none starts any more until all its shims are there. They still need replacing.
 - The stalls of the first run were not looked into one by one. Some will be the stall above, which was mended after it.
 

@@ -1,6 +1,6 @@
 # Checking the fixes from outside
 
-An independent check, by somebody who wrote none of the code, judged running clusters against [the checklist](../docs/checklist.md).
+An independent check, by somebody who wrote none of the code, judged running clusters against [the checklist](../tests/faults/checklist.md).
 That has all 134 lines of the frozen list, word for word, except that C1 to C4 name the brief as their source.
 
 In 19 runs there were 90 minutes of faults: 2,067 faults and 31,401 jobs. No acknowledged job was lost, ran twice or shared a slot.

@@ -2,7 +2,7 @@
 
 The promises had been argued, and checked in simulation, by those who wrote the code. This is the
 independent check: real processes, judged only by what can be seen from outside.
-[The method](../docs/fault-testing.md) is in the docs. This page has the choices, what was found,
+[The method](../tests/faults/README.md) is in the docs. This page has the choices, what was found,
 and the numbers.
 
 ## Choices
@@ -383,7 +383,7 @@ In `bench/scale` the soak is longer, and the client ends its last try within its
 
 **What this run says little about.** Many of the last fixes were to starvation, dead links, releases
 and a flooded log. No schedule brings those about, so the run shows only that these fixes broke
-nothing else. [The list of what is not covered](../docs/fault-testing.md#what-is-not-covered) now
+nothing else. [The list of what is not covered](../tests/faults/README.md#what-is-not-covered) now
 names them.
 
 ## An independent check of stops, fencing and vouching
@@ -483,7 +483,7 @@ In the nine clusters that waive nothing:
 | holds, hangs, power | 1,495 timed loops while neighbours lied; 9 answers that showed a hang; 10 servers switched off |
 
 Stops and older epochs are thin here, and rest mostly on the simulation.
-[What is not covered](../docs/fault-testing.md#what-is-not-covered) has grown with the newer features.
+[What is not covered](../tests/faults/README.md#what-is-not-covered) has grown with the newer features.
 
 ## An independent check of the latest start, saves and the new planner
 
@@ -549,7 +549,7 @@ save is not shown as failed, and the plant `believe_exit_codes`.
 
 ## An independent check of arrays, pools, fair share and steps
 
-Two clusters became [shared sites](../docs/fault-testing.md#the-cluster), with seven new schedules and four new checkers.
+Two clusters became [shared sites](../tests/faults/README.md#the-cluster), with seven new schedules and four new checkers.
 An array's element gets a key of its own in the records, and the tasks of `srun` are the usual probe. So the old checkers
 judge both unchanged. Nine planted bugs are each caught on a real cluster.
 

@@ -4,7 +4,7 @@
 and three named `Replica`, and the parts of a replica and of an agent loose in one folder each. The
 architecture page said that one file had every timeout, while about 80 were elsewhere. What followed a
 job's stop was decided by a chain of conditions, beside a table that told half of it.
-[Renamed things](../docs/renamed.md) lists the result, and is the key to the journal's older pages.
+[Renamed things](renamed.md) lists the result, and is the key to the journal's older pages.
 
 ## One step, by a script
 

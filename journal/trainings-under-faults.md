@@ -1,7 +1,7 @@
 # Trainings under faults
 
 The fault run passed while 104 bugs were there, because its jobs were single programs that die when they are told to. Users' jobs are scripts
-around a trainer that exits with 0 when it is interrupted. So the run has sixteen more [schedules](../docs/fault-testing.md#the-schedules), on two
+around a trainer that exits with 0 when it is interrupted. So the run has sixteen more [schedules](../tests/faults/README.md#the-schedules), on two
 clusters of their own: shutdowns, stops, time limits, leftover processes, and revocations with old disks and restores. No other schedule changed.
 
 A trainer has finished only when its schedule makes a file. So a fault cannot come too late on a slow machine, and a script that goes on

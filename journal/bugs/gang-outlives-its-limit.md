@@ -7,6 +7,6 @@ found it.
 warns a trainer with no wrapper.
 
 **The fix.** At a time limit it waits 1 s, since every shim that is alive pauses its task then, unasked. A trainer under a script
-still waits for as long as its grace, unless the silent shim [had vouched](silent-shim-costs-the-warning.md): that is [a known issue](../../README.md#known-issues).
+still waits for as long as its grace, unless the silent shim [had vouched](silent-shim-costs-the-warning.md): that is [a known issue](../../docs/known-issues.md).
 
 **The test.** `test_a_silent_server_puts_off_a_time_limit_by_a_second_at_most` in `tests/agent/shim/test_standstill.py`.

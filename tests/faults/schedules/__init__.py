@@ -1,4 +1,4 @@
-"""The schedules by name. Those with a number are the sixteen that docs/fault-testing.md lists.
+"""The schedules by name. Those with a number are the sixteen that tests/faults/README.md lists.
 
 A schedule injects its faults and returns; whoever plays it heals them. It raises `Missed` if a
 step does not bring about the situation that it is after, so that no run passes by missing.

@@ -1,7 +1,7 @@
 # Renamed things
 
 Before version 0.2.0 the code was laid out anew and given the field's usual words. The
-[journal](../journal) was left as it was written, so its older pages use the names on the left.
+[journal](.) was left as it was written, so its older pages use the names on the left.
 
 | was | is |
 | --- | --- |
@@ -29,5 +29,5 @@ Before version 0.2.0 the code was laid out anew and given the field's usual word
 | --- | --- |
 | `scheduler/store/`, `scheduler/store/member/` | `store/`, `store/managed/` |
 | `scheduler/porters/` | `scheduler/transport/` |
-| other files of `scheduler/` and `agent/` | [their](architecture.md#the-code) new [folders](agent.md#the-code) |
+| other files of `scheduler/` and `agent/` | [their](../docs/architecture.md#the-code) new [folders](../docs/agent.md#the-code) |
 | `site/kinship.py` | `site/prctl.py` |
