@@ -26,8 +26,13 @@ def arrange(items):
             units[item] = f"{item.path.parent.name}.{item.path.stem}"
             item.add_marker(pytest.mark.xdist_group(units[item]))
         usual_s = LONG_S if is_slow else 2
-        units_s[units[item]] += recorded_s.get(item.nodeid.partition("[")[0], usual_s)
+        units_s[units[item]] += recorded_s.get(_key(item.nodeid), usual_s)
     items.sort(key=lambda item: -units_s[units[item]])
+
+
+def _key(test):
+    """A case's name, but without parameters that are whole scripts or paths."""
+    return re.match(r"[^:]+::\w+(\[[\w -]{1,40}\])?", test)[0]
 
 
 def _fixtures(item):
@@ -35,11 +40,9 @@ def _fixtures(item):
 
 
 def record(report):
-    """Each test function gets the time of its longest case."""
     longest_s = Counter()
     for case in ElementTree.parse(report).iter("testcase"):
-        file, function = case.get("classname").replace(".", "/"), re.match(r"\w+", case.get("name"))
-        name = f"{file}.py::{function[0]}"
+        name = _key(f"{case.get('classname').replace('.', '/')}.py::{case.get('name')}")
         longest_s[name] = max(longest_s[name], round(float(case.get("time"))))
     long = {name: took_s for name, took_s in sorted(longest_s.items()) if took_s >= LONG_S}
     DURATIONS.write_text(json.dumps(long, indent=0) + "\n")

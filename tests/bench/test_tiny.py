@@ -43,9 +43,14 @@ IN_NAMESPACES = {
 PACKAGES = {"mesh": ["torch"], "torch": ["torch"], "gpu": ["torch", "torchvision"]}
 
 
-def case(name: str) -> object:
+# Run apart, since they take minutes each.
+PARTS = {"scale": [f" --parts {part}" for part in ("starts", "acks", "failovers", "overload")]}
+
+
+def cases(name):
     slow = [pytest.mark.slow, pytest.mark.timeout(1200)] if name in SLOW else []
-    return pytest.param(name, marks=[needs(*PACKAGES.get(name, ())), *slow])
+    marks = [needs(*PACKAGES.get(name, ())), *slow]
+    return [pytest.param(name + part, marks=marks) for part in PARTS.get(name, [""])]
 
 
 def test_the_readme_lists_every_benchmark() -> None:
@@ -59,11 +64,12 @@ def test_every_benchmark_has_a_tiny_setting() -> None:
     assert [name for name, path in SOURCES.items() if not has_one.search(path.read_text())] == []
 
 
-@pytest.mark.parametrize("name", [case(name) for name in sorted(SOURCES)])
-def test_a_tiny_run_ends_with_its_figures(name: str, request: pytest.FixtureRequest) -> None:
+@pytest.mark.parametrize("words", [case for name in sorted(SOURCES) for case in cases(name)])
+def test_a_tiny_run_ends_with_its_figures(words: str, request: pytest.FixtureRequest) -> None:
+    name, *options = words.split()
     if name in IN_NAMESPACES:
         request.getfixturevalue("nftables" if name == "ecmp" else "namespaces")
-    command = [sys.executable, "-m", f"bench.{name}", "--tiny"]
+    command = [sys.executable, "-m", f"bench.{name}", "--tiny", *options]
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     figures = json.loads(done.stdout.splitlines()[-1])

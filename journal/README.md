@@ -1,0 +1,25 @@
+# The journal
+
+Each page is one design decision: the problem, each option with its numbers, and what failed. Pages tell of their
+own time, so [the manual](../docs/README.md) prevails, and some things have been [renamed](renamed.md).
+[bugs/](bugs) has a page for each bug. These are the decisions that matter most.
+
+| page | the decision |
+| --- | --- |
+| [one-guarded-write](one-guarded-write.md) | One conditional write is both the log's append and the election. There are no leases or watches. |
+| [never-restart-from-a-disk](never-restart-from-a-disk.md) | A store member that has stopped comes back empty, since a rolled-back disk looks like a sound one. |
+| [score](score.md) | What a placement is judged by. |
+| [cycles](cycles.md) | Which jobs are timed together, where jobs and links form cycles. |
+| [drift](drift.md) | A shift does not last, so turns lie on a padded grid. |
+| [gate-budget](gate-budget.md) | A job's gate sets aside any plan that harms it. |
+| [watching-the-backward-pass](watching-the-backward-pass.md) | The PyTorch hook holds the backward pass, and never sends gradients itself. |
+| [planning-from-matrices](planning-from-matrices.md) | The planner works from each job's traffic matrix, and learns it by recipe. |
+| [steering-by-source-ports](steering-by-source-ports.md) | Flows are steered over spines by their source ports, with no hook into switches. |
+| [a-queue-with-a-promise](a-queue-with-a-promise.md) | The first job in the queue has a latest start, and the planner is free within that. |
+| [when-a-stop-pays](when-a-stop-pays.md) | When it pays to stop a job and move it. |
+| [launches-and-incarnations](launches-and-incarnations.md) | How the scheduler knows what a server runs, without trusting its disk. |
+| [proving-a-job-gone](proving-a-job-gone.md) | A slot is freed only on proof that every process of its job is gone. |
+| [fencing-without-a-person](fencing-without-a-person.md) | When a silent server may be switched off. |
+| [time-that-cannot-jump](time-that-cannot-jump.md) | The log counts its own time, so no wall clock can break a promise. |
+| [porters](porters.md) | TLS is ended in processes beside the replica. |
+| [simulating-the-replicas](simulating-the-replicas.md) | The production replicas and agents run on simulated time, and each seed replays. |
