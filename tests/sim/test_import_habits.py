@@ -46,6 +46,7 @@ def read(tmp_path):
         "Jobs, March\n\n" + CLEAN + ",,\n",
         CLEAN.replace("\n900", "\nsubmit_time,duration,gpus\n900"),
         "Submit Time,Duration (min),GPUs\n0,120,8\n900,30,16\n",
+        "submit_time;runtime_hours;gpus\n0;2;8\n900;0,5;16\n",
         "submit_time_ms,runtime_hours,gpus\n0,2,8\n900000,0.5,16\n",
         "submit_time,duration,gpus\n0,0 days 02:00:00,8\n900,0-00:30,16\n",
     ],
@@ -78,6 +79,11 @@ def test_overlapping_exports_give_each_run_once_at_its_whole_length(read):
 def test_equal_rows_of_a_table_are_one_job_only_if_they_have_one_id(read):
     assert len(read("job_id,submit_s,run_s,gpus\n1,0,60,8\n2,0,60,8\n1,0,60,8\n").jobs) == 2
     assert len(read("submit_s,run_s,gpus\n0,60,8\n0,60,8\n").jobs) == 2
+
+
+def test_a_point_that_may_mark_thousands_is_not_guessed_at(read):
+    with pytest.raises(BadFile, match="may mark thousands"):
+        read("submit_time;duration;gpus\n0;1.800;8\n")
 
 
 def test_slurms_short_numbers_are_read(read):

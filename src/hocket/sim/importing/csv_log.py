@@ -90,7 +90,8 @@ def read_csv(path: Path, lines: Sequence[str], header: Header) -> Log:
             return "that repeat the header"
         if any(row[len(header.titles) :]):
             raise ValueError(f"it has {len(row)} cells, and the header {len(header.titles)}")
-        return _run({name: row[at] for name, at in header.places.items() if at < len(row)}, units_s)
+        fields = {field: row[place] for field, place in header.places.items() if place < len(row)}
+        return _run(_with_decimal_points(fields) if header.delimiter == ";" else fields, units_s)
 
     log = collect(path, _rows(lines, header, read), read, "accelerator")
     if header.unit_s("submit_s") is None:
@@ -148,6 +149,15 @@ def _cells(text: str, delimiter: str) -> list[str]:
     except csv.Error as error:
         raise ValueError("a quote is out of place" if '"' in text else error) from None
     return [cell.strip() for cell in row]
+
+
+def _with_decimal_points(row: dict[str, str]) -> dict[str, str]:
+    """Spreadsheets write semicolons where the decimal mark is a comma."""
+    numbers = {name: row[name] for name in row if name.endswith("_s") or name == "accelerators"}
+    for text in numbers.values():
+        if re.fullmatch(r"[1-9]\d{0,2}(\.\d{3})+(,\d+)?", text):
+            raise ValueError(f"the point in {text!r} may mark thousands; write plain numbers")
+    return row | {name: text.replace(",", ".") for name, text in numbers.items()}
 
 
 def _run(row: dict[str, str], units_s: Mapping[str, float]) -> Run:
