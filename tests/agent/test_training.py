@@ -92,7 +92,8 @@ def test_taking_turns_reports_what_all_of_a_servers_processes_send(
     program = """import os, time, torch, torch.testing._internal.distributed.fake_pg as fake
 from hocket.gate.pytorch import take_turns
 rank = int(os.environ["RANK"])
-torch.distributed.init_process_group("fake", store=fake.FakeStore(), rank=rank, world_size=4)
+store = torch.distributed.HashStore()
+torch.distributed.init_process_group("fake", store=store, rank=rank, world_size=4)
 group, net = torch.distributed.new_group([rank, rank + 2]), torch.nn.Linear(64, 64)
 model = torch.nn.parallel.DistributedDataParallel(net, process_group=group, init_sync=False)
 def hook(_, bucket):  # a pretended group's futures are empty

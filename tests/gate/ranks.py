@@ -15,9 +15,14 @@ from hocket.gate.channel import CHANNEL_BYTES, CHANNEL_VARIABLE
 
 
 def run_ranks(
-    program: str, *arguments: str, servers: int, per_server: int = 1, on_accelerator: bool = False
+    program: str,
+    *arguments: str,
+    servers: int,
+    per_server: int = 1,
+    on_accelerator: bool = False,
+    places: Sequence[int] = (),
 ) -> dict[str, Any]:
-    """The JSON that the first rank prints."""
+    """The JSON that the first rank prints. `places` has each rank's server, if not as planned."""
     command = [sys.executable, str(Path(__file__).parent / program), *arguments]
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -36,7 +41,7 @@ def run_ranks(
         }
 
         def environment(rank: int) -> dict[str, str]:
-            server = str(rank // per_server)
+            server = str(places[rank] if places else rank // per_server)
             (folder / server).write_bytes(bytes(CHANNEL_BYTES))
             ours = {"HOCKET_SERVER": server, "NCCL_HOSTID": server, "RANK": str(rank)}
             return shared | ours | {CHANNEL_VARIABLE: str(folder / server)}

@@ -20,24 +20,22 @@ from tests.installed import needs
 
 
 @needs("torch")
-def test_every_kind_of_parallelism_is_reported_as_it_was_sent_and_no_result_changes() -> None:
-    cases = run_ranks("traffic_cases.py", servers=3, per_server=2)
+@pytest.mark.parametrize("places", [(), (2, 0, 1, 2, 0, 1)], ids=["as planned", "in another order"])
+def test_every_kind_of_parallelism_is_reported_as_it_was_sent_and_no_result_changes(places) -> None:
+    cases = run_ranks("traffic_cases.py", servers=3, per_server=2, places=places)
     assert {"ddp", "hsdp", "tensor", "experts", "pipeline"} < cases.keys()
     assert not {case for case, both in cases.items() if agreement(*both) < 0.98}
 
 
 @needs("torch")
-@pytest.mark.parametrize(("server", "size_bytes"), [("7", CHANNEL_BYTES), ("3", 10)])
-def test_with_ranks_out_of_order_or_a_bad_file_it_warns_once_and_the_job_goes_on(
-    tmp_path: Path, server: str, size_bytes: int
-) -> None:
-    program = """import torch, torch.testing._internal.distributed.fake_pg as fake
+def test_with_a_bad_file_it_warns_once_and_the_job_goes_on(tmp_path: Path) -> None:
+    program = """import torch, torch.testing._internal.distributed.fake_pg
 from hocket.gate.pytorch import report_traffic
 report_traffic()
-torch.distributed.init_process_group("fake", store=fake.FakeStore(), rank=0, world_size=2)
+torch.distributed.init_process_group("fake", store=torch.distributed.HashStore(), rank=0, world_size=2)
 for _ in range(3): torch.distributed.all_reduce(torch.ones(8))"""
-    (channel := tmp_path / "gate").write_bytes(bytes(size_bytes))
-    job = {CHANNEL_VARIABLE: str(channel), "HOCKET_SERVERS": "3,7", "HOCKET_SERVER": server}
+    (channel := tmp_path / "gate").write_bytes(bytes(10))
+    job = {CHANNEL_VARIABLE: str(channel), "HOCKET_SERVERS": "3,7", "HOCKET_SERVER": "3"}
     command = [sys.executable, "-c", program]
     ended = subprocess.run(command, env=os.environ | job, capture_output=True, check=True)
     assert ended.stderr.count(b"traffic is not reported") == 1

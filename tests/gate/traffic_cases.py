@@ -24,7 +24,7 @@ from torch.distributed.pipelining import PipelineStage, Schedule1F1B
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.nn.parallel import DistributedDataParallel
 
-from hocket.gate.channel import open_channel, sent_place, unpack_sent
+from hocket.gate.channel import open_channel, unpack_sent
 from hocket.gate.pytorch import report_traffic
 from hocket.gate.sent_counter import SentCounter
 
@@ -32,7 +32,8 @@ DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 distributed.init_process_group("nccl" if DEVICE == "cuda" else "gloo")
 RANK, RANKS = distributed.get_rank(), distributed.get_world_size()
 SERVERS = len(os.environ["HOCKET_SERVERS"].split(","))
-PER_SERVER = RANKS // SERVERS
+PLACES = [0] * RANKS
+distributed.all_gather_object(PLACES, int(os.environ["HOCKET_SERVER"]))
 FLAT = init_device_mesh(DEVICE, (RANKS,))
 GRID = init_device_mesh(DEVICE, (2, RANKS // 2), mesh_dim_names=("replicate", "shard"))
 WIDTH = 384
@@ -136,7 +137,7 @@ def matrices() -> torch.Tensor:
     channel = open_channel()
     assert channel and SentCounter.current
     SentCounter.current.write()
-    sent = unpack_sent(channel[sent_place(RANK % PER_SERVER)])
+    sent = unpack_sent(channel[SentCounter.current._place])
     assert sent
     everyone: list[Any] = [None] * RANKS
     distributed.all_gather_object(everyone, (sent.by_node_rank, received()))
@@ -144,9 +145,9 @@ def matrices() -> torch.Tensor:
     both = torch.zeros(2, SERVERS, SERVERS, dtype=torch.float64)
     for rank, (reported, counts) in enumerate(everyone):
         for node_rank, size_bytes in reported.items():
-            both[0, rank // PER_SERVER, node_rank] += size_bytes
+            both[0, PLACES[rank], node_rank] += size_bytes
         for (near, far), size_bytes in counts.items():
-            both[1, owners.get((far, near), rank) // PER_SERVER, rank // PER_SERVER] += size_bytes
+            both[1, PLACES[owners.get((far, near), rank)], PLACES[rank]] += size_bytes
     both[1].fill_diagonal_(0)
     return both
 

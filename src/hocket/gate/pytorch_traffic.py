@@ -15,10 +15,12 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import distributed
+from torch.distributed import distributed_c10d
 
 from hocket.gate import collectives
 from hocket.gate.channel import CHANNEL_VARIABLE, SENT_RECORDS, open_channel
 from hocket.gate.collectives import Member, Sends
+from hocket.gate.rank_places import RankPlaces
 from hocket.gate.sent_counter import SentCounter
 
 
@@ -76,33 +78,41 @@ def report_traffic() -> None:
 class _Group:
     """A process group, with its members' servers."""
 
-    def __init__(self, group: distributed.ProcessGroup, per_server: int) -> None:
-        ranks = distributed.get_process_group_ranks(group)
-        self._node_ranks = [rank // per_server for rank in ranks]
-        self._rank, self._here = group.rank(), self._node_ranks[group.rank()]
+    def __init__(self, group: distributed.ProcessGroup, places: RankPlaces) -> None:
+        self._ranks, self._places = distributed.get_process_group_ranks(group), places
+        self._rank = group.rank()
         self._backends = distributed.get_backend_config(group)
         self._known: dict[tuple[object, ...], Sends] = {}
-        self.spans_servers = len(set(self._node_ranks)) > 1
+        self._is_here: bool | None = None if len(self._ranks) <= SENT_RECORDS else False
+
+    def is_on_one_server(self) -> bool:
+        """As far as is known."""
+        if self._is_here is None and self._places.look_up(self._ranks):
+            self._is_here = len(set(map(self._places.node_rank_of, self._ranks))) == 1
+        return bool(self._is_here)
 
     def sends(self, algorithm: Callable[..., Sends], device: str, *peer: int) -> Sends:
         if (sends := self._known.get(key := (algorithm, device, *peer))) is None:
-            me = Member(self._rank, len(self._node_ranks), f"{device}:gloo" in self._backends)
-            sends = self._known[key] = self.by_server(algorithm(me, *peer))
+            me = Member(self._rank, len(self._ranks), f"{device}:gloo" in self._backends)
+            sends, is_sure = self.by_server(algorithm(me, *peer))
+            if is_sure:
+                self._known[key] = sends
         return sends
 
-    def by_server(self, sends: Sends) -> Sends:
-        """The sends added up by server, without what stays within this one."""
-        sums: dict[int, float] = defaultdict(float)
+    def by_server(self, sends: Sends) -> tuple[Sends, bool]:
+        """The sends added up by server, without this one, and whether none had to be guessed."""
+        places, sums = self._places, defaultdict[int, float](float)
+        is_sure = places.look_up(self._ranks[member] for member, _ in sends)
         for member, amount in sends:
-            sums[self._node_ranks[member]] += amount
-        return [
-            (node_rank, amount) for node_rank, amount in sums.items() if node_rank != self._here
-        ]
+            sums[places.node_rank_of(self._ranks[member])] += amount
+        sums.pop(places.node_rank, None)
+        return list(sums.items()), is_sure
 
 
 class _Reporter:
     def __init__(self) -> None:
         self._groups: weakref.WeakKeyDictionary[object, _Group] = weakref.WeakKeyDictionary()
+        self._worlds: weakref.WeakKeyDictionary[object, RankPlaces] = weakref.WeakKeyDictionary()
         self._gave_up = False
 
     def start(self, servers: int, node_rank: int) -> None:
@@ -127,15 +137,15 @@ class _Reporter:
 
         def count(arguments: Sequence[Any]) -> None:
             group = self._group(distributed.ProcessGroup.unbox(arguments[group_at]))
-            if not (group.spans_servers and (tensors := _flat(arguments[inputs_at]))):
+            if group.is_on_one_server() or not (tensors := _flat(arguments[inputs_at])):
                 return
             counter, sizes = SentCounter.current, [_size_bytes(tensor) for tensor in tensors]
             if not counter or (device := tensors[0].device.type) == "meta":
                 return
             if splits_at is not None and (rows := sum(arguments[splits_at])):
-                counter.add(group.by_server([*enumerate(arguments[splits_at])]), sizes[0] / rows)
+                counter.add(group.by_server([*enumerate(arguments[splits_at])])[0], sizes[0] / rows)
             elif operator.algorithm is collectives.all_to_all and len(sizes) > 1:
-                counter.add(group.by_server([*enumerate(sizes)]))
+                counter.add(group.by_server([*enumerate(sizes)])[0])
             else:
                 peer = () if peer_at is None else (arguments[peer_at],)
                 counter.add(group.sends(operator.algorithm, device, *peer), sum(sizes))
@@ -152,19 +162,22 @@ class _Reporter:
 
     def _group(self, group: distributed.ProcessGroup) -> _Group:
         if (known := self._groups.get(group)) is None:
-            known = self._groups[group] = _Group(group, self._join_server())
+            known = self._groups[group] = _Group(group, self._join_world())
         return known
 
-    def _join_server(self) -> int:
-        """Opens this process's record if need be, and gives the number of processes a server."""
-        per_server, odd = divmod(distributed.get_world_size(), self._servers)
-        if odd or distributed.get_rank() // per_server != self._node_rank:
-            raise _CannotReport("its ranks are not numbered server by server, in Hocket's order")
-        if per_server > SENT_RECORDS:
-            raise _CannotReport(f"it has more than {SENT_RECORDS} processes on a server")
-        if not SentCounter.current and (channel := open_channel()):
-            SentCounter.current = SentCounter(channel, distributed.get_rank() % per_server)
-        return int(per_server)
+    def _join_world(self) -> RankPlaces:
+        """Opens this process's record, once for each `init_process_group`."""
+        if (places := self._worlds.get(world := distributed.group.WORLD)) is None:
+            # torchrun keeps its store when it starts the workers again, perhaps in another order.
+            restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")
+            store = distributed.PrefixStore(restarts, distributed_c10d._get_default_store())
+            places = RankPlaces(store, world.rank(), world.size(), self._node_rank, self._servers)
+            self._worlds[world] = places
+            if (record := places.claim_record()) is None:
+                raise _CannotReport(f"it has more than {SENT_RECORDS} processes on a server")
+            if not SentCounter.current and (channel := open_channel()):
+                SentCounter.current = SentCounter(channel, record)
+        return places
 
 
 def _flat(tensors: Any) -> list[torch.Tensor]:
