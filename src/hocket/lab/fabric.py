@@ -18,6 +18,7 @@ from hocket.lab.reaper import Reaper
 from hocket.model.cluster import Cluster
 from hocket.model.errors import HocketError
 
+_KINDS = "--net", "--uts"  # of namespace: each has a network and a host name of its own
 _HOLD = ["sleep", "infinity"]
 _HOLD_TIMEOUT_S = 30.0
 _ROUTER_SETTINGS = {
@@ -59,6 +60,8 @@ class Fabric:
         self._batch("spine0", "ip", wiring.cables(cluster, self._holders))
         for server in range(cluster.servers):
             self._batch(f"server{server}", "ip", wiring.server_routes(server))
+            # An address is the one name that every server can look up without a name server.
+            self._run(f"server{server}", [tool("hostname"), wiring.address(server)])
         for rack in range(cluster.racks):
             if cluster.spines > 1:
                 self._set(f"rack{rack}", _ECMP_SETTINGS)
@@ -119,7 +122,7 @@ def _hold(names: list[str], reaper: Reaper, log: Path) -> dict[str, int]:
     """The process that holds each namespace. The first holds the user namespace too."""
     check_namespaces()
     (first,) = _start_holders(_as_root(), 1, reaper, log)
-    others = _start_holders([*_enter(first), tool("unshare"), "--net"], len(names) - 1, reaper, log)
+    others = _start_holders([*_enter(first), tool("unshare"), *_KINDS], len(names) - 1, reaper, log)
     return dict(zip(names, [first, *others], strict=True))
 
 
@@ -141,11 +144,11 @@ def _is_holding(pid: int) -> bool:
 
 
 def _as_root() -> list[str]:
-    return [tool("unshare"), "--user", "--map-root-user", "--net"]
+    return [tool("unshare"), "--user", "--map-root-user", *_KINDS]
 
 
 def _enter(holder: int) -> list[str]:
-    return [tool("nsenter"), f"--target={holder}", "--user", "--net", "--preserve-credentials"]
+    return [tool("nsenter"), f"--target={holder}", "--user", *_KINDS, "--preserve-credentials"]
 
 
 def tool(name: str) -> str:
