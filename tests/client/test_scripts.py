@@ -53,6 +53,8 @@ def fitted(folder: Path, command: str, accelerators: int = 16, **more: Any) -> J
         "sh -c 'cd .; ./outer.sh > log'",
         "sh variable.sh",
         "sh either.sh",
+        "sh alone.sh",
+        "deepspeed --hostfile hosts --no_ssh train.py",
     ],
 )
 def test_a_launcher_is_started_once_on_each_server(folder: Path, command: str) -> None:
@@ -68,6 +70,7 @@ def test_a_launcher_is_started_once_on_each_server(folder: Path, command: str) -
         "python -m train --launcher torchrun",
         "train --launcher torchrun",
         "accelerate env",
+        "sh -c 'uv pip install deepspeed && python train.py'",
         "python trainer.py",
         "sh talks.sh",
         "sh endless.sh",
@@ -81,11 +84,18 @@ def test_any_other_command_is_started_for_each_accelerator(folder: Path, command
     assert (spec.one_process_for_each(), spec.env) == ("accelerator", {})
 
 
-@pytest.mark.parametrize("command", ["torchrun --standalone train.py", "sh alone.sh"])
+@pytest.mark.parametrize("command", ["torchrun --standalone train.py", "deepspeed train.py"])
 def test_options_that_would_split_the_job_are_refused(folder: Path, command: str) -> None:
     with pytest.raises(Refused, match="does not fit a job on 2 servers"):
         fitted(folder, command)
     assert fitted(folder, command, accelerators=4).one_process_for_each() == "server"
+    assert fitted(folder, command, env={"HOCKET_SEPARATE_WORLDS": "1"}).accelerators == 16
+
+
+def test_mpirun_is_started_once_for_the_job(folder: Path) -> None:
+    assert fitted(folder, "mpirun -n 16 python train.py").one_process_for_each() == "job"
+    with pytest.raises(Refused, match="mpirun in a container does not fit"):
+        fitted(folder, "mpirun -n 16 python train.py", image="ml")
 
 
 def test_a_lone_process_gets_a_local_rank_only_if_it_needs_one(folder: Path) -> None:

@@ -4,7 +4,7 @@ An agent sees only the command. The submitter can also read the files, as their 
 """
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.client.errors import Refused
-from hocket.model.launchers import Launcher, find_launchers
+from hocket.model.launchers import SEPARATE_VARIABLE, Launcher, find_launchers
 from hocket.model.spec import JobSpec
 
 MOST_SCRIPT_BYTES = 1 << 16
@@ -23,7 +23,7 @@ _USES_LIGHTNING = re.compile(r"^\s*(from|import) (pytorch_)?lightning\b", re.M)
 
 
 def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) -> JobSpec:
-    """Raises `Refused` if torchrun's own options would split the job."""
+    """Raises `Refused` if a launcher's own options would split the job."""
 
     @cache
     def read(name: str) -> str:
@@ -42,7 +42,9 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
     if spec.process_per == "accelerator" or spec.runs_once:
         return spec
     if launchers := find_launchers(spec.command, read_shell_script):
-        _check_servers(spec, launchers, accelerators_per_server)
+        _check_servers(spec, launchers[0], accelerators_per_server)
+        if spec.process_per == "auto" and all(it.kind == "mpirun" for it in launchers):
+            return replace(spec, process_per="job")
         if find_launchers(spec.command):
             return spec
     else:
@@ -55,16 +57,18 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
 
 
 def _check_servers(
-    spec: JobSpec, launchers: Sequence[Launcher], accelerators_per_server: Callable[[], int]
+    spec: JobSpec, launcher: Launcher, accelerators_per_server: Callable[[], int]
 ) -> None:
-    """A script may choose among several launchers, so one that can fit is enough."""
-    fixed = [found for launcher in launchers if (found := launcher.fixed_servers())]
-    if len(fixed) < len(launchers):
+    """Only if the launcher is the whole job. A script may run one on a single server on purpose."""
+    fixed = launcher.fixed_servers()
+    if launcher.kind == "mpirun" and spec.image:
+        fixed = 1, "in a container"
+    if not (fixed and launcher.is_direct) or spec.whole_env.get(SEPARATE_VARIABLE) == "1":
         return
-    servers = -(-spec.accelerators // accelerators_per_server())
-    if all(count != servers for count, _ in fixed):
+    if (servers := -(-spec.accelerators // accelerators_per_server())) != fixed[0]:
+        cure = "leave it out" if launcher.kind == "torchrun" else "use torchrun in its place"
         raise Refused(
             "impossible",
-            f"torchrun's {fixed[0][1]} does not fit a job on {servers} "
-            f"server{'s' * (servers > 1)}; leave it out, and Hocket will set it",
+            f"{launcher.kind} {fixed[1]} does not fit a job on {servers} "
+            f"server{'s' * (servers > 1)}; {cure}, and Hocket will set the number of nodes",
         )
