@@ -1,7 +1,8 @@
 """Real PyTorch jobs with parallel layouts, on the kernel's ECMP with the agents' sockets off.
 
-There are 8 flows between two servers, and jobs declare nothing: they only call `take_turns` or
-`report_traffic`. Each part has a lab of its own, and is described in `matrix.py`, `placing.py` or
+There are 8 flows between two servers. Jobs are batch scripts with srun, torchrun and its c10d
+rendezvous. They declare nothing, and only call `take_turns` or `report_traffic`.
+Each part has a lab of its own, and is described in `matrix.py`, `placing.py` or
 `turns.py`. Steps are timed by the jobs themselves. Each headline is that of its worst kind of job.
 """
 

@@ -1,20 +1,30 @@
 """The lab and the jobs that every part shares."""
 
-import sys
+import os
+import sysconfig
+import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import chdir, contextmanager
 from pathlib import Path
 
 from bench.lab import open_lab
 from bench.torch import JOB_VARIABLES
-from hocket.client import Client, JobSpec
+from hocket.client import Client
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.planning import Policy
+from hocket.slurm.batch import batch_job
 
 TRAIN = Path(__file__).with_name("train.py")
 SPINES = 2
 LINK_GBPS = 0.05
 WARM_UP_STEPS = 3
+SCRIPT = """#!/bin/bash
+#SBATCH --nodes={servers} --gpus-per-node={gpus} --ntasks-per-node=1
+export {variables} PYTHONSAFEPATH=1
+head=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | head -n 1)
+srun {torchrun} --nnodes {servers} --nproc-per-node {gpus} \\
+    --rdzv-id $SLURM_JOB_ID --rdzv-backend c10d --rdzv-endpoint $head:29400 {command}
+"""
 
 
 @contextmanager
@@ -36,7 +46,17 @@ def unseen_lab(
         yield lab, client
 
 
-def submit(client: Client, accelerators: int, options: str) -> str:
-    """Submits a job that declares nothing."""
-    command = (sys.executable, "-P", str(TRAIN), *options.split())
-    return client.submit(JobSpec(command, accelerators=accelerators, env=JOB_VARIABLES)).job
+def submit(client: Client, servers: int, options: str) -> str:
+    """Submits an ordinary batch script, which declares nothing."""
+    pools = client.cluster().pools
+    with tempfile.TemporaryDirectory() as folder, chdir(folder):
+        (script := Path("train.sbatch")).write_text(
+            SCRIPT.format(
+                servers=servers,
+                gpus=pools[0].accelerators_per_server,
+                variables=" ".join(map("=".join, JOB_VARIABLES.items())),
+                torchrun=Path(sysconfig.get_path("scripts"), "torchrun"),
+                command=f"{TRAIN} {options}",
+            )
+        )
+        return client.submit(batch_job(script, pools, chdir="/", output=os.devnull)).job

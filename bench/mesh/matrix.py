@@ -25,7 +25,7 @@ def run(seed: int, steps: int) -> dict[str, float]:
     figures = {}
     with unseen_lab(2, 2, accelerators=PROCESSES) as (lab, client):
         for name, (servers, options) in JOBS.items():
-            job = submit(client, servers * PROCESSES, f"{options} --seed={seed}")
+            job = submit(client, servers, f"{options} --seed={seed}")
             next_steps_ms(client, [job], WARM_UP_STEPS)
             before = _acknowledged(lab)
             next_steps_ms(client, [job], steps)
