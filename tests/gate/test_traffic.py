@@ -32,7 +32,8 @@ def test_with_a_bad_file_it_warns_once_and_the_job_goes_on(tmp_path: Path) -> No
     program = """import torch, torch.testing._internal.distributed.fake_pg
 from hocket.gate.pytorch import report_traffic
 report_traffic()
-torch.distributed.init_process_group("fake", store=torch.distributed.HashStore(), rank=0, world_size=2)
+store = torch.distributed.HashStore()
+torch.distributed.init_process_group("fake", store=store, rank=0, world_size=2)
 for _ in range(3): torch.distributed.all_reduce(torch.ones(8))"""
     (channel := tmp_path / "gate").write_bytes(bytes(10))
     job = {CHANNEL_VARIABLE: str(channel), "HOCKET_SERVERS": "3,7", "HOCKET_SERVER": "3"}

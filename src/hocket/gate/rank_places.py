@@ -21,7 +21,7 @@ class RankPlaces:
         store.set(_key(rank), str(node_rank))
 
     def look_up(self, ranks: Iterable[int]) -> bool:
-        """True if all are now known. The store is asked for one that is missing ever more rarely."""
+        """True if all are now known. A missing one is asked for ever more rarely."""
         if not (missing := [rank for rank in ranks if rank not in self._known]):
             return True
         misses = self._misses[missing[0]] = self._misses.get(missing[0], 0) + 1
@@ -31,7 +31,7 @@ class RankPlaces:
         return True
 
     def node_rank_of(self, rank: int) -> int:
-        """One that is not known is where it was planned, if this rank is, or else counts as here."""
+        """An unknown one is where it was planned, if this rank is, or else counts as here."""
         guess = rank // self._per_server if self._is_as_planned else self.node_rank
         return self._known.get(rank, guess)
 
