@@ -142,6 +142,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     login_env: Annotated[dict[Variable, LongText], Meta(max_length=MOST_VARIABLES)] | None = None
     pass_env: Annotated[tuple[Variable, ...], Meta(max_length=512)] = ()  # of those, asked by name
     login_digest: Line = ""  # set by the client; stands for `login_env` when a key is sent again
+    sorted_ranks: bool = False  # it numbers its servers by name, so Hocket plans for that order
 
     def __post_init__(self) -> None:
         """Only what is quick, since it runs whenever a spec is decoded or changed."""
