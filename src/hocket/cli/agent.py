@@ -129,9 +129,11 @@ def agent(
     import uvloop
 
     from hocket.agent.checks.health_check import HealthCheck
+    from hocket.agent.checks.jobs_unit import require_jobs_unit
     from hocket.agent.executor.devices import LAB_VARIABLE
     from hocket.agent.service import AgentSettings, serve_until_signalled
 
+    require_jobs_unit()
     found, uid = find_site(site), os.geteuid()
     # A lab's servers share one machine, so its GPUs belong to none of them.
     usual_devices = () if single_user and LAB_VARIABLE in os.environ else None
