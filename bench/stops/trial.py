@@ -1,0 +1,213 @@
+"""Runs one script as a job in a lab, ends it in some way, and says what became of its work."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import psutil
+
+from hocket.client import Client, JobSpec
+from hocket.lab.lab import Lab
+from hocket.model.api import JobDetail
+
+DEADLINE_S = 120.0
+LATE_S = 2.0
+FINISH_S = 20.0  # for a script to end by itself, once its trainer may
+COPY = "cp run/0 kept"  # a script that has this has not saved until it has made the copy
+
+Event = Literal[
+    "stop",
+    "cancel",
+    "late cancel",  # the first server's agent hears of it only later
+    "silent stop",  # the first server's agent and shim are paused until well past the save limit
+    "silent cancel",
+    "crash",  # of the last rank
+    "shutdown",  # of the last server, where hocket-jobs.service tells the shim first
+    "bare shutdown",  # without that unit, so that the job's processes are signalled first
+]
+Verdict = Literal[
+    "saved",
+    "declined",  # and it then trained to its end
+    "no save",
+    "no copy",
+    "shown wrongly",  # the stop's outcome says otherwise than the files
+    "harmed",  # by a stop that it declined
+    "hung",
+    "published",  # half a model
+]
+
+
+class Case(NamedTuple):
+    script: str  # for bash, in which `train` and `publish` stand for commands
+    event: Event
+    servers: int = 1
+    trainer: str | None = None
+    after_s: float | None = None  # from the job's start to the event; none: once all ranks train
+    save_s: float = 0.2
+
+    def __str__(self) -> str:
+        notes = ["on two servers"] * (self.servers > 1) + ["with --trainer"] * bool(self.trainer)
+        return f"{', '.join([self.event, *notes])}: {self.script}"
+
+
+class Result(NamedTuple):
+    verdict: Verdict
+    detail: str  # what Hocket says of it
+
+
+class Trial:
+    def __init__(self, lab: Lab, client: Client, folder: Path, case: Case, library: bool) -> None:
+        self._lab, self._client, self._folder, self._case = lab, client, folder, case
+        self._limit_s = 20.0 if "gloo" in case.script else 6.0
+        script = re.sub(r"\btrain\b(?!\.)", "python train.py", case.script)
+        self._command = "bash", "-c", re.sub(r"\bpublish\b", "touch published", script)
+        self._variables = {
+            "PATH": os.pathsep.join([str(Path(sys.executable).parent), os.defpath]),
+            "WITH_LIBRARY": "1" * library,
+            "SAVE_S": str(case.save_s),
+        }
+
+    def run(self) -> Result:
+        (self._folder / "run").mkdir(parents=True)
+        for name in "train.py", "driver.py":
+            shutil.copy(Path(__file__).with_name(name), self._folder)
+        self._job = self._client.submit(self._spec()).job
+        self._await_the_moment()
+        self._strike()
+        job = _until(lambda: self._status(_has_an_outcome))
+        verdict = self._judge(job) if job else "hung"
+        detail = _told(job or self._client.status(self._job))
+        self._client.cancel(self._job)
+        if not _until(lambda: self._status(lambda job: job.finished_s)):
+            verdict = "hung"
+        return Result("published" if self._has_published_early() else verdict, detail)
+
+    def _spec(self) -> JobSpec:
+        return JobSpec(
+            self._command,
+            accelerators=self._case.servers,
+            process_per="server",
+            env=self._variables,
+            workdir=str(self._folder),
+            stoppable=True,
+            checkpoint="run",
+            trainer=self._case.trainer,
+            save_limit_s=self._limit_s,
+            grace_s=self._limit_s,
+        )
+
+    def _await_the_moment(self) -> None:
+        if self._case.after_s is None:
+            _until(lambda: self._each_rank_has("training-"))
+        _until(lambda: self._status(lambda job: job.state not in ("queued", "starting")))
+        time.sleep(self._case.after_s or 0.0)
+
+    def _strike(self) -> None:
+        event = self._case.event
+        if event == "crash":
+            (self._folder / "crash").touch()
+        elif event.endswith("shutdown"):
+            shim = self._agent_and_shim(-1)[1]
+            if event == "bare shutdown":
+                _terminate(shim.children(recursive=True))
+                time.sleep(LATE_S)
+            _terminate([shim])
+        else:
+            with self._first_server_deaf():
+                (self._client.requeue if event.endswith("stop") else self._client.cancel)(self._job)
+
+    @contextmanager
+    def _first_server_deaf(self) -> Iterator[None]:
+        how = self._case.event.split()[0]
+        count, pause_s = {"late": (1, LATE_S), "silent": (2, 2.5 * self._limit_s)}.get(how, (0, 0))
+        paused = self._agent_and_shim(0)[:count] if count else ()
+        for each in paused:
+            each.suspend()
+        try:
+            yield
+            time.sleep(pause_s)
+        finally:
+            for each in reversed(paused):
+                with suppress(psutil.NoSuchProcess):
+                    each.resume()
+
+    def _agent_and_shim(self, node_rank: int) -> tuple[psutil.Process, psutil.Process]:
+        agent = self._lab.agents[self._client.status(self._job).tasks[node_rank].server].process
+        return agent, next(child for child in agent.children() if child.children())
+
+    def _judge(self, job: JobDetail) -> Verdict:
+        outcome = job.stops[0].outcome if job.stops else None
+        if outcome == "declined" and not self._has_published_early():
+            return "declined" if self._can_finish() else "harmed"
+        has_copy = COPY not in self._case.script or (self._folder / "kept").exists()
+        has_saved = self._each_rank_has("run/")
+        if outcome and has_copy and has_saved != (outcome == "saved"):
+            return "shown wrongly"
+        return ("saved" if has_copy else "no copy") if has_saved else "no save"
+
+    def _can_finish(self) -> bool:
+        (self._folder / "finish").touch()
+        if not _until(lambda: self._each_rank_has("finished-")):
+            return False
+        job = _until(lambda: self._status(lambda job: job.finished_s), FINISH_S)
+        if job and job.state == "succeeded":
+            return job.attempt == 1
+        return not self._succeeds_without_hocket()
+
+    def _succeeds_without_hocket(self) -> bool:
+        with subprocess.Popen(
+            self._command,
+            cwd=self._folder,
+            env=self._variables,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        ) as script:
+            try:
+                return script.wait(FINISH_S) == 0
+            except subprocess.TimeoutExpired:
+                for each in psutil.Process(script.pid).children(recursive=True):
+                    with suppress(psutil.NoSuchProcess):
+                        each.kill()
+                os.killpg(script.pid, signal.SIGKILL)
+                return False
+
+    def _has_published_early(self) -> bool:
+        return (self._folder / "published").exists() and not (self._folder / "finish").exists()
+
+    def _each_rank_has(self, prefix: str) -> bool:
+        ranks = range(self._case.servers)
+        return all((self._folder / f"{prefix}{rank}").exists() for rank in ranks)
+
+    def _status(self, is_wanted: Callable[[JobDetail], object]) -> JobDetail | None:
+        return job if is_wanted(job := self._client.status(self._job)) else None
+
+
+def _has_an_outcome(job: JobDetail) -> bool:
+    return bool(job.finished_s or (job.stops and job.stops[0].took_s is not None))
+
+
+def _told(job: JobDetail) -> str:
+    return f"{job.stops[0].outcome} {job.stops[0].fault}" if job.stops else job.reason
+
+
+def _until(look: Callable, limit_s: float = DEADLINE_S):
+    deadline_s, pause_s = time.monotonic() + limit_s, 0.02
+    while not (found := look()) and time.monotonic() < deadline_s:
+        time.sleep(pause_s := min(0.2, 1.3 * pause_s))
+    return found
+
+
+def _terminate(processes: list[psutil.Process]) -> None:
+    for each in processes:
+        with suppress(psutil.NoSuchProcess):
+            each.terminate()
