@@ -101,3 +101,17 @@ def test_mpirun_is_started_once_for_the_job(folder: Path) -> None:
 def test_a_lone_process_gets_a_local_rank_only_if_it_needs_one(folder: Path) -> None:
     assert fitted(folder, "python trainer.py", process_per="server").env == {"LOCAL_RANK": "0"}
     assert fitted(folder, "python lit.py", process_per="server").env == {}
+
+
+@pytest.mark.parametrize(
+    ("script", "sorts"),
+    [
+        ("srun torchrun --rdzv-backend c10d a.py", False),
+        ("torchrun --rdzv-backend c10d --local-addr $(hostname) a.py", True),
+        ("scontrol show hostnames $SLURM_NODELIST | sort >hosts", True),
+        ("srun hostname | sort -u >hosts", True),
+    ],
+)
+def test_a_job_that_sorts_its_servers_says_so(tmp_path, script, sorts):
+    (tmp_path / "run.sh").write_text(script)
+    assert fitted(tmp_path, "bash run.sh").sorted_ranks == sorts

@@ -12,12 +12,16 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.client.errors import Refused
-from hocket.model.launchers import SEPARATE_VARIABLE, Launcher, find_launchers
+from hocket.model.launchers import SEPARATE_VARIABLE, Launcher, ReadScript, find_launchers
 from hocket.model.spec import JobSpec
 
 MOST_SCRIPT_BYTES = 1 << 16
+MOST_SCRIPTS = 16
 
 _OTHER_INTERPRETER = re.compile(r"#!(?!.*sh\b)")
+_SORTS_SERVERS = re.compile(
+    r"--local[-_]addr|PET_LOCAL_ADDR|HOCKET_SORTED_RANKS|hostnames?\b.{0,80}\|\s*sort\b"
+)
 _USES_LOCAL_RANK = re.compile(r"LOCAL_RANK|^\s*(from|import) (accelerate|transformers)\b", re.M)
 _USES_LIGHTNING = re.compile(r"^\s*(from|import) (pytorch_)?lightning\b", re.M)
 
@@ -39,6 +43,8 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
             "" if name.endswith(".py") or "\0" in text or _OTHER_INTERPRETER.match(text) else text
         )
 
+    if _sorts_its_servers(spec, read_shell_script):
+        spec = replace(spec, sorted_ranks=True)
     if spec.process_per == "accelerator" or spec.runs_once:
         return spec
     if launchers := find_launchers(spec.command, read_shell_script):
@@ -54,6 +60,13 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
             return spec
     # Without LOCAL_RANK, Accelerate and the Hugging Face Trainer take themselves to be alone.
     return replace(spec, process_per="server", env={"LOCAL_RANK": "0"} | spec.env)
+
+
+def _sorts_its_servers(spec: JobSpec, read_shell_script: ReadScript) -> bool:
+    """Whether it undoes `model.rendezvous`. A wrong yes only costs the planner some freedom."""
+    text = " ".join([*spec.command, *spec.env, spec.batch.script if spec.batch else ""])
+    names = [word for word in re.findall(r"[\w./-]+", text) if word.endswith(".sh")]
+    return any(map(_SORTS_SERVERS.search, [text, *map(read_shell_script, names[:MOST_SCRIPTS])]))
 
 
 def _check_servers(
