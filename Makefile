@@ -65,7 +65,12 @@ SLURM_PACKAGES := slurmctld slurmd slurm-client munge
 		for name in slurmctld slurmd slurmstepd; do [ -e usr/sbin/$$name ] || ln -s $$name-wlm usr/sbin/$$name; done \
 	) >/dev/null 2>&1 && mv $@.new $@ || echo "apt-get has no Slurm, so the comparison with it is skipped"
 
-test-tools: setup .venv/torch .venv/submitit .venv/slurm browser network-tools fence-agents podman
+# Debian has no Apptainer, and conda-forge has.
+.venv/apptainer: | .venv/ready
+	@micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge apptainer >/dev/null || \
+		{ rm -rf $@; echo "micromamba could not install Apptainer, so its tests are skipped"; }
+
+test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/apptainer browser network-tools fence-agents podman
 
 # Many tests start a cluster or a training framework, so there are three workers to four cores.
 MARKS := not slow

@@ -10,6 +10,7 @@ import pytest
 
 PACKAGES = "torch", "accelerate", "lightning", "transformers", "submitit", "hydra"
 PROGRAMS = "chromium", "nft", "tc", "fence_dummy", "podman", "runc", "newuidmap", "busybox"
+APPTAINER = Path(sys.prefix, "apptainer/bin/apptainer")
 SLURM = Path(sys.prefix, "slurm")  # Debian's packages, unpacked
 
 
@@ -22,6 +23,7 @@ def all_missing() -> list[str]:
     path = os.pathsep.join([*os.get_exec_path(), "/usr/sbin", "/sbin"])
     missing = [name for name in PACKAGES if not find_spec(name)]
     missing += [] if SLURM.exists() else ["slurm"]
+    missing += [] if APPTAINER.exists() or not shutil.which("micromamba") else ["apptainer"]
     return missing + [name for name in PROGRAMS if not shutil.which(name, path=path)]
 
 

@@ -60,7 +60,11 @@ def devices_option(agent: AgentProcess) -> str:
 
 def use_podman(site: Site, options: str = "") -> None:
     """With runc, since crun refuses a machine that mounts both versions of cgroups."""
-    setting = f'container_runtime = "podman --runtime=runc {options}"\n'
+    use_runtime(site, f"podman --runtime=runc {options}")
+
+
+def use_runtime(site: Site, runtime: str) -> None:
+    setting = f'container_runtime = "{runtime}"\n'
     site.site_file.write_text(setting + site.site_file.read_text())
 
 
@@ -77,11 +81,15 @@ def build_image(folder: Path) -> str:
         if command != "busybox":
             (root / command).symlink_to("busybox")
     (root.parent / "usr").symlink_to(".")
+    for name in "tmp", "var/tmp":
+        (root.parent / name).mkdir(parents=True)
+        (root.parent / name).chmod(0o1777)
     (root.parent / "in-the-image").touch()
     with tarfile.open(layer := folder / "image/layer.tar", "w") as archive:
         archive.add(root.parent, ".")
     shutil.rmtree(root.parent)
     variables = ["PATH=/bin:/of/image", "GREETING=image", "FLAVOUR=two words", "WORLD_SIZE=99"]
+    variables.append("PYTHONUNBUFFERED=image")
     digest = "sha256:" + hashlib.sha256(layer.read_bytes()).hexdigest()
     files = {
         "config.json": {
@@ -96,4 +104,7 @@ def build_image(folder: Path) -> str:
     }
     for name, contents in files.items():
         layer.with_name(name).write_text(json.dumps(contents))
-    return "docker-archive:" + shutil.make_archive(str(folder / "toy"), "tar", layer.parent)
+    with tarfile.open(folder / "toy.tar", "w") as archive:
+        for file in layer.parent.iterdir():
+            archive.add(file, file.name)
+    return f"docker-archive:{folder}/toy.tar"

@@ -1,4 +1,4 @@
-"""Jobs with an image, under a real Podman."""
+"""Jobs with an image, under a real Podman and a real Apptainer."""
 
 import subprocess
 from collections.abc import Iterator
@@ -25,9 +25,11 @@ from tests.agent.shared_server import (
     devices_option,
     shared_server,
     use_podman,
+    use_runtime,
 )
 from tests.agent.shim.test_saving import tell_to_save
 from tests.agent.shim.test_steps import run
+from tests.installed import APPTAINER
 from tests.waiting import eventually
 
 
@@ -50,13 +52,68 @@ class Server:
 
 
 @pytest.fixture
-def server(site: Site, scheduler: Scheduler) -> Iterator[Server]:
-    if not (has_cgroups() and HAS_PODMAN):
-        pytest.skip("this needs root, and what `make podman` installs")
-    use_podman(site)
+def runtime() -> str:
+    return "podman"
+
+
+either_runtime = pytest.mark.parametrize("runtime", ["podman", "apptainer"])
+
+
+@pytest.fixture
+def server(site: Site, scheduler: Scheduler, runtime: str) -> Iterator[Server]:
+    if not (has_cgroups() and HAS_PODMAN and (runtime == "podman" or APPTAINER.exists())):
+        pytest.skip("this needs root, and what `make test-tools` installs")
+    if runtime == "podman":
+        use_podman(site)
+    else:  # unpacked, since users may not open /dev/fuse on every machine
+        use_runtime(site, f"{APPTAINER.parent}/{runtime} --unsquash")
     with shared_server(site) as agent:
         agent.start(scheduler, devices_option(agent), single_user=False)
         yield Server(agent)
+
+
+@pytest.mark.parametrize("runtime", ["podman", "apptainer --nv", "apptainer --contain"])
+def test_a_container_opens_its_own_devices_and_leaves_no_file(server, scheduler):
+    need(scheduler, "devices")
+    name = server.home.parent.name + ".left"
+    script = f"""for it in null urandom full random zero; do (: </dev/$it) 2>&- && echo $it; done
+        [ -w $HOCKET_GATE ] && ls /dev | tee /tmp/{name} /var/tmp/{name} >dev"""
+    scheduler.desire(server.job("1", script, slots=(1,)))
+    assert scheduler.exit_of("1").is_success, scheduler.exit_of("1").detail + scheduler.log("1")
+    assert scheduler.log("1").split() == ["null", "urandom", "random"]
+    seen = (server.home / "dev").read_text().split()  # RDMA's files would be among them
+    assert set(seen) >= {file.name for file in Path("/dev").glob("[!.]*")}
+    scheduler.desire()
+    eventually(lambda: [it.name for it in server.containers.iterdir()] == [".hocket"])
+    assert not (Path("/tmp", name).exists() or Path("/var/tmp", name).exists())
+    assert [file.name for file in server.home.iterdir()] == ["dev"]
+
+
+@either_runtime
+def test_an_images_variables_beat_a_logins_but_not_those_chosen(server, scheduler):
+    script = "PATH=${PATH%%:/usr/*}; "  # Apptainer adds the usual folders
+    script += 'echo "$PATH,$FLAVOUR,$GREETING,$NCCL_DEBUG,$TERM,$PYTHONUNBUFFERED,$HOCKET_SLOTS"'
+    names = "PATH", "FLAVOUR", "GREETING", "NCCL_DEBUG", "TERM", "HOCKET_SLOTS"
+    login = {"login_env": dict.fromkeys(names, "login")}
+    batch = {"batch": Batch(f"#!/bin/sh\n{script}"), "process_per": "job"}
+    scheduler.desire(
+        server.job("1", script, env={"PATH": "/bin:/mine", "GREETING": ""}, **login),
+        server.job("2", "", slots=(1,), pass_env=("GREETING",), **login, **batch),
+    )
+    assert scheduler.exit_of("1").is_success and scheduler.exit_of("2").is_success
+    assert scheduler.log("1") == "/bin:/mine,two words,,login,login,image,0\n"
+    assert scheduler.log("2") == "/bin:/of/image,two words,login,login,login,image,1\n"
+
+
+@pytest.mark.parametrize("runtime", ["apptainer --nv"])
+def test_no_library_path_hides_the_drivers_libraries(server, scheduler):
+    script, path = "echo $LD_LIBRARY_PATH", {"LD_LIBRARY_PATH": "/apps/lib"}
+    scheduler.desire(
+        server.job("1", script, login_env=path), server.job("2", script, slots=(1,), env=path)
+    )
+    assert scheduler.exit_of("1").is_success and scheduler.exit_of("2").is_success
+    assert scheduler.log("1") == "/.singularity.d/libs\n"
+    assert scheduler.log("2") == "/apps/lib:/.singularity.d/libs\n"
 
 
 def test_processes_run_in_one_container_as_their_user_with_all_that_a_job_gets(
@@ -79,13 +136,6 @@ def test_processes_run_in_one_container_as_their_user_with_all_that_a_job_gets(
     assert (server.home / "out0").stat().st_uid == ALICE
 
 
-def test_a_batch_script_keeps_the_path_of_its_image(server: Server, scheduler: Scheduler) -> None:
-    batch = Batch("#!/bin/sh\necho $PATH $SLURM_JOB_ID")
-    scheduler.desire(server.job("1", "", batch=batch, process_per="job", env={"PATH": "/mine"}))
-    assert scheduler.exit_of("1").is_success, scheduler.log("1")
-    assert scheduler.log("1") == "/bin:/of/image 1\n"
-
-
 def test_a_container_is_inside_its_jobs_limits(server: Server, scheduler: Scheduler) -> None:
     for limit in "cores", "memory", "devices":
         need(scheduler, limit)
@@ -96,6 +146,7 @@ def test_a_container_is_inside_its_jobs_limits(server: Server, scheduler: Schedu
     assert scheduler.log("1").split()[:2] == ["1", "random"] and "zero" not in scheduler.log("1")
 
 
+@either_runtime
 def test_a_job_is_warned_once_and_saves_while_its_users_other_container_ends(
     server: Server, scheduler: Scheduler
 ) -> None:
@@ -224,6 +275,7 @@ def test_an_image_never_runs_as_the_agents_account(
     assert not (scheduler.machine.container_runtime or (tmp_path / "ran").exists())
 
 
+@either_runtime
 def test_a_step_enters_its_job_s_container_and_limits(server: Server, scheduler: Scheduler) -> None:
     for limit in "cores", "memory":
         need(scheduler, limit)

@@ -11,10 +11,12 @@ its state in a folder of that task alone, or a user's jobs would share one helpe
 """
 
 import shlex
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from hocket.agent.executor.launcher import find_program
+from hocket.agent.shim.launcher import PREFIX
 from hocket.model import words
 from hocket.model.errors import HocketError
 
@@ -24,12 +26,12 @@ export -p >"$0/variables" && echo $$ >"$0/pid" && while kill -STOP $$; do :; don
 """
 
 _PREPARE = f"""
-program=$1 folder=$2 workdir=$3 image=$4 shared=$2/shared pause={shlex.quote(_PAUSE)}
+dev= program=$1 folder=$2 workdir=$3 image=$4 shared=$2/shared pause={shlex.quote(_PAUSE)}
 shift 4 && mkdir "$shared" || exit
 export XDG_RUNTIME_DIR="$folder" TMPDIR="$folder"
 options=" $* "
-mounts() {{
-    printf '%s\\n' /dev "$shared" "$HOME" "$workdir" | sort -u | while IFS= read -r path; do
+mounts() {{  # the option's format, and a further folder
+    printf '%s\\n' "$2" "$shared" "$HOME" "$workdir" | sort -u | while IFS= read -r path; do
         case $options in *[\\ =,]"$path:$path"[\\ :,]*) continue; esac  # the site mounts it
         [ "$path" = / ] || [ ! -d "$path" ] || printf -- "$1\\n" "$path" "$path"
     done
@@ -41,7 +43,7 @@ set -f; IFS='
 # Each starts the container. "$@" are the site's own options, which come last and so prevail.
 _START = {
     "podman": """
-        set -- $(mounts --volume=%s:%s) "$@"
+        set -- $(mounts --volume=%s:%s /dev) "$@"
         images=$HOME/.local/share/containers/storage logins=$HOME/.config/containers/auth.json
         [ ! -d "$images" ] || set -- --storage-opt=.imagestore="$images" "$@"
         [ ! -f "$logins" ] || set -- --authfile="$logins" "$@"
@@ -53,19 +55,43 @@ _START = {
             --network=host --pid=host --ipc=host --uts=host --no-healthcheck \\
             --workdir=/ --entrypoint=/bin/sh "$@" -- "$image" -c "$pause" "$shared"
     """,
+    # Apptainer brings in the server's /dev unless it is told to contain the job, and would mount a
+    # second one with nodev. It would also share the server's /tmp and /var/tmp. It looks for
+    # its helpers, such as mksquashfs, on the PATH.
     "apptainer": """
-        exec "$program" exec --userns --cleanenv $(mounts --bind=%s:%s) "$@" \\
+        export APPTAINER_CACHEDIR="$folder/cache" PATH="$PATH:$(dirname "$(realpath "$program")")"
+        [ -d "$HOME/.apptainer" ] || export APPTAINER_CONFIGDIR="$folder/settings"
+        case $options in *" -"[cC]" "* | *" --contain"* | *" --compat "*) dev=/dev; esac
+        set -- $(mounts --bind=%s:%s $dev) "$@"
+        for path in /tmp /var/tmp; do
+            case $options in *[\\ =,:]"$path"[\\ :,]*) continue; esac  # the site mounts it
+            [ "$path" != "$workdir" ] || continue
+            mkdir -p "$folder$path" && set -- --bind="$folder$path:$path" "$@"
+        done
+        exec "$program" exec --userns --cleanenv --no-mount=tmp,home "$@" \\
             "$image" /bin/sh -c "$pause" "$shared"
     """,
     "enroot": """
         export ENROOT_RUNTIME_PATH="$folder/enroot"
-        exec "$program" start --rw $(mounts '--mount\\n%s:%s') "$@" -- \\
+        exec "$program" start --rw $(mounts '--mount\\n%s:%s' /dev) "$@" -- \\
             "$image" /bin/sh -c "$pause" "$shared"
     """,
 }
 
-# The image's variables come first. Ours prevail, but for the two that describe the host's files.
-_INSIDE = 'unset PATH LANG; ours=$(export -p); . "$0/variables"; eval "$ours"; exec "$@"'
+# Variables rank so: a login's, the image's, those that the user chose, Hocket's. The submitter's
+# arrive under PREFIX, and the next shell restores them. $1 names those that yield to the image's.
+# Apptainer keeps the GPU driver's libraries at the end of any library path, and so do we.
+_LIBRARIES = f"{PREFIX}LD_LIBRARY_PATH"
+_INSIDE = f"""
+unset PATH LANG $1; ours=$(export -p); . "$0/variables"; eval "$ours"
+for HOCKET_NAME in $1; do
+    eval "[ -z \\"\\${{$HOCKET_NAME+set}}\\" ]" || unset "{PREFIX}$HOCKET_NAME"
+done
+case ${{{_LIBRARIES}+set}}:$LD_LIBRARY_PATH in set*:/.singularity.d/libs)
+    {_LIBRARIES}=${{{_LIBRARIES}:+${_LIBRARIES}:}}/.singularity.d/libs
+esac
+shift; exec "$@"
+"""
 
 _ENTER = f"""
 until [ -s "$0/pid" ]; do sleep 0.1; done
@@ -73,6 +99,8 @@ read -r pid <"$0/pid"
 exec nsenter --target="$pid" --user --mount --root --preserve-credentials \\
     /bin/sh -c {shlex.quote(_INSIDE)} "$0" "$@"
 """
+
+_OF_THE_USER = {"HOME", "USER", "LOGNAME", "TERM"}  # which runtimes make up
 
 
 @dataclass(frozen=True)
@@ -94,6 +122,10 @@ class ContainerRuntime:
         return ["/bin/sh", "-c", _PREPARE + _START[self.program.name], "hocket", *arguments]
 
 
-def enter_container(folder: Path) -> list[str]:
-    """What to put before a command, to run it in the container once that is ready."""
-    return ["/bin/sh", "-c", _ENTER, str(folder / "shared")]
+def enter_container(folder: Path, yielding: Iterable[str]) -> list[str]:
+    """What to put before a command, to run it in the container once that is ready.
+
+    The image's variables replace those of the submitter's that are `yielding`.
+    """
+    names = {name for name in yielding if name.isascii() and name.isidentifier()} - _OF_THE_USER
+    return ["/bin/sh", "-c", _ENTER, str(folder / "shared"), " ".join(sorted(names))]
