@@ -57,6 +57,8 @@ def validate(state: State) -> None:
     assert sum(map(len, state.by_state.values())) == len(runnable)
     assert sum(map(len, state.by_key.values())) == len(submitted)
     _validate_waits(state)
+    assert state.asked_to_stop == {job.id for job in jobs if job.latest.proposal}
+    assert all(state.jobs[job].state in ("starting", "running") for job in state.asked_to_stop)
     assert state.hung == {job.id for job in jobs if job.is_hung}
     assert set(state.finished) == {job.id for job in jobs if job.is_finished}
     assert {(job.alarm_s, job.id) for job in jobs if job.alarm_s} <= set(state.alarms)

@@ -1,7 +1,7 @@
 """What the HTTP API takes to change a job, an array or one of its elements."""
 
 from hocket.model.api import Input, StateFilter
-from hocket.model.spec import Line, Priority, TimeLimit
+from hocket.model.spec import Line, Priority, Program, TimeLimit
 
 
 class Cancellation(Input, frozen=True):
@@ -16,3 +16,4 @@ class JobUpdate(Input, frozen=True):
     priority: Priority | None = None
     time_limit_s: TimeLimit | None = None
     name: Line | None = None
+    trainer: Program | None = None  # given alone, this changes a running job too

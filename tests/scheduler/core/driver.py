@@ -112,6 +112,23 @@ class Driver:
             status = Status("boot", "", f"host{server}", 9000, ready=ready)
             self.do(commands.Reported(server, 0, status))
 
+    def say(self, server: int, job: str, **news: object) -> None:
+        """Reports the job's task on this server as alive, with these fields of `TaskStatus`."""
+        known = self.state.servers[server]
+        tasks = (TaskStatus(job, self.state.jobs[job].attempt, **news),)
+        status = Status(known.incarnation, known.incarnation, known.address, 9000, tasks)
+        self.do(commands.Reported(server, 0, status))
+
+    def agree(self, job: str) -> None:
+        """Every task prepares for the job's proposed stop, if it has one."""
+        attempt = self.state.jobs[job].latest
+        for server in attempt.placement.servers if attempt.proposal else ():
+            self.say(server, job, answered_stop=attempt.proposal.number)
+
+    def requeue(self, job: str) -> None:
+        self.do(commands.Requeue(job, "alice"))
+        self.agree(job)
+
     def fence(self, number: int) -> None:
         self.do(commands.Detached(0, (number,)))
         server = self.state.servers[number]

@@ -56,7 +56,7 @@ def test_it_does_not_depend_on_how_a_value_is_held(site: Driver):
     job = site.state.jobs[site.submit(JobSpec(("train",)))]
     before = digest(site.state)
     spec = replace(job.spec, tenant="".join(job.spec.tenant), grace_s=int(job.spec.grace_s))
-    site.state.put_job(replace(job, stored_spec=spec, backoff_s=0, plan=replace(job.plan)))
+    site.state.put_job(replace(job, stored_spec=spec, ran_s=0, plan=replace(job.plan)))
     assert digest(site.state) == before
 
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hocket.model.api import StopSettings
-from hocket.model.messages import Exit, Status, TaskStatus
+from hocket.model.messages import Exit
 from hocket.model.planning import (
     JobAdopted,
     JobGone,
@@ -32,12 +32,12 @@ def stopped(site: Driver, spec: JobSpec = STOPPABLE) -> str:
     job = site.run(spec, 0, 1)
     site.wait(2000)
     site.decide(Stop(job, "room", "9"))
+    site.agree(job)
     return job
 
 
 def test_a_stopped_job_saves_and_runs_again_without_a_restart(site: Driver) -> None:
     job = stopped(site)
-    assert site.state.changes.facts == [JobStopping(job, site.now_s)]
     assert list(briefing(site.state))[1:] == [JobStopping(job, site.now_s)]
     (launch,) = desired(site.state, 0).launches
     assert launch.stop and launch.save
@@ -161,6 +161,8 @@ def test_an_operator_moves_only_stoppable_jobs_and_only_off_a_drained_server(sit
     site.place(staying, 0, slots=(1,))
     assert site.refusal(commands.MoveJobs(0)) == "conflict"
     site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    for job in moving, staying:
+        site.agree(job)
     assert (site.state_of(moving), site.state_of(staying)) == ("stopping", "starting")
 
 
@@ -191,7 +193,7 @@ def test_after_a_failed_save_no_job_of_the_recipe_is_stopped_until_one_has_saved
     site.decide(Stop(alike, "placement"))
     assert site.state_of(alike) == "running"
 
-    site.do(commands.Requeue(alike, "alice"))
+    site.requeue(alike)
     leave(site, alike, SAVED, SAVED)
     assert StoppableChanged(job, True) in site.state.changes.facts
     assert not site.state.ledger.failed_saves
@@ -219,6 +221,7 @@ def test_a_named_checkpoint_must_change_in_every_stop_as_seen_by_any_task(site: 
     leave(site, job, SAVED, unchanged)
     site.place(job, 0, 1)
     site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    site.agree(job)
     leave(site, job, unchanged, unchanged)
     assert [stop.outcome for stop in site.state.jobs[job].stops] == ["saved", "failed"]
 
@@ -229,7 +232,7 @@ def test_without_a_checkpoint_that_lasts_no_stop_is_saved_or_planned(
 ) -> None:
     job = stopped(site, spec := replace(STOPPABLE, checkpoint=checkpoint))
     assert site.state_of(job) == "running"
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     leave(site, job, SAVED, SAVED)
     assert (site.state_of(job), site.state.jobs[job].stops[0].outcome) == ("queued", "unconfirmed")
     job = site.run(replace(spec, time_limit_s=1000, requeue_at_limit=True), 2, 3)
@@ -243,6 +246,7 @@ def test_a_drain_does_not_move_a_job_whose_last_save_failed(site: Driver) -> Non
     leave(site, job, FAILED, FAILED)
     site.place(job, 0, 1)
     site.do(commands.Drain(0, "fan"), commands.MoveJobs(0))
+    site.agree(job)
     assert site.state_of(job) == "starting"
 
 
@@ -297,16 +301,9 @@ def test_a_failed_save_reads_few_of_a_long_queue_and_the_rest_as_they_start(
     assert StoppableChanged(last, False) in site.state.changes.facts
 
 
-def say_held(site: Driver, job: str, server: int) -> None:
-    known = site.state.servers[server]
-    tasks = (TaskStatus(job, 1, held=True),)
-    status = Status(known.incarnation, known.incarnation, known.address, known.first_port, tasks)
-    site.do(commands.Reported(server, 0, status))
-
-
 def orders(site: Driver, server: int) -> tuple[bool, bool]:
     (launch,) = desired(site.state, server).launches
-    return launch.save, launch.hold
+    return launch.save, not launch.all_held
 
 
 @pytest.mark.parametrize("other", ["held", "gone"])
@@ -314,10 +311,10 @@ def test_no_server_signals_until_each_holds_its_wrappers_or_is_gone(
     site: Driver, other: str
 ) -> None:
     job = stopped(site)
-    say_held(site, job, 0)
+    site.say(0, job, held=True)
     assert orders(site, 0) == orders(site, 1) == (True, True)
     if other == "held":
-        say_held(site, job, 1)
+        site.say(1, job, held=True)
     else:
         site.report(1, job, Exit("lost"))
     assert 0 in site.state.changes.servers and orders(site, 0) == (True, False)
@@ -326,9 +323,9 @@ def test_no_server_signals_until_each_holds_its_wrappers_or_is_gone(
 def test_a_task_that_holds_at_its_time_limit_has_the_others_hold_and_save(site: Driver) -> None:
     job = site.run(replace(STOPPABLE, time_limit_s=1000, requeue_at_limit=True), 0, 1)
     site.wait(1000)
-    say_held(site, job, 0)
+    site.say(0, job, held=True)
     assert 1 in site.state.changes.servers and orders(site, 1) == (True, True)
-    say_held(site, job, 1)
+    site.say(1, job, held=True)
     assert orders(site, 0) == (True, False)
     site.report(1, job, SAVED)
     site.report(0, job, AT_LIMIT)
@@ -349,7 +346,7 @@ def test_a_stop_uses_up_the_time_that_the_job_ran(site: Driver, checkpoint: str 
     """Its agent started it 1,000 s late. Without a checkpoint, its save is unconfirmed."""
     job = site.run(replace(STOPPABLE, checkpoint=checkpoint, time_limit_s=3600.0), 0, 1)
     site.wait(2000)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     for server, ran_s in (0, 1000.0), (1, 1500.0):
         site.report(server, job, replace(SAVED, checkpoint_changed=bool(checkpoint), ran_s=ran_s))
     assert site.state.jobs[job].stops[-1].outcome == ("saved" if checkpoint else "unconfirmed")
@@ -368,7 +365,7 @@ def test_a_stop_uses_up_the_time_that_the_job_ran(site: Driver, checkpoint: str 
 def test_so_does_one_that_did_not_save(site: Driver, outcome: str, end: Exit) -> None:
     job = site.run(replace(STOPPABLE, accelerators=8, time_limit_s=3600.0), 0)
     site.wait(2000)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     site.report(0, job, end)
     stopped = site.state.jobs[job]
     assert (stopped.state, stopped.stops[-1].outcome, stopped.ran_s) == ("queued", outcome, 0.0)
@@ -382,7 +379,7 @@ def test_a_silence_that_is_long_over_gives_nothing_back(site: Driver) -> None:
     site.wait(1)
     site.report(0, job)
     site.wait(1989)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     site.report(0, job, Exit("lost"))
     assert site.state.jobs[job].time_left_s == 3600 - 2000 + STOPPABLE.save_limit_s
 

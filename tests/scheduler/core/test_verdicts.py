@@ -11,7 +11,6 @@ from hocket.model.messages import Exit
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.attempts.verdicts import VERDICTS
 from hocket.scheduler.core.servers import presence
-from hocket.scheduler.core.state import commands
 from tests.scheduler.core.driver import OK, Driver
 
 SCRIPT = JobSpec(("job.sh",), 16, time_limit_s=1000, batch=Batch("srun x", only_if_lost=True))
@@ -83,7 +82,7 @@ def test_a_stop_ends_in_success_only_if_the_script_had_finished(
     site: Driver, first: Exit, second: Exit, outcome: str, state: str
 ) -> None:
     job = site.run(STOPPABLE, 0, 1)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     leave(site, job, first, second)
     assert (site.state.jobs[job].stops[-1].outcome, site.state_of(job)) == (outcome, state)
     assert not site.state.ledger.failed_saves
@@ -104,7 +103,7 @@ def test_a_job_whose_limit_always_comes_before_its_step_does_not_go_round_for_ev
 def test_a_job_that_a_stop_left_no_time_to_start_gets_one_whole_limit(site: Driver) -> None:
     job, seen = site.run(replace(STOPPABLE, save_limit_s=5, checkpoint="/shared/run"), 0, 1), []
     site.wait(999)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     leave(site, job, replace(OK, save="in_time", checkpoint_changed=True), OK)
     for limit_s in 6, 1000:
         site.place(job, 0, 1)
@@ -128,7 +127,7 @@ def test_a_step_that_is_refused_beside_a_sound_save_does_not_spoil_it(site: Driv
 
 def test_what_a_finished_script_has_left_running_is_not_told_to_save(site: Driver) -> None:
     job = site.run(STOPPABLE, 0, 1)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     leave(site, job, LEFT_STEPS)
     [launch] = presence.desired(site.state, 1).launches
     assert launch.stop and not launch.save
@@ -138,14 +137,14 @@ def test_what_a_finished_script_has_left_running_is_not_told_to_save(site: Drive
 
 def test_a_script_that_ends_because_its_step_has_saved_runs_again(site: Driver) -> None:
     job = site.run(STOPPABLE, 0, 1)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     leave(site, job, OK, replace(OK, save="in_time"))
     assert site.state_of(job) == "queued"
 
 
 def test_a_requeue_that_is_part_of_a_save_is_only_a_stop(site: Driver) -> None:
     job = site.run(STOPPABLE, 0, 1)
-    site.do(commands.Requeue(job, "alice"))
+    site.requeue(job)
     leave(site, job, replace(OK, save="in_time", requeue=True))
     assert site.state.jobs[job].stop_cause == "checkpoint"
 

@@ -150,7 +150,8 @@ class Site:
             if launch.stop:
                 self._ends[key] = end = min(end, self._when_told(launch), key=lambda each: each[0])
             is_gone = end[0] <= self.now_s
-            tasks.append(TaskStatus(*key[1:], self._ends.pop(key)[1] if is_gone else None))
+            exit_ = self._ends.pop(key)[1] if is_gone else None
+            tasks.append(TaskStatus(*key[1:], exit_, answered_stop=launch.proposed_stop))
         self.do(commands.Reported(server, 0, Status("boot", "", "host", 9000, tuple(tasks))))
 
     def _by_itself(self, launch: Launch) -> _End:

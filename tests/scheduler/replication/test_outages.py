@@ -12,7 +12,6 @@ from hocket.model.plan import Placement, Plan
 from hocket.model.planning import Start
 from hocket.model.spec import JobSpec
 from hocket.scheduler.agents.sessions import Sessions
-from hocket.scheduler.core.attempts import standby
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command, Proposal
 from hocket.scheduler.replica import Replica
@@ -73,7 +72,7 @@ def test_after_an_outage_no_earlier_report_lets_a_gang_start() -> None:
     site.ready(job, 1)
     end_outage(site, commands.Reported(0, 0, replace(ALIVE, ready=(TaskStatus(job, 1),))))
     site.ready(job, 1)
-    assert standby.is_on_standby(site.state, site.state.jobs[job])
+    assert site.state.jobs[job].latest.standby
 
 
 @pytest.mark.parametrize("is_the_same", [False, True])

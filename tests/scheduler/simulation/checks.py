@@ -45,6 +45,7 @@ class Checks:
         self.agents: dict[int, str] = {}  # the incarnation of each that is running
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
+        self._asked = set()  # jobs, each with the number of a stop
         self._withdrawn: set[tuple[str, int]] = set()  # attempts, of which no task may ever start
         self._unheard: set[tuple[str, int]] = set()  # attempts that have a reason to be withdrawn
         self._completed: set[tuple[str, int, int]] = set()  # tasks that did all their work
@@ -84,10 +85,14 @@ class Checks:
         for job_id, attempt in attempts.items():
             job = self.truth.jobs[job_id]
             unwell = job.state in ("stopping", "failed", "queued", "held") or job.attempt > attempt
-            if job.stop_cause == "checkpoint" and job.attempt == attempt:
+            proposal = job.latest.proposal
+            is_told = job.stop_cause == "checkpoint" and job.attempt == attempt
+            if proposal or (is_told and (job_id, attempt) not in self._stopped):
                 assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
-                is_new = (job_id, attempt) not in self._stopped
-                assert self.truth.ledger.stops or not is_new, "P13: stops were switched off"
+                stop = job_id, job.next_stop - (not job.is_placed)
+                assert self.truth.ledger.stops or stop in self._asked, "P13: stops were switched off"
+                self._asked.add(stop)
+            if is_told:
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
             assert not saving or job.state != "failed", "P13: a stop failed a job"

@@ -182,16 +182,24 @@ class Host:
                     self.loop.call_later(self._random.uniform(0, 0.3), self._spawn, agent, launch)
                 case events.ApplyPlan(launch):
                     self._apply(launch)
-                case events.StopTask(name, hold=True):
-                    self.loop.call_later(self._random.expovariate(5.0), self._hold, agent, name)
-                case events.StopTask(name, _, save=True):
-                    self._let_save(name)
-                case events.StopTask(name):
-                    self.loop.call_later(self._random.expovariate(1.0), self._end, name, 143)
+                case events.PrepareStop() | events.StopTask():
+                    self._stop(agent, instruction)
                 case events.ForgetTask(name):
                     self.disk.pop(name, None)
                     self._table.pop(name, None)
         agent.validate()
+
+    def _stop(self, agent: AgentState, order: events.PrepareStop | events.StopTask) -> None:
+        match order:
+            case events.PrepareStop(name, stop):
+                answer = events.TaskAnswered(name, stop)
+                self.loop.call_later(self._random.expovariate(5.0), self._answer, agent, answer)
+            case events.StopTask(name, hold=True):
+                self.loop.call_later(self._random.expovariate(5.0), self._hold, agent, name)
+            case events.StopTask(name, _, save=True):
+                self._let_save(name)
+            case events.StopTask(name):
+                self.loop.call_later(self._random.expovariate(1.0), self._end, name, 143)
 
     def _spawn(self, agent: AgentState, launch: Launch) -> None:
         if agent is not self.agent:
@@ -211,6 +219,10 @@ class Host:
         if process := self.processes.get(TaskId(launch.job, launch.attempt)):
             self._checks.planned(self.number, launch)
             process.version = launch.version
+
+    def _answer(self, agent: AgentState, answer: events.TaskAnswered) -> None:
+        if agent is self.agent and answer.task in self.processes:
+            self._handle(answer)
 
     def _hold(self, agent: AgentState, name: TaskId) -> None:
         if agent is self.agent and name in self.processes:

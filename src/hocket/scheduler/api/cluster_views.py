@@ -110,6 +110,7 @@ async def usage(replica: Replica, only_user: str | None) -> api.Usage:
             lost_accelerator_hours=spent.lost_accelerator_s / 3600,
             held_accelerators=held[key],
             stops=spent.stops,
+            declined_stops=spent.declined_stops,
             stop_accelerator_hours=spent.stop_accelerator_s / 3600,
         )
         for key, spent in sorted(totals.items())

@@ -16,7 +16,7 @@ from hocket.scheduler.api.calls import Call, Handlers
 from hocket.scheduler.api.job_lists import summary
 from hocket.scheduler.api.reasons import Circumstances, explain
 from hocket.scheduler.api.sharing import estimated_starts
-from hocket.scheduler.core.attempts import checkpoints, resources
+from hocket.scheduler.core.attempts import checkpoints, resources, stop_proposals
 from hocket.scheduler.core.attempts.earlier_servers import servers_of
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
@@ -269,6 +269,7 @@ def detail(replica: Replica, job: Job) -> api.JobDetail:
         awaits=tuple(dict.fromkeys(one.job for one in job.awaits)),
         straggler=_straggler(replica, job),
         stops=checkpoints.stops_of(replica.state, job),
+        objection=stop_proposals.objection(replica.state, job),
         failed_save=replica.state.ledger.failed_save(job),
         backoff_s=max(0.0, job.backoff.until_s - replica.state.ledger.uptime_s),
         avoids=tuple(

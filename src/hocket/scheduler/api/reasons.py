@@ -146,6 +146,8 @@ def _stops(job: JobDetail) -> Iterator[str]:
         yield f"Stop {stop.number}: it was told to save, because {stop.reason}. {stop.cost}."
     if job.stops and job.stops[-1].output:
         yield f"Its last lines of output then were:\n{job.stops[-1].output}"
+    if job.objection:
+        yield f"It would decline a stop, so the planner leaves it where it is: {job.objection}."
     if job.failed_save and job.state not in FINISHED:
         yield (
             f"The planner stops no job of its recipe until one has saved, because job "

@@ -1,5 +1,6 @@
 """The state machine: an entry of the log goes in, and what it changed comes out."""
 
+import heapq
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -13,6 +14,7 @@ from hocket.scheduler.core.attempts import (
     lifecycle,
     resources,
     standby,
+    stop_proposals,
     validator,
 )
 from hocket.scheduler.core.jobs import admission, agenda, forgotten_keys, job_control, updates
@@ -68,6 +70,7 @@ HANDLERS: Handlers = {
     commands.Requeue: lifecycle.requeue,
     commands.RestartHung: hangs.restart,
     commands.AbortGang: standby.abort_gang,
+    commands.CallOffStop: stop_proposals.call_off_overdue,
     commands.PartialRelease: lifecycle.release_partly,
     commands.Reported: presence.report,
     commands.Detached: presence.detach,
@@ -100,6 +103,13 @@ HANDLERS: Handlers = {
 }
 
 
+def _ring_alarms(state: State) -> None:
+    while state.alarms and state.alarms[0][0] <= state.ledger.uptime_s:
+        due_s, job_id = heapq.heappop(state.alarms)
+        if (job := state.jobs.get(job_id)) and job.alarm_s == due_s:
+            (stop_proposals.end_pause if job.is_placed else backoff.expire)(state, job)
+
+
 def apply(state: State, entry: Entry, handlers: Handlers = HANDLERS) -> Changes:
     ledger = state.ledger
     changes = state.changes = Changes()
@@ -111,7 +121,7 @@ def apply(state: State, entry: Entry, handlers: Handlers = HANDLERS) -> Changes:
     if abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
     changes.facts += ledger.fair_share.count(ledger.uptime_s)
-    backoff.expire(state)
+    _ring_alarms(state)
     bad_servers.try_again(state)
     agenda.work(state)
     for proposal in entry.proposals:

@@ -16,6 +16,7 @@ it has begun.
 
 from msgspec.structs import replace
 
+from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.model.arrays import id_order
 from hocket.scheduler.core.attempts.holds import hold
 from hocket.scheduler.core.jobs.arrays import make_all
@@ -48,7 +49,8 @@ def begin_again(state: State, command: Restored) -> None:
         elif job.may_repeat:
             state.put_job(replace(job, restored=True))
     for job in list(state.placed()):
-        state.put_job(replace(job.with_attempt(standby=False), restored=True, version=beyond))
+        job = without_proposal(state, job).with_attempt(standby=False)
+        state.put_job(replace(job, restored=True, version=beyond))
 
 
 def note_unlisted(state: State, command: Unlisted) -> None:

@@ -4,8 +4,6 @@ The planner does not hear of a job until its backoff is over. Avoiding a server 
 could wait for ever beside an idle one.
 """
 
-import heapq
-
 from hocket.model.plan import Placement
 from hocket.scheduler.core.attempts import bad_servers
 from hocket.scheduler.core.state.job import Job
@@ -62,16 +60,10 @@ def steer_away(state: State, job: Job, placement: Placement) -> bool:
     return True
 
 
-def expire(state: State) -> None:
-    now_s = state.ledger.uptime_s
-    while state.alarms and state.alarms[0][0] <= now_s:
-        due_s, job_id = heapq.heappop(state.alarms)
-        job = state.by_state["queued"].get(job_id)
-        if job is None or job.alarm_s != due_s:
-            continue
-        if job.backoff.until_s:
-            job = state.put_job(job.with_backoff(until_s=0.0))
-            state.changes.facts += introduce(job, state.ledger)
-        else:
-            state.put_job(job.with_backoff(avoid=(), avoid_until_s=0.0))
-            state.changes.new_requests.append(job_id)
+def expire(state: State, job: Job) -> None:
+    """Ends a queued job's backoff, or else its avoidance of servers."""
+    if job.backoff.until_s:
+        state.changes.facts += introduce(state.put_job(job.with_backoff(until_s=0.0)), state.ledger)
+    else:
+        state.put_job(job.with_backoff(avoid=(), avoid_until_s=0.0))
+        state.changes.new_requests.append(job.id)

@@ -4,10 +4,10 @@ An exit code cannot tell a job that saved from one that finished: on their signa
 with 0, and submitit with 255. So a job that was signalled always runs again, and it has succeeded
 only if every task had ended well before the signal reached it.
 
-No trainer is signalled until the wrappers are held on every server: see `agent.shim.stop`.
+A job may decline a stop before it gets this far: see `stop_proposals`.
 
 A stop counts as saved only on evidence that the next attempt can find. Each shim says how its
-trainers left (see `agent.shim.saving`), and the first row that holds for any task applies:
+trainers left, and the first row that holds for any task applies:
 
     facts                                                         outcome      at its time limit
     it was never started, or was refused a step                   unstarted    it is renewed
@@ -73,13 +73,15 @@ def is_under_way(job: Job) -> bool:
 
 
 def stops_of(state: State, job: Job) -> tuple[JobStop, ...]:
-    """The job's last few stops, with one that is under way."""
-    if not is_under_way(job):
+    """The job's last few stops, with one that is proposed or under way."""
+    if proposal := job.latest.proposal:
+        reason, uptime_s = proposal.reason, proposal.uptime_s
+    elif is_under_way(job):
+        reason, uptime_s = _reason(job), job.latest.stopped_uptime_s
+    else:
         return job.stops
-    number = job.stops[-1].number + 1 if job.stops else 1
-    at_s = state.ledger.date_of(job.latest.stopped_uptime_s)
-    earlier = (replace(stop, output="") for stop in job.stops)
-    return (*earlier, JobStop(number, job.attempt, at_s, _reason(job)))[-STOPS_KEPT:]
+    stop = JobStop(job.next_stop, job.attempt, state.ledger.date_of(uptime_s), reason)
+    return (*(replace(each, output="") for each in job.stops), stop)[-STOPS_KEPT:]
 
 
 def _reason(job: Job) -> str:
@@ -193,7 +195,7 @@ def tell_planner(state: State) -> None:
 
 def resume(state: State, job: Job) -> Job:
     """Notes how long a job that is placed again had waited since its stop."""
-    if not job.stops or job.stops[-1].attempt != job.attempt:
+    if not job.stops or job.stops[-1].attempt != job.attempt or job.stops[-1].outcome == "declined":
         return job
     since_s = state.ledger.uptime_s - job.latest.stopped_uptime_s
     return _amend(job, waited_s=since_s - (job.stops[-1].took_s or 0.0))

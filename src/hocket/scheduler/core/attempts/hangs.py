@@ -11,6 +11,8 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
+RESUMING_S = 600.0  # a job that was parked for a declined stop has this long to loop again
+
 
 def task_stalled(state: State, task: Task, stalled_s: float) -> None:
     """Records that a task has made no loop for this long or, with 0, that it loops again."""
@@ -24,6 +26,8 @@ def task_stalled(state: State, task: Task, stalled_s: float) -> None:
 
 
 def is_due_for_restart(state: State, job: Job) -> bool:
+    if job.latest.resumed_s and state.ledger.uptime_s < job.latest.resumed_s + RESUMING_S:
+        return False
     servers = (state.servers[number] for number in job.placement.servers)
     return job.is_hung and job.spec.restart_if_hung and all(s.replica is not None for s in servers)
 

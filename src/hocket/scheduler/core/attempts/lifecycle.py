@@ -18,6 +18,7 @@ from hocket.scheduler.core.attempts import (
     bad_servers,
     checkpoints,
     holds,
+    stop_proposals,
 )
 from hocket.scheduler.core.attempts.transitions import (
     Event,
@@ -25,7 +26,6 @@ from hocket.scheduler.core.attempts.transitions import (
     may_stop,
     move,
     stop,
-    stop_to_save,
 )
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import NO_OUTCOME
@@ -93,11 +93,13 @@ def requeue(state: State, command: Requeue) -> Done:
             "it comes from a backup" if job.spec.stoppable else "it was not submitted as stoppable"
         )
         raise Refused("conflict", f"job {job.id} cannot be requeued, because {why}")
-    if job.state != "running" or job.latest.rows.gone:
+    if job.latest.proposal:
+        raise Refused("conflict", f"job {job.id} has already been asked to stop")
+    if job.state != "running" or job.is_ending:
         doing = "ending" if job.state == "running" else job.state
         raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
-    stop_to_save(state, job, f"{command.by} requeued it")
-    return Done(f"Job {job.id} is told to save, and will then be queued again.")
+    stop_proposals.propose(state, job, f"{command.by} requeued it")
+    return Done(f"Job {job.id} is asked to save. Unless it declines, it will be queued again.")
 
 
 def _run_again(state: State, job: Job, batch: Batch, by: str) -> Done:

@@ -5,7 +5,11 @@ Its servers are told anew only when these change, which is a few times in an att
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from hocket.model.planning import RoomKept, StopCalledOff
 from hocket.scheduler.core.attempts import checkpoints, verdicts
+from hocket.scheduler.core.state.attempt import Rows
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 
@@ -15,6 +19,7 @@ class Orders(NamedTuple):
 
     standby: bool
     all_started: bool
+    proposed_stop: int
     stop: bool
     command_ended: bool  # it runs once, so the other tasks are to end too
     save: bool
@@ -29,11 +34,12 @@ def orders_of(job: Job) -> Orders:
     return Orders(
         standby=attempt.standby,
         all_started=attempt.all_started,
+        proposed_stop=attempt.proposal.number if attempt.proposal else 0,
         stop=job.state == "stopping",
         command_ended=job.spec.runs_once and rows[0].phase == "gone",
         save=save,
         hold=save and awaits_a_hold,
-        all_held=bool(rows.held) and not (save or awaits_a_hold),
+        all_held=bool(rows.held) and not awaits_a_hold,
         has_lost_peers=bool(attempt.lost_peers),
     )
 
@@ -44,6 +50,17 @@ def put_job(state: State, job: Job, event: str | None = None) -> Job:
     if job.is_placed and old and old.is_placed and orders_of(old) != orders_of(job):
         state.changes.servers.update(job.placement.servers)
     return state.put_job(job, event)
+
+
+def without_proposal(state: State, job: Job) -> Job:
+    """Takes back any proposed stop, and with it the servers that were kept for the job's move."""
+    if not job.latest.proposal:
+        return job
+    state.changes.facts.append(StopCalledOff(job.id))
+    if job.room:
+        state.changes.facts.append(RoomKept(job.id, ()))
+    rows = [replace(r, phase="running") if r.phase == "prepared" else r for r in job.latest.rows]
+    return replace(job.with_attempt(proposal=None, rows=Rows.of(rows)), room=())
 
 
 def _may_still_save(job: Job) -> bool:

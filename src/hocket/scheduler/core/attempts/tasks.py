@@ -43,7 +43,8 @@ def started(state: State, task: Task) -> None:
 
 
 def held(state: State, task: Task) -> None:
-    orders.put_job(state, state.jobs[task.job].with_row(task.node_rank, phase="held"))
+    job = state.jobs[task.job].with_row(task.node_rank, phase="held")
+    orders.put_job(state, judge(state, job) if job.latest.proposal else job)
 
 
 def gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:

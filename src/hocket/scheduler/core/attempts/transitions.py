@@ -17,7 +17,7 @@ These modules decide when an event happens:
 
     place                       `validator`, on the planner's decision
     run, and all of `ENDINGS`   `tasks` and `lifecycle`, on agents' reports
-    stop                        `tasks`, `hangs`, `validator`, `operations` (a drain), `lifecycle`
+    stop                        `tasks`, `hangs`, `stop_proposals`, `lifecycle`
     cancel, hold, release       `job_control` (a person), `dependencies`, `arrays`, `restore`
 """
 
@@ -26,6 +26,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
 from hocket.scheduler.core.attempts import orders
@@ -105,7 +106,7 @@ def _saved_to_go_on(state: State, job: Job) -> bool:
 
     Nor is one whose limit came before it had started its work, twice in a row.
     """
-    never_starts = [stop.outcome for stop in job.stops[-2:]] == ["unstarted"] * 2
+    never_starts = [stop.outcome for stop in job.completed_stops[-2:]] == ["unstarted"] * 2
     if not job.spec.requeue_at_limit or never_starts:
         return False
     outcome = job.stops[-1].outcome
@@ -179,23 +180,29 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     """Tells the agents to end this attempt, unless it is stopping for a cause that comes first."""
     if not may_stop(job, cause):
         return job
+    job = orders.without_proposal(state, job)
     return judge(state, job.with_attempt(orders=(*job.latest.orders, StopOrder(cause, reason))))
 
 
 def judge(state: State, job: Job, *ended: int) -> Job:
-    """Derives the outcome after a new order or these tasks' exits, and stops the job if need be."""
+    """Derives the outcome anew, as after these tasks' exits, and stops the job if need be."""
     attempt, now_s = job.latest, state.ledger.uptime_s
     is_over = attempt.rows.gone == attempt.width
     some = (n for n in {0, *attempt.witnesses, *ended} if not attempt.rows[n].forgotten)
     evidence = Evidence(job, range(attempt.width) if is_over else some, state.server_name)
     outcome = evidence.outcome()
+    if attempt.proposal and not attempt.orders and (outcome.cause or _is_past_declining(job)):
+        order = StopOrder("checkpoint", attempt.proposal.reason)
+        return judge(state, job.with_attempt(orders=(order,)), *ended)
     if not (outcome.cause or is_over):
         outcome = attempt.outcome  # an order to stop is never taken back
     job = job.with_attempt(outcome=outcome, witnesses=() if is_over else evidence.witnesses())
     if not outcome.cause or (outcome.cause, outcome.reason) == (attempt.outcome.cause, job.reason):
         return job
     is_saving = outcome.cause == "checkpoint"
-    if job.state != "stopping":
+    if attempt.proposal:  # it has been saving since then, as the planner knows
+        job = job.with_attempt(stopped_uptime_s=attempt.proposal.uptime_s, proposal=None)
+    elif job.state != "stopping":
         job = job.with_attempt(stopped_uptime_s=now_s)
         if not attempt.partly_released:
             state.changes.facts.append(JobStopping(job.id, now_s, is_saving))
@@ -204,8 +211,9 @@ def judge(state: State, job: Job, *ended: int) -> Job:
     return move(state, job, "stop", f"{doing}, because {outcome.reason}")
 
 
-def stop_to_save(state: State, job: Job, reason: str) -> Job:
-    return stop(state, job, "checkpoint", reason)
+def _is_past_declining(job: Job) -> bool:
+    rows = job.latest.rows
+    return bool(rows.prepared + rows.gone == job.latest.width or rows.held or finished_command(job))
 
 
 def ending(state: State, job: Job) -> Ending:

@@ -25,6 +25,7 @@ from hocket.scheduler.core.attempts import (
     earlier_servers,
     gang_ports,
     resources,
+    stop_proposals,
     transitions,
 )
 from hocket.scheduler.core.state import pools, recipes
@@ -40,6 +41,7 @@ PLACEMENTS_KEPT = 4  # before the latest; of still earlier attempts, only the se
 SERVERS_NAMED = 4
 CLOCK_SLACK_S = 10.0  # a planner dates a start from its decision, which is before the log's entry
 
+_WANTS_ROOM = "queued", "stopping"
 _STOP_REASONS: dict[StopReason, str] = {
     "room": "its servers complete a good place for {other}",
     "placement": "another place would lose less time to the network",
@@ -65,7 +67,7 @@ def carry_out(state: State, command: Decided) -> None:
             state="starting" | "running", latest=Attempt(partly_released=False)
         ) as job:
             _stop(state, job, stop)
-        case RoomKept(_, servers), Job(state="queued") | Job(state="stopping") as job:
+        case RoomKept(_, servers), Job() as job if job.state in _WANTS_ROOM or job.latest.proposal:
             _keep_room(state, job, servers)
         case Standing() as standing, Job(state="queued") as job:
             state.put_job(replace(job, standing=standing))
@@ -176,7 +178,7 @@ def _stop(state: State, job: Job, stop: Stop) -> None:
         _give_up_room(state, stop.for_job)
     else:
         other = f"job {stop.for_job}" if stop.for_job else "another job"
-        transitions.stop_to_save(state, job, _STOP_REASONS[stop.reason].format(other=other))
+        stop_proposals.propose(state, job, _STOP_REASONS[stop.reason].format(other=other))
 
 
 def _keep_room(state: State, job: Job, servers: tuple[int, ...]) -> None:
@@ -199,8 +201,8 @@ def _objection_to_stop(state: State, job: Job) -> str | None:
         return f"job {failed}, of the same recipe, failed to save"
     if not ledger.planner_may_stop(job):
         return "its user or the site does not allow that"
-    if job.latest.rows.gone:
-        return "it is ending by itself"
+    if job.is_ending:
+        return "it is ending already"
     if ledger.uptime_s - job.latest.placed_uptime_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
         return "it has only just started"
     return None

@@ -1,4 +1,4 @@
-"""Changes to the priority, time limit and name of a job that waits.
+"""Changes to the priority, time limit and name of a job that waits, and to any job's trainer.
 
 A job that asks for more, a higher priority or a longer limit, is treated as if it had just been
 submitted: it goes to the back of the queue. Otherwise a user could park jobs to gather age, or keep
@@ -14,9 +14,10 @@ import math
 from msgspec.structs import asdict, replace
 
 from hocket.model import words
-from hocket.model.api import PENDING, Done
+from hocket.model.api import PENDING, STATES_NAMED, Done
 from hocket.model.job_control import JobUpdate
-from hocket.scheduler.core.jobs import admission, job_control
+from hocket.scheduler.core.attempts import stop_proposals
+from hocket.scheduler.core.jobs import admission, job_control, pacing
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
@@ -26,28 +27,42 @@ from hocket.scheduler.core.state.state import State
 
 
 def update(state: State, command: Update) -> Done:
-    job, change = job_control.pending(state, command.job, command.by, "updated"), command.change
+    change = command.change
     if change == JobUpdate():
-        raise Refused("malformed", "give a priority, a time limit or a name")
-    waiting = job_control.reached(state, job, PENDING) if job.array else []
+        raise Refused("malformed", "give a priority, a time limit, a name or a trainer")
+    job, others = _reached(state, command)
     if change.priority is not None and command.limited:
         admission.check_priority(state, job.spec.tenant, change.priority)
-    for each in job, *waiting:
+    for each in job, *others:
         if change.time_limit_s is not None and change.time_limit_s <= each.limit_used_s:
             used = words.duration(each.limit_used_s)
             raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
     if change.name is not None:
-        more_bytes = sum(_growth_bytes(each, change.name) for each in (job, *waiting))
+        more_bytes = sum(_growth_bytes(each, change.name) for each in (job, *others))
         if job.array:
             more_bytes += job.progress.unmade.count * _growth_bytes(job, change.name)
         if more_bytes > 0:
             admission.check_room(state, job.user, more_bytes)
     event = f"was given {_in_words(change)} by {command.by}"
     lost_place = _change(state, elements.find(state, job.id), change, event)
-    for element in waiting:
+    for element in others:
         _change(state, element, change, None)
     sequel = " It asked for more, so it goes to the back of the queue." * lost_place
     return Done(f"Job {job.id} has {_in_words(change)}.{sequel}")
+
+
+def _reached(state: State, command: Update) -> tuple[Job, list[Job]]:
+    """The job, and if it is an array, those of its elements that change with it."""
+    if replace(command.change, trainer=None) != JobUpdate():
+        job = job_control.pending(state, command.job, command.by, "updated")
+        return job, job_control.reached(state, job, PENDING) if job.array else []
+    job = elements.shown(state, command.job)
+    if job.is_finished:
+        raise Refused("conflict", f"job {job.id} {words.in_state(job.state)}, so it has no trainer")
+    if not job.array:
+        return job, []
+    pacing.check(state, job.user, command.by)
+    return job, job_control.reached(state, job, STATES_NAMED["active"])
 
 
 def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> bool:
@@ -55,7 +70,7 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     new = replace(old, **{name: it for name, it in asdict(change).items() if it is not None})
     if new == old:
         return False
-    first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name)
+    first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name, old.trainer)
     size_bytes = job.size_bytes + _growth_bytes(job, new.name)
     job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
@@ -64,6 +79,9 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     if is_revised := asks_more or new.priority < old.priority:
         job = replace(job, standing=None, room=(), revised=ledger.position)
     job = state.put_job(job, event)
+    if job.is_placed:  # it has a new trainer, which may be the cure for a declined stop
+        job = stop_proposals.end_pause(state, job.with_attempt(declines=0))
+        state.changes.servers.update(job.placement.servers)
     if job.is_element:  # its priority bears on which element is queued next
         state.follow_up(elements.array_of(state, job))
     if job.state == "queued" and not job.array:
@@ -87,5 +105,6 @@ def _in_words(change: JobUpdate) -> str:
         change.priority is not None and f"priority {change.priority}",
         change.time_limit_s and f"a time limit of {words.duration(change.time_limit_s)}",
         change.name is not None and "a new name",
+        change.trainer and f"the trainer {change.trainer}",
     )
     return words.listing([part for part in parts if part])

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hocket.model import words
 from hocket.model.api import Done
 from hocket.model.planning import LinkChanged, TimingSwitched
-from hocket.scheduler.core.attempts import bad_servers, gang_ports, transitions
+from hocket.scheduler.core.attempts import bad_servers, gang_ports, stop_proposals
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
@@ -49,15 +49,19 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
         raise Refused("conflict", f"drain {name} first, or its jobs would come straight back")
     jobs = [state.jobs[task.job] for task in server.tasks]
     for job in jobs:
-        has_failed_to_save = bool(job.stops) and job.stops[-1].outcome in ("killed", "failed")
+        has_failed_to_save = any(
+            it.outcome in ("killed", "failed") for it in job.completed_stops[-1:]
+        )
         would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
-        if job.is_stoppable and not (job.stop_cause or job.latest.rows.gone or would_lose_work):
-            transitions.stop_to_save(state, job, f"{name} is being drained")
-    staying = [job.id for job in jobs if not state.jobs[job.id].stop_cause]
+        if job.is_stoppable and not (job.is_ending or would_lose_work):
+            stop_proposals.propose(state, job, f"{name} is being drained")
+    staying = [job.id for job in jobs if not state.jobs[job.id].is_ending]
     leaving = words.count(len(jobs) - len(staying), "job")
     staying += server.orphans if server.restored else ()
     rest = f", but not {words.listing(staying)}, which cannot be stopped" if staying else ""
-    return Done(f"{leaving} will leave {name}{rest}.")
+    is_asked = any(state.jobs[job.id].latest.proposal for job in jobs)
+    caveat = " A job that declines to stop stays, and `hocket status` says why." * is_asked
+    return Done(f"{leaving} will leave {name}{rest}.{caveat}")
 
 
 def add_server(state: State, command: commands.AddServer) -> Done:

@@ -15,10 +15,10 @@ from hocket.scheduler.core.attempts import (
     holds,
     lifecycle,
     standby,
+    stop_proposals,
     tasks,
 )
 from hocket.scheduler.core.attempts.orders import orders_of
-from hocket.scheduler.core.state.attempt import Row
 from hocket.scheduler.core.state.commands import Detached, Fence, Refused, Reported, Unintelligible
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
@@ -97,6 +97,7 @@ def _launch(state: State, task: Task) -> Launch:
         spines=cluster.spines if steered or not cluster.paths_known else 0,
         steered=steered,
         flows_seen=cluster.flows_seen,
+        proposed_stop=orders.proposed_stop,
         save=orders.save,
         hold=orders.hold,
         spare_slots=job.spare_slots,
@@ -140,13 +141,16 @@ def has_news(state: State, server: Server, replica: int, status: Status) -> bool
         is_current = status.replaces == server.incarnation and not server.removed
         return is_current and (not status.incomplete or status.problem != server.problem)
     pairs = _pair(server, status)
-    progress = any(seen and _differs(state.row_of(task), seen) for task, seen in pairs)
+    progress = any(seen and _differs(state, task, seen) for task, seen in pairs)
     progress = progress or bool(standby.changed_readiness(state, server, status))
     orphans_gone = bool(server.orphans) and not _orphans(server, status).issuperset(server.orphans)
     return server.replica != replica or progress or orphans_gone or status.problem != server.problem
 
 
-def _differs(row: Row, seen: TaskStatus) -> bool:
+def _differs(state: State, task: Task, seen: TaskStatus) -> bool:
+    if stop_proposals.has_news(state.jobs[task.job], task.node_rank, seen):
+        return True
+    row = state.row_of(task)
     has_changed = row.stalled != bool(seen.stalled_s) or (seen.held and row.phase != "held")
     return bool(seen.exit) or not row.started or has_changed
 
@@ -226,6 +230,7 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, loss: float) -> N
         hangs.task_stalled(state, task, seen.stalled_s)
     if seen.held and row.phase != "held":
         tasks.held(state, task)
+    stop_proposals.note_report(state, task, seen)
 
 
 def account_for(state: State, number: int, server: Server) -> None:

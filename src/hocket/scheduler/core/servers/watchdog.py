@@ -8,8 +8,10 @@ from itertools import chain
 
 from hocket.scheduler.core.attempts.hangs import is_due_for_restart
 from hocket.scheduler.core.attempts.standby import launch_obstacle
+from hocket.scheduler.core.attempts.stop_proposals import why_overdue
 from hocket.scheduler.core.state.commands import (
     AbortGang,
+    CallOffStop,
     Command,
     Detached,
     PartialRelease,
@@ -22,6 +24,7 @@ SWEEP_S = 1.0  # how often a leader that is in touch looks
 PATIENCE_S: dict[type[Command], float] = {
     PartialRelease: 1.0,
     Detached: 1.0,  # for the agents of a replica that the leader cannot reach
+    CallOffStop: 1.0,
     AbortGang: 15.0,
     RestartHung: 10.0,  # long enough for a server with a stale report to correct it or go silent
 }
@@ -56,7 +59,7 @@ def _is_saving(state: State, job: Job) -> bool:
     """
     in_time = state.ledger.uptime_s - job.latest.stopped_uptime_s < job.spec.save_limit_s
     heard = all(state.servers[number].replica is not None for number in job.placement.servers)
-    return job.stop_cause == "checkpoint" and in_time and heard
+    return bool(job.latest.proposal) or (job.stop_cause == "checkpoint" and in_time and heard)
 
 
 def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]:
@@ -66,6 +69,9 @@ def _remedies(state: State, lost_replicas: Collection[int]) -> Iterator[Command]
     for job_id in sorted(state.partly_gone):
         if not _is_saving(state, state.jobs[job_id]):
             yield PartialRelease(job_id, state.jobs[job_id].attempt)
+    for job_id in sorted(state.asked_to_stop):
+        if why_overdue(state, state.jobs[job_id]):
+            yield CallOffStop(job_id)
     for job in map(state.jobs.__getitem__, sorted(state.hung)):
         if is_due_for_restart(state, job):
             yield RestartHung(job.id, job.attempt)

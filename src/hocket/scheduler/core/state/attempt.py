@@ -9,7 +9,7 @@ from itertools import chain
 from typing import Literal, get_args
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from hocket.model.messages import Exit, Peer
 from hocket.model.plan import Placement
@@ -31,6 +31,7 @@ Phase = Literal[
     "placed",
     "ready",  # its agent could start it; see `standby`
     "running",
+    "prepared",  # for a proposed stop, which may still be called off; see `stop_proposals`
     "held",  # it is ending, and awaits the order to signal its trainers; see `checkpoints`
     "gone",  # it is proven to have no process left
 ]
@@ -53,6 +54,7 @@ class Row(Struct, frozen=True, omit_defaults=True, gc=False):
     phase: Phase = "placed"
     started: bool = False  # its agent has said so; this stays when it is gone
     stalled: bool = False  # it has stopped looping
+    objection: str = ""  # why it would decline a stop, as it last said
     exit: Exit | None = None
     gone_s: float = 0.0  # the uptime when the exit was recorded
     silence: Silence | None = None  # its server's latest during the attempt, noted with the exit
@@ -78,6 +80,8 @@ class Rows(Struct, frozen=True, omit_defaults=True, gc=False):
     stalled: int = 0
     held: int = 0
     gone: int = 0
+    prepared: int = 0
+    objecting: int = 0
 
     @classmethod
     def of(cls, rows: Sequence[Row]) -> "Rows":
@@ -96,15 +100,29 @@ class Rows(Struct, frozen=True, omit_defaults=True, gc=False):
         pages, page = list(self.pages), list(self.pages[number])
         old, page[place] = page[place], row
         pages[number] = tuple(page)
-        counts = self.ready, self.started, self.stalled, self.held, self.gone
-        columns = zip(counts, _counts(old), _counts(row), strict=True)
+        columns = zip(astuple(self)[1:], _counts(old), _counts(row), strict=True)
         return Rows(tuple(pages), *(count - less + more for count, less, more in columns))
 
 
 def _counts(row: Row) -> tuple[bool, ...]:
     """What a row adds to each count, in the order of the fields of `Rows`."""
-    phase = row.phase
-    return phase == "ready", row.started, row.stalled, phase == "held", phase == "gone"
+    return (
+        row.phase == "ready",
+        row.started,
+        row.stalled,
+        row.phase == "held",
+        row.phase == "gone",
+        row.phase == "prepared",
+        bool(row.objection),
+    )
+
+
+class ProposedStop(Struct, frozen=True, array_like=True, gc=False):
+    """A stop for a checkpoint to which not every task has agreed yet."""
+
+    number: int
+    reason: str
+    uptime_s: float
 
 
 class StopOrder(Struct, frozen=True, array_like=True, gc=False):
@@ -147,6 +165,11 @@ class Attempt(Struct, frozen=True, omit_defaults=True, gc=False):
     standby: bool = False  # no task may start yet; see `standby`
     last_loop_s: float = 0.0  # while it is hung, about when it last looped
     lost_peers: tuple[int, ...] = ()  # the node ranks whose servers were fenced or rebooted
+
+    proposal: ProposedStop | None = None
+    declines: int = 0  # of stops, since it was placed or its trainer was named
+    resumed_s: float = 0.0  # the uptime of the latest decline
+    ask_again_s: float = 0.0  # the uptime until which the planner leaves it alone; 0 after that
 
     orders: tuple[StopOrder, ...] = ()
     witnesses: tuple[int, ...] = ()  # the node ranks of the few rows that decide `outcome` so far

@@ -132,6 +132,12 @@ class RestartHung(_Command, frozen=True):
     attempt: int
 
 
+class CallOffStop(_Command, frozen=True):
+    """Calls off a job's proposed stop, if the answers of its tasks are overdue."""
+
+    job: str
+
+
 class PartialRelease(_Command, frozen=True):
     """Frees the servers of a job's finished tasks for other jobs, while its other tasks linger."""
 
@@ -281,6 +287,7 @@ Command = (
     | Decided
     | AbortGang
     | RestartHung
+    | CallOffStop
     | PartialRelease
     | Reported
     | Detached

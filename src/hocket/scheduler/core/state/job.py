@@ -75,7 +75,8 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     lost_output: str = ""  # where and why some of what it printed was last lost
     short_logs: tuple[tuple[int, int], ...] = ()  # the attempts and node ranks that lack their end
 
-    stops: tuple[JobStop, ...] = ()  # the last few times that it was told to save, once over
+    stops: tuple[JobStop, ...] = ()  # the last few times that it was asked to save, once over
+    declined_stops: int = 0  # in its whole life
     queued_uptime_s: float = 0.0  # its submission, or when it last went to the back of the queue
     ran_s: float = 0.0  # in the attempts that ended with a checkpoint
     limit_used_s: float = 0.0  # of its time limit, by stopped attempts since it last failed
@@ -161,10 +162,25 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
     def is_hung(self) -> bool:
         """Whether every task has stalled.
 
-        Not once one has ended: the rest may be saving results.
+        Not while it saves for a stop, nor once a task has ended: the rest may be saving results.
         """
         rows = self.latest.rows
-        return self.state == "running" and not rows.gone and rows.stalled == self.latest.width
+        is_at_work = self.state == "running" and not (rows.gone or self.latest.proposal)
+        return is_at_work and rows.stalled == self.latest.width
+
+    @property
+    def is_ending(self) -> bool:
+        """Whether its attempt has begun to end, or has been asked to."""
+        attempt = self.latest
+        return bool(self.stop_cause or attempt.proposal or attempt.rows.gone or attempt.rows.held)
+
+    @property
+    def next_stop(self) -> int:
+        return self.stops[-1].number + 1 if self.stops else 1
+
+    @property
+    def completed_stops(self) -> list[JobStop]:
+        return [stop for stop in self.stops if stop.outcome != "declined"]
 
     @property
     def is_finished(self) -> bool:
@@ -193,9 +209,10 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def alarm_s(self) -> float:
-        """The uptime at which its backoff or its avoidance of servers ends. 0 if neither."""
-        backoff = self.backoff
-        return backoff.until_s or backoff.avoid_until_s if self.state == "queued" else 0.0
+        """The uptime when its backoff, its avoidance or its pause of stops ends. 0 if none."""
+        if self.state == "queued":
+            return self.backoff.until_s or self.backoff.avoid_until_s
+        return self.latest.ask_again_s if self.is_placed else 0.0
 
     @property
     def held_accelerators(self) -> int:
@@ -225,7 +242,7 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             recipe=self.recipe or None,
             stoppable=self.is_stoppable,
             ran_s=self.ran_s,
-            stops=self.stops[-1].number if self.stops and self.ran_s else 0,
+            stops=self.next_stop - 1 - self.declined_stops if self.ran_s else 0,
             avoid=self.backoff.avoid,
             grace_s=spec.grace_s,
             save_limit_s=spec.save_limit_s if spec.stoppable else 0.0,

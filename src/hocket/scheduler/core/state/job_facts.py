@@ -24,6 +24,8 @@ def introduce(job: Job, ledger: Ledger) -> list[Fact]:
         if job.state == "stopping":
             saving = job.stop_cause == "checkpoint"
             facts.append(JobStopping(job.id, job.latest.stopped_uptime_s, saving))
+        elif proposal := job.latest.proposal:
+            facts.append(JobStopping(job.id, proposal.uptime_s))
     if facts and job.room:
         facts.append(RoomKept(job.id, job.room))
     return facts

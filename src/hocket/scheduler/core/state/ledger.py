@@ -17,6 +17,7 @@ class Spent(Struct, frozen=True, array_like=True):
     lost_accelerator_s: float = 0.0
     stops: int = 0
     stop_accelerator_s: float = 0.0
+    declined_stops: int = 0
 
     def charged(self, accelerator_s: float, loss: float) -> "Spent":
         lost_s = self.lost_accelerator_s + accelerator_s * loss
@@ -27,6 +28,9 @@ class Spent(Struct, frozen=True, array_like=True):
     def stopped(self, accelerator_s: float) -> "Spent":
         saving_s = self.stop_accelerator_s + accelerator_s
         return replace(self, stops=self.stops + 1, stop_accelerator_s=saving_s)
+
+    def declined(self) -> "Spent":
+        return replace(self, declined_stops=self.declined_stops + 1)
 
 
 class Account(Struct):
@@ -91,4 +95,5 @@ class Ledger(Struct):
 
     def planner_may_stop(self, job: Job) -> bool:
         can_show_a_save = job.is_stoppable and job.spec.lasting_checkpoint is not None
-        return self.stops and can_show_a_save and not self.failed_save(job)
+        may_decline = job.is_placed and (job.latest.rows.objecting or job.latest.ask_again_s)
+        return self.stops and can_show_a_save and not (may_decline or self.failed_save(job))

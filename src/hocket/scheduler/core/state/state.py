@@ -65,7 +65,8 @@ class State:
         self.held_by_restore: set[str] = set()  # jobs
         self.partly_gone: set[str] = set()  # jobs that could be partly released
         self.hung: set[str] = set()  # jobs
-        self.alarms: list[tuple[float, str]] = []  # a heap of queued jobs' `alarm_s`, some outdated
+        self.asked_to_stop: set[str] = set()  # jobs with a proposed stop
+        self.alarms: list[tuple[float, str]] = []  # a heap of jobs' `alarm_s`, some outdated
         self.set_aside: set[int] = set()  # servers
         self.attached: defaultdict[int, set[int]] = defaultdict(set)  # servers, by replica
         self.unheard: set[int] = set()  # servers
@@ -162,6 +163,7 @@ class State:
         else:
             self.partly_gone.discard(job.id)
         (self.hung.add if job.is_hung else self.hung.discard)(job.id)
+        (self.asked_to_stop.add if job.latest.proposal else self.asked_to_stop.discard)(job.id)
         if job.alarm_s and (old is None or old.alarm_s != job.alarm_s):
             heapq.heappush(self.alarms, (job.alarm_s, job.id))
         if more := job.held_accelerators - (old.held_accelerators if old else 0):
