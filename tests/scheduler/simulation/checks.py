@@ -90,7 +90,9 @@ class Checks:
             if proposal or (is_told and (job_id, attempt) not in self._stopped):
                 assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
                 stop = job_id, job.next_stop - (not job.is_placed)
-                assert self.truth.ledger.stops or stop in self._asked, "P13: stops were switched off"
+                assert self.truth.ledger.stops or stop in self._asked, (
+                    "P13: stops were switched off"
+                )
                 self._asked.add(stop)
             if is_told:
                 self._stopped.add((job_id, attempt))

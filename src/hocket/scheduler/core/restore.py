@@ -16,9 +16,9 @@ it has begun.
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.model.arrays import id_order
 from hocket.scheduler.core.attempts.holds import hold
+from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.scheduler.core.jobs.arrays import make_all
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted

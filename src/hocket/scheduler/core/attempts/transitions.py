@@ -26,11 +26,11 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.model.api import UNSAVED, JobState
 from hocket.model.planning import JobStopping
 from hocket.scheduler.core.attempts import orders
 from hocket.scheduler.core.attempts.outcome import Evidence
+from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job

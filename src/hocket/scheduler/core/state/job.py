@@ -252,4 +252,5 @@ class Job(Struct, frozen=True, omit_defaults=True, gc=False):
             learned=None if self.profile == spec.declared else self.profile,
             cores=spec.cores or 0,
             memory_gib=spec.memory_gib or 0.0,
+            sorted_ranks=spec.sorted_ranks,
         )
