@@ -101,19 +101,33 @@ def update(
         Option("--time-limit", "-t", parser=duration_s, metavar="DURATION", help="Such as 90m."),
     ] = None,
     name: Annotated[str | None, Option(help="A label of your own.")] = None,
+    trainer: Annotated[
+        str | None,
+        Option(metavar="NAME", help="The program that gets the signal, such as train.py."),
+    ] = None,
     site: SiteFolder = None,
     as_json: AsJson = False,
 ) -> None:
     """Change the priority, time limit or name of jobs that are queued or held.
 
     A higher priority or a longer limit sends a job to the back of the queue for its priority.
+    `--trainer` alone also changes a running job.
     """
-    change = partial(Client.update, priority=priority, time_limit_s=time_limit_s, name=name)
+    change = partial(
+        Client.update,
+        priority=priority,
+        time_limit_s=time_limit_s,
+        name=name,
+        trainer=trainer and Path(trainer).name,
+    )
     _for_each(jobs, change, site, as_json)
 
 
 def requeue(jobs: JobIds, site: SiteFolder = None, as_json: AsJson = False) -> None:
-    """Send running jobs back to the queue: stoppable ones save first, and scripts begin anew."""
+    """Send running jobs back to the queue: stoppable ones save first, and scripts begin anew.
+
+    A stoppable job may decline, and then trains on. `hocket status` shows the cause and the cure.
+    """
     _for_each(jobs, Client.requeue, site, as_json)
 
 

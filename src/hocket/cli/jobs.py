@@ -221,8 +221,11 @@ def _moment(at_s: float) -> str:
 
 def _stop_fields(job: JobDetail) -> dict[str, object]:
     limit = words.duration(job.spec.save_limit_s)
+    not_now = job.objection and f"not now: {words.printable(job.objection)}"
     return {
-        "Stoppable": job.spec.stoppable and f"on {job.spec.warning_signal}, with {limit} to save",
+        "Stoppable": job.spec.stoppable
+        and (not_now or f"on {job.spec.warning_signal}, with {limit} to save"),
+        "Trainer": job.spec.trainer,
         "Checkpoint": job.spec.checkpoint,
         "Spared": job.failed_save
         and f"until a job of its recipe saves, because job {job.failed_save} did not",

@@ -40,7 +40,9 @@ class TenantMetrics:
         self._label_new_tenants()
         for label in self._zeros():  # or Prometheus would miss a series' first rise
             self._waits.labels(label)
-        usage = [*await self._usage(), *await self._queue()] if self._replica.ready else []
+        if not self._replica.ready:
+            return [*self._waits.collect()]
+        usage = [*await self._usage(), *await self._queue(), await self._objecting()]
         return [*self._waits.collect(), *usage]
 
     def _changed(self, changes: Changes | None) -> None:
@@ -51,16 +53,29 @@ class TenantMetrics:
 
     async def _usage(self) -> list[Metric]:
         usage = await cluster_views.usage(self._replica, only_user=None)
-        used_s, held = self._zeros(), self._zeros()
+        used_s, held, stops, declined = (self._zeros() for _ in range(4))
         for row in usage.rows:
             used_s[self._label(row.tenant)] += row.accelerator_hours * 3600
             held[self._label(row.tenant)] += row.held_accelerators
+            stops[self._label(row.tenant)] += row.stops
+            declined[self._label(row.tenant)] += row.declined_stops
         quotas = {name: most for name, most in usage.quotas.items() if name in self._labelled}
         return [
             _family(CounterMetricFamily, "accelerator_seconds", "Accelerator time used", used_s),
             _family(GaugeMetricFamily, "busy_accelerators", "Accelerators that jobs hold", held),
             _family(GaugeMetricFamily, "quota_accelerators", "The most that it may hold", quotas),
+            _family(CounterMetricFamily, "stops", "Stops that ended an attempt", stops),
+            _family(CounterMetricFamily, "declined_stops", "Stops that jobs declined", declined),
         ]
+
+    async def _objecting(self) -> Metric:
+        jobs = self._zeros()
+        async for some in in_slices(list(self._replica.state.placed())):
+            for job in some:
+                if job.state == "running" and job.latest.rows.objecting:
+                    jobs[self._label(job.spec.tenant)] += 1
+        meaning = "Stoppable jobs that would decline a stop now"
+        return _family(GaugeMetricFamily, "unstoppable_jobs", meaning, jobs)
 
     async def _queue(self) -> list[Metric]:
         state = self._replica.state

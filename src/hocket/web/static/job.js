@@ -62,6 +62,8 @@ function jobFacts(job, explanation) {
       ? "none, because it needs servers whose jobs have no time limit"
       : format.date(explanation.latest_start_s)),
     "Time limit": spec.time_limit_s && format.duration(spec.time_limit_s),
+    Stoppable: spec.stoppable && (job.objection ? `not now: ${job.objection}` : "yes"),
+    Trainer: spec.trainer && h("code", spec.trainer),
     Attempt: job.attempt > 1 && `${job.attempt}`,
     Restarts: spec.restarts && `${job.restarts_used} of ${spec.restarts} used`,
     "Exit code": job.exit_code?.toString(),
@@ -72,7 +74,7 @@ function jobFacts(job, explanation) {
 
 function stopsCard({ stops }) {
   const lasting = (seconds) => (seconds === null ? null : format.duration(seconds));
-  return card("Stops", "each time that it was told to save a checkpoint", table({
+  return card("Stops", "each time that it was asked to save a checkpoint", table({
     When: (stop) => format.date(stop.at_s),
     Because: (stop) => stop.reason,
     Outcome: (stop) => (stop.took_s === null ? "saving" : stop.outcome),
