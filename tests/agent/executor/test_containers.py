@@ -86,7 +86,7 @@ def test_a_container_opens_its_own_devices_and_leaves_no_file(server, scheduler)
     scheduler.desire()
     eventually(lambda: [it.name for it in server.containers.iterdir()] == [".hocket"])
     assert not (Path("/tmp", name).exists() or Path("/var/tmp", name).exists())
-    assert [file.name for file in server.home.iterdir()] == ["dev"]
+    assert [file.name for file in server.home.rglob("*") if file.is_file()] == ["dev"]
 
 
 @either_runtime
