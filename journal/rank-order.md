@@ -1,0 +1,54 @@
+# The real order of ranks
+
+torchrun's c10d rendezvous ignores `--node-rank`, and sorts servers by the text of their addresses. A job
+planned on servers 2, 1, 3 ran on 1, 2, 3. The planner then priced and timed flows that did not exist, and
+`report_traffic` gave up. An independent check simulated that at 2.2 points of goodput, and found c10d in
+116 of 119 public scripts with a launcher.
+
+## Steering it
+
+In torch 2.13 the address is `--local-addr`, else `PET_LOCAL_ADDR`, else the host's full name. Only that of
+rank 0 is ever connected to: it becomes `MASTER_ADDR`. Only the last option was built.
+
+| option | judgement |
+| --- | --- |
+| Always plan in ascending order | It gives up `placed_gain`, which comes from the order alone. |
+| `HEAD` on the first server, and `HEAD~00001` and so on elsewhere | It worked in one trial, but is unsound. Those names resolve nowhere. Any rendezvous without the first server, such as `srun torchrun --standalone check.py`, gets one as `MASTER_ADDR`. |
+| A plugin for torchrun, or `sitecustomize`, that changes the sort | It would also cover `--local-addr` and IPv6. But it patches private classes, and rests on a `PYTHONPATH` that scripts and images replace. |
+| IPv4 in octal, with more or fewer leading zeros | They sort before the plain form, so the usual `MASTER_ADDR` would be odd, and a library that reads it as decimal would reach another host. |
+| **Spellings of the IPv4-mapped IPv6 address** | Each is a standard literal for the server's own address. It needs no resolver, so containers do not matter. |
+
+The zero groups have four lengths, `::` has several places, and `ffff` has 16 cases. That gives 41,872
+prefixes. 5,456 begin with a colon, and so sort after a plain IPv4 address. Up to 5,457 servers the first
+one therefore keeps its plain address, and a job that is one world sees nothing unusual.
+
+- **Sites reached by name:** the name is looked up. Debian maps a server's own name to 127.0.1.1, so in that
+  case the source address of its route to a neighbour is used. Tested with a stand-in resolver only.
+- **What it costs:** a one-server world on any server but a step's first gets a `MASTER_ADDR` with colons.
+  `env://` works, and is tested. A hand-made `tcp://$MASTER_ADDR:$MASTER_PORT` does not.
+- **Not steered:** a job's own `--local-addr`, servers without IPv4, and kernels without IPv6 sockets. Only torch 2.13
+  was run; one without `--local-addr` ignores the variable.
+
+## Planning for what cannot be steered
+
+With `sorted_ranks` the planner lays the chosen servers out by name, and prices and times that order. The
+client sets it if the command or a script has `--local-addr`, or pipes host names to `sort`. Text is good
+enough here, since a wrong yes only costs freedom. The planner knows names and not addresses, so a job that
+sorts addresses is planned rightly only where both sort alike.
+
+Slurm's variables and `scontrol show hostnames` list servers in the planned order. So scripts that use
+`SLURM_NODEID` or `SLURM_PROCID` (Accelerate's `--machine_rank`, Lightning, JAX) need nothing.
+
+## Reporting in any order
+
+`report_traffic` took a rank's server to be `rank // per_server`. Worse than giving up, a server that
+happened to keep its place reported the wrong destinations. An all-gather would be exact, but hangs unless
+every rank reports. So each rank writes its server to PyTorch's store, and reads those of its destinations
+without waiting: one for a ring. Until a peer has written, it is guessed, which can misplace a job's first
+collective or two. With six ranks dealt to three servers as 2, 0, 1, 2, 0, 1, every kind of collective agrees with the
+sockets' counters to at least 0.98.
+
+## The lab's host names
+
+Each server has a UTS namespace, and its address as its host name. A name such as `server3` would need its
+own `/etc/hosts`, and so a mount namespace, which would hide the job's private `/dev/shm`.
