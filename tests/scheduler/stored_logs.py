@@ -1,22 +1,11 @@
-"""Writes logs of random commands, with what each entry did, for `test_earlier_rules.py`.
+"""Random commands of every kind that bears on a job's fate, and bounds that they reach."""
 
-Each `backups/format-N.logs.xz` was written by the last code of its format, with this file copied
-into it: `python -m tests.scheduler.stored_logs FILE 12`. It is never written again.
-"""
-
-import lzma
-import sys
-import zlib
-from pathlib import Path
 from random import Random
 
 import pytest
-from msgspec import msgpack
-from msgspec.structs import replace
 
-from hocket.model.api import NewServer, PoolSettings, Problem
+from hocket.model.api import NewServer, PoolSettings
 from hocket.model.batch import Batch
-from hocket.model.cluster import Cluster
 from hocket.model.job_control import JobUpdate
 from hocket.model.messages import Exit, Status, TaskStatus
 from hocket.model.plan import Placement, Plan
@@ -26,8 +15,6 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.jobs import admission, agenda
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Command
-from hocket.scheduler.core.state.job import Job
-from hocket.scheduler.core.state.state import State
 from tests.scheduler.core.driver import OK, Driver, dated_key
 
 SERVERS = 6
@@ -50,27 +37,6 @@ def shrink_bounds(patch: pytest.MonkeyPatch) -> None:
     patch.setattr(admission, "HISTORY_BYTES", 20_000)
     patch.setattr(admission, "KEPT_KEYS", 80)
     patch.setattr(agenda, "STEPS_AN_ENTRY", 3)
-
-
-def gist(state: State) -> list[object]:
-    """All that decides what becomes of a job."""
-    servers = [
-        (one.state, [(task.job, task.started) for task in one.tasks], len(one.power_orders))
-        for one in state.servers
-    ]
-    result = state.changes.results.get(1)
-    answer = result.code if isinstance(result, Problem) else type(result).__name__
-    return [answer, state.ledger.next_job, *servers, *map(_of_job, state.jobs.values())]
-
-
-def digest(state: State) -> int:
-    return zlib.crc32(repr(gist(state)).encode())
-
-
-def _of_job(job: Job) -> tuple[object, ...]:
-    limits = job.restarts_used, job.limit_used_s, job.spare_slots, job.size_bytes, job.backoff.avoid
-    end = job.stop_cause, job.exit_code, [stop.outcome for stop in job.stops]
-    return job.id, job.key, job.state, job.attempt, job.version, job.holds, *limits, *end
 
 
 class Meddler:
@@ -139,7 +105,7 @@ class Meddler:
             tasks = choice([tasks, [], [TaskStatus(self._some_job(), 7, None)]])
         boot = choice([server.incarnation or "boot"] * 19 + [f"boot{choice(range(99))}"])
         status = Status(
-            "boot" if server.restored or server.fenced else boot,
+            "boot" if server.restored or server.fenced or server.removed else boot,
             server.incarnation,
             "host",
             9000,
@@ -177,20 +143,3 @@ class Meddler:
     def _some_job(self) -> str:
         jobs = self._site.state.jobs
         return self._random.choice([name for name in jobs if not jobs[name].is_finished] or ["1"])
-
-
-def play(seed: int) -> tuple[list[bytes], list[int]]:
-    """A log, and the digests of the states after its last entries."""
-    site = Driver(replace(Cluster.regular(2, SERVERS // 2), min_run_s=0.0))
-    meddler, digests = Meddler(site, seed), []
-    for _ in range(1000):
-        site.now_s += 2
-        site.do(meddler.command())
-        digests.append(digest(site.state))
-    return site.entries, digests
-
-
-if __name__ == "__main__":
-    shrink_bounds(pytest.MonkeyPatch())
-    logs = [play(seed) for seed in range(int(sys.argv[2]))]
-    Path(sys.argv[1]).write_bytes(lzma.compress(msgpack.encode(logs)))

@@ -28,7 +28,8 @@ from hocket.site.identity import Identity
 from hocket.store.managed import peers, supervisor
 from hocket.store.managed.rules import Order
 from hocket.store.operator import operate
-from tests.scheduler.invariants import contents, loaded, validate
+from tests.scheduler.core.test_digest import digest
+from tests.scheduler.invariants import loaded, validate
 from tests.scheduler.served import Served, request
 from tests.scheduler.stored_backup import FOLDER, TURNS
 from tests.store.members import running_members
@@ -96,7 +97,7 @@ def test_a_backup_is_a_snapshot_with_no_log(tmp_path: Path) -> None:
             await back_up(operator, new)
             await operator.restore(new, frozenset())
             after = await follow(log := Log(members.new_client()))
-            assert contents(after.state) == contents(before.state)
+            assert digest(after.state) == digest(before.state)
             assert before.snapshot.position < after.snapshot.position == before.position
             assert not await log.entries(before.position - 2, 9)
             assert await log.append((1, after.position), 2, STATE.encode(ENTRY))

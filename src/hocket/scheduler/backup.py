@@ -18,6 +18,7 @@ from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import snapshot
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry, encode_entry
+from hocket.scheduler.upgrade.snapshots import snapshot_loader
 from hocket.store import layout
 from hocket.store.managed import seed
 from hocket.store.managed.disk import sync
@@ -64,7 +65,7 @@ async def _replace_the_log(target: Path, folder: Path) -> None:
 
 
 async def _replay(folder: Path) -> State:
-    loader = snapshot.Loader()
+    loader = snapshot_loader()
     for _, value in await seed.read(folder, layout.MANIFEST_KEY):
         position = layout.open_manifest(value).position
         keys = layout.chunk_key(position, 0), layout.chunk_key(position + 1, 0)

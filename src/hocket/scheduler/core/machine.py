@@ -1,7 +1,7 @@
 """The state machine: an entry of the log goes in, and what it changed comes out."""
 
 import heapq
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Any
 
 from hocket.model.api import Done
@@ -27,22 +27,13 @@ DATE_SLACK_S = 1.0  # so that a date that was promised does not waver from one e
 ANSWERS_KEPT = 10_000  # for each role
 
 
-Handlers = Mapping[type[Command], Callable[[State, Any], Result]]
-
-
-def _carry_out(state: State, command: Command, handlers: Handlers) -> Result:
-    if isinstance(command, commands.Once):
-        return _once(state, command, handlers)
-    return handlers[type(command)](state, command)
-
-
-def _once(state: State, once: commands.Once, handlers: Handlers) -> Result:
+def _once(state: State, once: commands.Once) -> Result:
     owner = f"{once.role} {once.by}".rstrip()
     answers = state.ledger.answers.get(owner, {})
     for known in answers, state.ledger.answers.get(once.role, {}):
         if once.call in known:
             return Done(f"An earlier try did this: {known[once.call]}")
-    result = _carry_out(state, once.command, handlers)
+    result = HANDLERS[type(once.command)](state, once.command)
     if isinstance(result, Done):
         state.ledger.answers[owner] = answers
         answers[once.call] = result.message
@@ -60,7 +51,7 @@ def _forget_an_answer(answers: dict[str, dict[bytes, str]], role: str) -> None:
             del answers[most]
 
 
-HANDLERS: Handlers = {
+HANDLERS: dict[type[Command], Callable[[State, Any], Result]] = {
     commands.Submit: admission.submit,
     commands.Decided: validator.carry_out,
     commands.Cancel: job_control.cancel,
@@ -100,6 +91,7 @@ HANDLERS: Handlers = {
     commands.SetShares: operations.set_shares,
     commands.Revoke: operations.revoke,
     commands.HandOver: operations.hand_over,
+    commands.Once: _once,
 }
 
 
@@ -110,13 +102,14 @@ def _ring_alarms(state: State) -> None:
             (stop_proposals.end_pause if job.is_placed else backoff.expire)(state, job)
 
 
-def apply(state: State, entry: Entry, handlers: Handlers = HANDLERS) -> Changes:
+def apply(state: State, entry: Entry) -> Changes:
     ledger = state.ledger
-    changes = state.changes = Changes()
+    changes = state.changes = Changes(entry.rules)
     had_doubt = state.quotas_in_doubt
     if entry.epoch != ledger.epoch:
         ledger.epoch, ledger.leader, ledger.successor = entry.epoch, entry.leader, None
         ledger.generation += 1
+        changes.resized.update(pool.name for pool in ledger.cluster.pools if state.servers)
     ledger.position, ledger.at_s, ledger.uptime_s = entry.position, entry.at_s, entry.uptime_s
     if abs(ledger.date_of(entry.uptime_s) - entry.at_s) > DATE_SLACK_S:
         ledger.origin_s = entry.at_s - entry.uptime_s
@@ -126,7 +119,7 @@ def apply(state: State, entry: Entry, handlers: Handlers = HANDLERS) -> Changes:
     agenda.work(state)
     for proposal in entry.proposals:
         try:
-            result = _carry_out(state, proposal.command, handlers)
+            result = HANDLERS[type(proposal.command)](state, proposal.command)
         except Refused as refusal:
             result = refusal.problem
         if isinstance(result, Done):

@@ -22,12 +22,14 @@ from hocket.scheduler.core.attempts.orders import without_proposal
 from hocket.scheduler.core.jobs.arrays import make_all
 from hocket.scheduler.core.servers.presence import disowned
 from hocket.scheduler.core.state.commands import Restored, Unlisted
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, PowerOrder
 from hocket.scheduler.core.state.state import State
 
 FORGOTTEN_CALL_S = 3600.0  # an unknown agent that first calls later is taken for a new server's
 
 
+@replaceable
 def begin_again(state: State, command: Restored) -> None:
     ledger = state.ledger
     beyond = max(1000 * command.at_s, ledger.next_job)

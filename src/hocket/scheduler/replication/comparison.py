@@ -23,6 +23,7 @@ from msgspec import MsgspecError
 from hocket.scheduler import timeouts
 from hocket.scheduler.core.state.digest import Digester
 from hocket.scheduler.core.state.snapshot import Image
+from hocket.scheduler.core.state.state import Changes
 from hocket.scheduler.replication.log_follower import LogFollower
 from hocket.scheduler.replication.peers import Peers
 from hocket.scheduler.timeouts import now_s
@@ -60,11 +61,14 @@ class Comparison:
         self._wake = asyncio.Event()
         self._digester, self._digester_made_s = Digester(), -math.inf
         self._sound: tuple[Sample, int, Verdict] | None = None  # the latest, with its digest
+        self._last_with_own_rules = 0  # a position; see `upgrade`, whose notes no snapshot keeps
         self._must_reload = False
         self._reloads = 0  # since it last served
 
-    def changed(self) -> None:
+    def changed(self, changes: Changes | None) -> None:
         follower = self._log_follower
+        if changes and changes.rules:
+            self._last_with_own_rules = follower.position
         period, self._period = (
             self._period,
             int(follower.state.ledger.uptime_s / timeouts.COMPARE_S),
@@ -99,7 +103,7 @@ class Comparison:
 
     async def confirmed(self) -> Sample | None:
         """The latest state that is fit for a snapshot."""
-        if not self._sound:
+        if not self._sound or self._sound[0].image.entry[1] < self._last_with_own_rules:
             return None
         sample, digest, verdict = sound = self._sound
         if verdict == "unwitnessed":

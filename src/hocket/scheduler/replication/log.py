@@ -21,9 +21,9 @@ from typing import Protocol
 from msgspec import Raw, Struct, msgpack
 
 from hocket.model.formats import STATE, Decoder
-from hocket.scheduler.core.state.commands import Entry
-from hocket.scheduler.core.state.snapshot import Loader
 from hocket.scheduler.core.state.state import State
+from hocket.scheduler.upgrade.entries import decode_entry as decode_entry
+from hocket.scheduler.upgrade.snapshots import snapshot_loader
 from hocket.store.client import (
     Absent,
     Delete,
@@ -63,7 +63,6 @@ class _EntryStart(Struct, array_like=True):
     position: int
 
 
-_ENTRY = Decoder[Entry](STATE, "the store's log", Entry, stored=True)
 _ENTRY_START = Decoder[_EntryStart](STATE, "the store's log", _EntryStart, stored=True)
 
 
@@ -84,10 +83,6 @@ def encode_entry(
 ) -> bytes:
     """An `Entry`, from proposals that are already encoded."""
     return STATE.encode((epoch, position, leader, at_s, batch, uptime_s))
-
-
-def decode_entry(data: bytes) -> Entry:
-    return _ENTRY.decode(data)
 
 
 def position_of(data: bytes) -> int:
@@ -149,7 +144,7 @@ class Log:
 
         Such a member may have the chunks of an earlier draft, under the same keys.
         """
-        loader, size_bytes = Loader(), 0
+        loader, size_bytes = snapshot_loader(), 0
         keys = [chunk_key(manifest.position, number) for number in range(manifest.chunks)]
         for first in range(0, len(keys), CHUNKS_A_READ):
             ranges = map(Range, (MANIFEST_KEY, *keys[first : first + CHUNKS_A_READ]))

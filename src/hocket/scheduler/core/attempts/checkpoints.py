@@ -138,9 +138,15 @@ def conclude(state: State, job: Job) -> Job:
     if job.stop_cause == "time_limit" and not job.latest.order("checkpoint"):
         due_s = job.latest.placed_uptime_s + (job.time_left_s or 0.0)  # when the shims began
         job = job.with_attempt(stopped_uptime_s=min(job.latest.stopped_uptime_s, due_s))
-    attempt = job.latest
-    tasks = ended_tasks(job, range(attempt.width))
+    tasks = ended_tasks(job, range(job.latest.width))
     job = _judged(state, replace(job, stops=stops_of(state, job)), tasks)
+    counts_s = [ran_s for task in tasks if (ran_s := _ran_s(job, task)) is not None]
+    return charge(state, job, counts_s)
+
+
+def charge(state: State, job: Job, counts_s: list[float]) -> Job:
+    """Charges for the job's last stop. `counts_s` are how long its tasks are known to have run."""
+    attempt = job.latest
     outcome, took_s = job.stops[-1].outcome, state.ledger.uptime_s - attempt.stopped_uptime_s
     cost = 0.0 if outcome == "finished" else took_s * attempt.accelerators
     job = _amend(job, took_s=took_s, accelerator_s=cost)
@@ -153,7 +159,6 @@ def conclude(state: State, job: Job) -> Job:
         _set_failed_save(state, job, has_failed=True)
     if outcome == "saved":
         _set_failed_save(state, job, has_failed=False)
-    counts_s = [ran_s for task in tasks if (ran_s := _ran_s(job, task)) is not None]
     ran_s = min([attempt.lasted_s, *counts_s])
     if outcome == "saved" or (outcome == "unconfirmed" and counts_s):
         job = replace(job, ran_s=job.ran_s + ran_s)

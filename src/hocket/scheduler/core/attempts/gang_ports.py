@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hocket.model.steps import PORT_OFFSET
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 # Above an agent's first port. They lie between those of jobs of one server and that for steps.
@@ -33,6 +34,7 @@ def _taken(state: State, number: int) -> set[int]:
     return {*of_orphans, *(each.latest.gang_port for each in meeting_at(state, number))}
 
 
+@replaceable
 def take(state: State, job: str, number: int) -> int:
     """A port on that server, for a job that is being placed.
 

@@ -24,6 +24,7 @@ from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.plans import without_plan
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 CLOCK_SLACK_S = 10.0  # a restore is refused if the replicas' clocks differ by half of this
@@ -64,6 +65,7 @@ def enqueue(state: State, job: Job, event: Event, sentence: str | None) -> None:
     state.changes.facts += introduce(move(state, job, event, sentence), state.ledger)
 
 
+@replaceable
 def note_released(state: State, number: int, status: Status) -> None:
     """Records that a server has already run jobs that an operator released.
 

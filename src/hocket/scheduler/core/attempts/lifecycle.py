@@ -36,6 +36,7 @@ from hocket.scheduler.core.state.commands import (
 )
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import put_plan
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.sizes import login_bytes
 from hocket.scheduler.core.state.state import State
 
@@ -84,6 +85,7 @@ def lingering(state: State, job: Job) -> list[TaskLingers]:
     return [TaskLingers(number, job.spec.tenant, killed_s) for number in held]
 
 
+@replaceable
 def requeue(state: State, command: Requeue) -> Done:
     job = elements.shown(state, command.job)
     if job.spec.batch and not job.spec.stoppable:
@@ -95,7 +97,7 @@ def requeue(state: State, command: Requeue) -> Done:
         raise Refused("conflict", f"job {job.id} cannot be requeued, because {why}")
     if job.latest.proposal:
         raise Refused("conflict", f"job {job.id} has already been asked to stop")
-    if job.state != "running" or job.is_ending:
+    if job.state != "running" or stop_proposals.is_too_late(state, job):
         doing = "ending" if job.state == "running" else job.state
         raise Refused("conflict", f"job {job.id} is {doing}, and only a running job can save")
     stop_proposals.propose(state, job, f"{command.by} requeued it")
@@ -151,9 +153,12 @@ def _settle(state: State, job: Job) -> Job:
         job = backoff.avoiding(job, server)
     if job.stop_cause != "withdrawal":
         job = replace(job, standing=None)
-    if checkpoints.is_under_way(job):
-        job = checkpoints.conclude(state, job)
-    return job
+    return conclude_stop(state, job)
+
+
+@replaceable
+def conclude_stop(state: State, job: Job) -> Job:
+    return checkpoints.conclude(state, job) if checkpoints.is_under_way(job) else job
 
 
 def _requeue(state: State, job: Job, sentence: str) -> None:
@@ -168,9 +173,13 @@ def _requeue(state: State, job: Job, sentence: str) -> None:
 def finish(state: State, job: Job, event: Event) -> None:
     job = replace(job.with_backoff(until_s=0.0), plan=Plan(job.plan.turns), room=(), standing=None)
     job = replace(job, finished_s=state.ledger.at_s, finished_uptime_s=state.ledger.uptime_s)
+    move(state, replace(without_login(state, job), holds=(), awaits=()), event, _OUTCOMES[event])
+
+
+@replaceable
+def without_login(state: State, job: Job) -> Job:
     size_bytes = job.size_bytes - login_bytes(job.spec)
-    job = replace(job, stored_spec=job.spec.without_secrets(), size_bytes=size_bytes)
-    move(state, replace(job, holds=(), awaits=()), event, _OUTCOMES[event])
+    return replace(job, stored_spec=job.spec.without_secrets(), size_bytes=size_bytes)
 
 
 def stop_billing(state: State, job: Job, tasks: int) -> Job:

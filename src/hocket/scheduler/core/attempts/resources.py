@@ -17,6 +17,7 @@ from hocket.model.resources import ServerSize
 from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Refused
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 LEAST_PART = 1 / 32  # of what most of its pool have; sound servers may differ sixteenfold
@@ -44,6 +45,7 @@ def spare_slots(state: State, spec: JobSpec) -> int:
     return max(0, slots - spec.accelerators)
 
 
+@replaceable
 def is_too_small(state: State, job: Job, placement: Placement) -> bool:
     """Whether one of these servers cannot hold the job at all. The planner is about to hear so."""
     spec = job.spec
@@ -54,6 +56,7 @@ def is_too_small(state: State, job: Job, placement: Placement) -> bool:
     return not all(each.holds(spec.cores or 0, spec.memory_gib or 0.0) for each in sizes)
 
 
+@replaceable
 def count_again(state: State, job: Job, placement: Placement) -> bool:
     """Changes what a job asks of the planner, if these servers have shrunk too far for it.
 
@@ -75,6 +78,7 @@ def count_again(state: State, job: Job, placement: Placement) -> bool:
     return True
 
 
+@replaceable
 def with_fewest_slots(state: State, job: Job) -> Job:
     """A waiting job, without the spare slots that no server of its pool needs any longer.
 
@@ -84,11 +88,13 @@ def with_fewest_slots(state: State, job: Job) -> Job:
         return job
     spec = job.spec
     size = ServerSize.of(pool := state.ledger.cluster.pool(spec.pool))
-    for found in state.counters.of_pool[pool.name].by_found_size.keys() - _undersized(state, pool):
+    sizes = state.counters.of_pool[pool.name].by_found_size
+    for found in sizes.keys() - undersized_sizes(state, pool):
         size = size.capped(*found)
     return replace(job, spare_slots=min(job.spare_slots, size.slots_for(spec) - spec.accelerators))
 
 
+@replaceable
 def note_growth(state: State) -> bool:
     """After a repair, has the `agenda` count queued jobs' slots again, from the front."""
     if not state.changes.has_grown:
@@ -115,7 +121,7 @@ def check_image(state: State, spec: JobSpec) -> None:
 
 def smallest(state: State, pool: Pool) -> ServerSize:
     """What every server of the pool has at least: as declared, unless an agent has found less."""
-    size, undersized = ServerSize.of(pool), _undersized(state, pool)
+    size, undersized = ServerSize.of(pool), undersized_sizes(state, pool)
     for found in state.counters.of_pool[pool.name].by_size.keys() - undersized:
         size = size.capped(*found)
     return size
@@ -125,14 +131,15 @@ def judge_sizes(state: State) -> None:
     """Marks the servers that an entry has made undersized, and clears the others."""
     cluster = state.ledger.cluster
     for pool in map(cluster.pool, sorted(state.changes.resized)):
-        if not ((undersized := _undersized(state, pool)) or state.counters.undersized):
+        if not ((undersized := undersized_sizes(state, pool)) or state.counters.undersized):
             continue
         for number, server in enumerate(state.servers):
             if (server.size in undersized) != server.undersized and cluster.pool_of(number) == pool:
                 state.put_server(number, replace(server, undersized=not server.undersized))
 
 
-def _undersized(state: State, pool: Pool) -> set[tuple[int, float]]:
+@replaceable
+def undersized_sizes(state: State, pool: Pool) -> set[tuple[int, float]]:
     """Of the sizes in the pool. Neither a minority nor a pool's settings can raise the standard."""
     by_size = state.counters.of_pool[pool.name].by_size
     if len(by_size) < 2:

@@ -20,6 +20,7 @@ from hocket.scheduler.core.attempts import checkpoints, orders, transitions
 from hocket.scheduler.core.state.attempt import ProposedStop
 from hocket.scheduler.core.state.commands import CallOffStop
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -30,6 +31,12 @@ MOST_DOUBLINGS = 7
 _ANSWERED = "prepared", "gone"
 
 
+@replaceable
+def is_too_late(state: State, job: Job) -> bool:
+    return job.is_ending
+
+
+@replaceable
 def propose(state: State, job: Job, reason: str) -> None:
     """A job that is still on standby has nothing to lose, and is not asked."""
     if job.latest.standby:

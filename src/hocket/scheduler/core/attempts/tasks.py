@@ -15,6 +15,7 @@ from hocket.scheduler.core.attempts.transitions import judge, move, stop
 from hocket.scheduler.core.state.attempt import Silence
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -67,6 +68,7 @@ def gone(state: State, task: Task, end: Exit, loss: float = 0.0) -> None:
         lifecycle.end_attempt(state, job)
 
 
+@replaceable
 def not_found(state: State, task: Task, was_unheard: bool) -> None:
     """Its server's new agent knows nothing of it.
 

@@ -34,6 +34,7 @@ from hocket.scheduler.core.attempts.verdicts import finished_command
 from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.attempt import StopCause, StopOrder
 from hocket.scheduler.core.state.job import Job
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 Event = Literal["place", "run", "stop", "succeed", "fail", "cancel", "requeue", "hold", "release"]
@@ -176,6 +177,7 @@ def may_stop(job: Job, cause: StopCause) -> bool:
     return job.stop_cause is None or job.stop_cause in OVERRIDES.get(cause, ())
 
 
+@replaceable
 def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     """Tells the agents to end this attempt, unless it is stopping for a cause that comes first."""
     if not may_stop(job, cause):
@@ -184,6 +186,7 @@ def stop(state: State, job: Job, cause: StopCause, reason: str) -> Job:
     return judge(state, job.with_attempt(orders=(*job.latest.orders, StopOrder(cause, reason))))
 
 
+@replaceable
 def judge(state: State, job: Job, *ended: int) -> Job:
     """Derives the outcome anew, as after these tasks' exits, and stops the job if need be."""
     attempt, now_s = job.latest, state.ledger.uptime_s
@@ -216,6 +219,7 @@ def _is_past_declining(job: Job) -> bool:
     return bool(rows.prepared + rows.gone == job.latest.width or rows.held or finished_command(job))
 
 
+@replaceable
 def ending(state: State, job: Job) -> Ending:
     """What becomes of a job whose last task is gone."""
     return next(then for holds, then in ENDINGS[job.stop_cause] if holds(state, job))

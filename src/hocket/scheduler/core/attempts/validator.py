@@ -34,6 +34,7 @@ from hocket.scheduler.core.state.commands import Decided
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
 from hocket.scheduler.core.state.plans import describe, put_plan
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Task
 from hocket.scheduler.core.state.state import State
 
@@ -121,7 +122,7 @@ def _start(state: State, job: Job, start: Start, command: Decided) -> None:
     if not job.latest.number:
         state.changes.waits_s.append((job.spec.tenant, ledger.uptime_s - job.queued_uptime_s))
     job = _with_latest_kept(state, checkpoints.resume(state, job))
-    attempt = _new_attempt(state, job, placement, untimed=command.while_loading)
+    attempt = new_attempt(state, job, placement, untimed=command.while_loading)
     placed = replace(
         job,
         reason="",
@@ -148,7 +149,8 @@ def _with_latest_kept(state: State, job: Job) -> Job:
     return replace(job, earlier=earlier[-PLACEMENTS_KEPT:])
 
 
-def _new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
+@replaceable
+def new_attempt(state: State, job: Job, placement: Placement, untimed: bool) -> Attempt:
     """Reserves the slots and the port of the job's next attempt."""
     ledger, attempt, is_gang = state.ledger, job.attempt + 1, len(placement.servers) > 1
     peers = []
@@ -199,13 +201,18 @@ def _objection_to_stop(state: State, job: Job) -> str | None:
     ledger = state.ledger
     if failed := ledger.failed_save(job):
         return f"job {failed}, of the same recipe, failed to save"
-    if not ledger.planner_may_stop(job):
+    if not is_stop_allowed(state, job):
         return "its user or the site does not allow that"
-    if job.is_ending:
+    if stop_proposals.is_too_late(state, job):
         return "it is ending already"
     if ledger.uptime_s - job.latest.placed_uptime_s < ledger.cluster.min_run_s - CLOCK_SLACK_S:
         return "it has only just started"
     return None
+
+
+@replaceable
+def is_stop_allowed(state: State, job: Job) -> bool:
+    return state.ledger.planner_may_stop(job)
 
 
 def _hand_back(state: State, job: Job, reason: str) -> None:

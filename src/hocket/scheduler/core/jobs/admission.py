@@ -22,6 +22,7 @@ from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import introduce
 from hocket.scheduler.core.state.ledger import Account, Spent
 from hocket.scheduler.core.state.recipes import recipe_of
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.sizes import STRING_BYTES, login_bytes, text_bytes
 from hocket.scheduler.core.state.state import State
 
@@ -54,7 +55,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     account = ledger.accounts.get(user) or Account()
     spec = _under_tenant(state, user, spec)
-    size_bytes = _size_bytes(spec)
+    size_bytes = size_of(state, spec)
     _check_key(state, account, key)
     pools.check_fit(state, spec)
     resources.check_image(state, spec)
@@ -72,7 +73,7 @@ def submit(state: State, command: Submit) -> Acknowledgement:
 
     ledger.accounts[user] = account
     account.spent.setdefault(spec.tenant, Spent())
-    if _credible_date_s(state, key) is None:
+    if is_kept_for_good(state, key):
         account.kept_keys.add(key)
     job_id = str(ledger.next_job)
     ledger.next_job += 1
@@ -172,6 +173,11 @@ def _check_key(state: State, account: Account, key: str) -> None:
             raise Refused("conflict", "no more keys can be kept for good; use ones dated now")
 
 
+@replaceable
+def is_kept_for_good(state: State, key: str) -> bool:
+    return _credible_date_s(state, key) is None
+
+
 def _credible_date_s(state: State, key: str) -> float | None:
     date_s = key_date_s(key)
     return date_s if date_s is not None and date_s <= state.ledger.at_s + KEY_AHEAD_S else None
@@ -200,7 +206,8 @@ def check_priority(state: State, tenant: str, priority: int) -> None:
         )
 
 
-def _size_bytes(spec: JobSpec) -> int:
+@replaceable
+def size_of(state: State, spec: JobSpec) -> int:
     strings = (*spec.command, *spec.env, *spec.env.values(), *spec.pass_env, spec.workdir or "")
     strings += tuple(
         filter(None, (spec.output, spec.error, spec.batch.script if spec.batch else None))

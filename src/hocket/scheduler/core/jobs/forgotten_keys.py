@@ -14,22 +14,28 @@ from hocket.model.api import Done
 from hocket.model.spec import key_date_s, key_restored_s
 from hocket.scheduler.core.state.commands import Refused, TrustKeys
 from hocket.scheduler.core.state.ledger import Ledger
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.state import State
 
 ROUNDING_S = 1.0  # of the time of a restore
 
 
 def check(state: State, key: str) -> None:
-    ledger = state.ledger
-    if (restored_s := key_restored_s(key)) is not None:
-        is_older = restored_s != ledger.restored_s
-    else:
-        is_older = (
-            date_s := key_date_s(key)
-        ) is not None and date_s <= ledger.restored_s + ROUNDING_S
-    if is_older:
+    if is_before_the_restore(state, key):
         why = "is from before the store was restored, so it may have made a job"
         raise Refused("key_expired", f"the key {key} {why}")
+
+
+@replaceable
+def is_before_the_restore(state: State, key: str) -> bool:
+    if (restored_s := key_restored_s(key)) is not None:
+        return restored_s != state.ledger.restored_s
+    return is_dated_before_the_restore(state, key)
+
+
+def is_dated_before_the_restore(state: State, key: str) -> bool:
+    date_s = key_date_s(key)
+    return date_s is not None and date_s <= state.ledger.restored_s + ROUNDING_S
 
 
 def may_repeat(ledger: Ledger, key: str) -> bool:

@@ -22,6 +22,7 @@ from hocket.scheduler.core.state import elements
 from hocket.scheduler.core.state.commands import Refused, Update
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.job_facts import reintroduce
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.sizes import text_bytes
 from hocket.scheduler.core.state.state import State
 
@@ -38,9 +39,9 @@ def update(state: State, command: Update) -> Done:
             used = words.duration(each.limit_used_s)
             raise Refused("conflict", f"job {each.id} has already used {used} of its time limit")
     if change.name is not None:
-        more_bytes = sum(_growth_bytes(each, change.name) for each in (job, *others))
+        more_bytes = sum(growth_bytes(state, each, change.name) for each in (job, *others))
         if job.array:
-            more_bytes += job.progress.unmade.count * _growth_bytes(job, change.name)
+            more_bytes += job.progress.unmade.count * growth_bytes(state, job, change.name)
         if more_bytes > 0:
             admission.check_room(state, job.user, more_bytes)
     event = f"was given {_in_words(change)} by {command.by}"
@@ -71,7 +72,7 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     if new == old:
         return False
     first = job.as_submitted or JobUpdate(old.priority, old.time_limit_s, old.name, old.trainer)
-    size_bytes = job.size_bytes + _growth_bytes(job, new.name)
+    size_bytes = job.size_bytes + growth_bytes(state, job, new.name)
     job = replace(job, stored_spec=new, as_submitted=first, size_bytes=size_bytes)
     is_longer = (new.time_limit_s or math.inf) > (old.time_limit_s or math.inf)
     if asks_more := is_longer or new.priority > old.priority:
@@ -92,7 +93,8 @@ def _change(state: State, job: Job, change: JobUpdate, event: str | None) -> boo
     return asks_more
 
 
-def _growth_bytes(job: Job, name: str) -> int:
+@replaceable
+def growth_bytes(state: State, job: Job, name: str) -> int:
     """A job keeps the name that it was submitted with, beside any other."""
     old = job.spec.name
     first = job.as_submitted.name if job.as_submitted else old

@@ -13,6 +13,7 @@ from hocket.scheduler.core.attempts import bad_servers, gang_ports, stop_proposa
 from hocket.scheduler.core.servers.presence import account_for, disowned
 from hocket.scheduler.core.state import commands, elements, pools
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import FORGOTTEN_REPLICA, Server
 from hocket.scheduler.core.state.state import State
 
@@ -53,7 +54,7 @@ def move_jobs(state: State, command: commands.MoveJobs) -> Done:
             it.outcome in ("killed", "failed") for it in job.completed_stops[-1:]
         )
         would_lose_work = has_failed_to_save and state.ledger.failed_save(job)
-        if job.is_stoppable and not (job.is_ending or would_lose_work):
+        if job.is_stoppable and not (stop_proposals.is_too_late(state, job) or would_lose_work):
             stop_proposals.propose(state, job, f"{name} is being drained")
     staying = [job.id for job in jobs if not state.jobs[job.id].is_ending]
     leaving = words.count(len(jobs) - len(staying), "job")
@@ -108,12 +109,16 @@ def remove_server(state: State, command: commands.RemoveServer) -> Done:
     if gangs := gang_ports.meeting_at(state, command.server):
         why = f"job {gangs[0].id} runs on elsewhere, and still has its port there"
         raise Refused("conflict", f"{name} cannot be removed yet, since {why}")
-    orders = [one for one in server.power_orders if one.replica != FORGOTTEN_REPLICA]
-    if orders:  # it could be added again, and would not have them
+    if may_be_switched_off(state, server):  # it could be added again, without its power orders
         advice = "wait, or if a replica died at that, see `hocket server reclaim`"
         raise Refused("conflict", f"a power command may still switch {name} off; {advice}")
     account_for(state, command.server, replace(disowned(state, server), removed=True))
     return Done(f"{name} is removed, and its agent is no longer let in.")
+
+
+@replaceable
+def may_be_switched_off(state: State, server: Server) -> bool:
+    return any(order.replica != FORGOTTEN_REPLICA for order in server.power_orders)
 
 
 def set_link(state: State, command: commands.SetLink) -> Done:

@@ -6,6 +6,7 @@ changes of leader. A server takes no new job while an order for it is open, so a
 kills no new job.
 """
 
+from collections.abc import Iterator
 from itertools import chain, islice
 
 from msgspec.structs import replace
@@ -14,13 +15,16 @@ from hocket.model.api import Done
 from hocket.scheduler.core.servers.presence import check_still_silent
 from hocket.scheduler.core.state import commands
 from hocket.scheduler.core.state.commands import Refused
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import DEAD_REPLICA, PowerOff, PowerOrder
 from hocket.scheduler.core.state.state import State
 
 AT_ONCE_S = 120.0  # silences that began this close together may have one cause
 HOUR_S = 3600.0
+UNHEARD = "it has not been heard since the restore, and may have been moved or removed"
 
 
+@replaceable
 def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) -> str | None:
     """Why a silent server that holds jobs is left to an operator."""
     server, rack_of = state.servers[number], state.ledger.cluster.rack_of
@@ -28,14 +32,9 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
         return "it is drained, so somebody may be working on it"
     if server.incomplete:
         return f"its agent has reported this: {server.problem}"
-    # Those that are fenced count too, or each fence would make room for the next.
-    fenced = (n for n, other in enumerate(state.servers) if other.state == "fenced")
-    others = ((n, state.servers[n]) for n in chain(state.silent, fenced) if n != number)
+    others = (state.servers[n] for n in unexplained_silences(state) if n != number)
     together = (
-        other
-        for n, other in others
-        if abs(other.silent_since_s - server.silent_since_s) < AT_ONCE_S
-        and (other.drained is None or _is_counted(state, n))
+        one for one in others if abs(one.silent_since_s - server.silent_since_s) < AT_ONCE_S
     )
     if any(islice(together, most_at_once - 1, None)):
         return f"more than {most_at_once} fell silent at once, so the network may be at fault"
@@ -50,8 +49,16 @@ def obstacle(state: State, number: int, most_at_once: int, most_an_hour: int) ->
     if len(recent) >= most_an_hour and not _is_counted(state, number):
         return f"the limit of {most_an_hour} an hour has been reached"
     if server.unheard:
-        return "it has not been heard since the restore, and may have been moved or removed"
+        return UNHEARD
     return None
+
+
+@replaceable
+def unexplained_silences(state: State) -> Iterator[int]:
+    """Fenced servers count too, or each fence would make room for the next."""
+    fenced = (n for n, server in enumerate(state.servers) if server.state == "fenced")
+    silent = chain(state.silent, fenced)
+    return (n for n in silent if state.servers[n].drained is None or _is_counted(state, n))
 
 
 def open_order(state: State, command: commands.OrderPowerOff) -> Done:

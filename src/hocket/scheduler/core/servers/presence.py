@@ -22,6 +22,7 @@ from hocket.scheduler.core.attempts.orders import orders_of
 from hocket.scheduler.core.state.commands import Detached, Fence, Refused, Reported, Unintelligible
 from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.plans import own_part
+from hocket.scheduler.core.state.replaceable import replaceable
 from hocket.scheduler.core.state.server import Server, Task
 from hocket.scheduler.core.state.state import State
 
@@ -161,7 +162,7 @@ def report(state: State, command: Reported) -> None:
     server = state.servers[number]
     if not has_news(state, server, command.replica, status):
         return
-    if why_a_rival(server, status, command.issued_ms):
+    if is_from_a_rival(state, command):
         return
     if status.problem and status.problem != server.problem:
         state.changes.notes.append(f"{state.server_name(number)} takes no jobs: {status.problem}.")
@@ -196,6 +197,11 @@ def report(state: State, command: Reported) -> None:
     standby.note_readiness(state, number, status)
 
 
+@replaceable
+def is_from_a_rival(state: State, command: Reported) -> bool:
+    return bool(why_a_rival(state.servers[command.server], command.status, command.issued_ms))
+
+
 def _note_forgotten_replacement(state: State, command: Reported) -> None:
     """If this machine took over before the restore, the old one's report since proved nothing."""
     server = state.servers[command.server]
@@ -221,7 +227,7 @@ def _with_finished(server: Server, status: Status) -> Status:
 
 def _note_progress(state: State, task: Task, seen: TaskStatus, loss: float) -> None:
     row, end = state.row_of(task), seen.exit
-    if not row.started and (end is None or end.save or end.cause in ("exited", "time_limit")):
+    if not row.started and (end is None or shows_a_start(state, end)):
         tasks.started(state, task)
     if end:
         tasks.gone(state, task, end, loss)
@@ -233,6 +239,11 @@ def _note_progress(state: State, task: Task, seen: TaskStatus, loss: float) -> N
     stop_proposals.note_report(state, task, seen)
 
 
+@replaceable
+def shows_a_start(state: State, end: Exit) -> bool:
+    return bool(end.save) or end.cause in ("exited", "time_limit")
+
+
 def account_for(state: State, number: int, server: Server) -> None:
     """Stores a server that reported or was fenced, and ends cancellations that waited for it."""
     old = state.servers[number]
@@ -240,11 +251,17 @@ def account_for(state: State, number: int, server: Server) -> None:
     state.put_server(number, server := replace(server, holdings=holdings))
     if (old.orphans, old.unheard) != (server.orphans, server.unheard):  # see `_may_finish`
         state.changes.servers.update(state.orphans_ports.get(number, ()))
-    for gone in old.orphans if old.orphans != server.orphans else ():
-        if (array := split_id(gone)[0]) in state.arrays:  # it may have room for another element
-            state.follow_up(state.jobs[array])
+    if old.orphans != server.orphans:
+        follow_up_arrays(state, old.orphans)
     if not state.unheard:
         lifecycle.finish_held(state, state.by_state["held"] if old.unheard else old.orphans)
+
+
+@replaceable
+def follow_up_arrays(state: State, orphans: tuple[str, ...]) -> None:
+    for orphan in orphans:
+        if (array := split_id(orphan)[0]) in state.arrays:  # it may have room for another element
+            state.follow_up(state.jobs[array])
 
 
 def _register(state: State, number: int, status: Status) -> Server:

@@ -4,6 +4,8 @@ A command is a request, not a result. Every replica judges it against the same s
 is applied, so one that arrives late or twice is refused or does nothing, the same way everywhere.
 """
 
+from typing import ClassVar
+
 from msgspec import Struct
 
 from hocket.model.api import (
@@ -22,6 +24,7 @@ from hocket.model.messages import Status
 from hocket.model.planning import Decision
 from hocket.model.sharing import FairShareSettings
 from hocket.model.spec import JobSpec
+from hocket.scheduler.core.state.replaceable import Rules
 from hocket.scheduler.core.state.server import PowerOrder
 
 
@@ -320,6 +323,8 @@ class Proposal(Struct, frozen=True, array_like=True):
 
 
 class Entry(Struct, frozen=True, array_like=True):
+    rules: ClassVar[Rules] = {}  # see `replaceable`
+
     epoch: int
     position: int
     leader: int

@@ -35,12 +35,12 @@ class _Recipes(Struct, tag=True):
     recipes: list[RecipeLearned]
 
 
-class _Jobs(Struct, tag=True):
+class Jobs(Struct, tag=True):
     jobs: list[Job]
 
 
-Part = _Head | _Servers | _Recipes | _Jobs
-_DECODER = Decoder[Part](STATE, "the store's snapshot", Part, stored=True)
+Part = _Head | _Servers | _Recipes | Jobs
+_DECODER = Decoder[Part](STATE, "the store's snapshot", Part)
 
 
 class Image:
@@ -70,7 +70,7 @@ class Image:
             [_Head(ledger, self.servers[:_RECORDS_A_FRAME], self.finished)],
             map(_Servers, _slices(self.servers[_RECORDS_A_FRAME:])),
             map(_Recipes, _slices(recipes)),
-            map(_Jobs, _slices(list(self.jobs.values()))),
+            map(Jobs, _slices(list(self.jobs.values()))),
         )
         return _chunks(parts)
 
@@ -96,8 +96,8 @@ def _chunks(parts: Iterator[Part]) -> Iterator[bytes]:
 
 
 class Loader:
-    def __init__(self) -> None:
-        self._reader = FrameReader(_DECODER, limit_bytes=2**31)
+    def __init__(self, decoder: Decoder[Part] = _DECODER) -> None:
+        self._reader = FrameReader(decoder, limit_bytes=2**31)
         self._state = State()
         self._finished: list[str] = []
 

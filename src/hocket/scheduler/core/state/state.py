@@ -20,6 +20,7 @@ from hocket.scheduler.core.state.interning import interned
 from hocket.scheduler.core.state.job import PLACED, Job
 from hocket.scheduler.core.state.ledger import Ledger
 from hocket.scheduler.core.state.packed_specs import LARGEST_JOB_BYTES, pack
+from hocket.scheduler.core.state.replaceable import Rules, replaceable
 from hocket.scheduler.core.state.server import Server, Task
 
 HISTORY_EVENTS = 40
@@ -31,6 +32,7 @@ WHOLE_SHARE_BYTES = 150_000_000  # the jobs of a user who holds more keep only t
 
 @dataclass
 class Changes:
+    rules: Rules = field(default_factory=dict)  # the entry's own
     results: dict[int, Result] = field(default_factory=dict)  # by ticket
     servers: set[int] = field(default_factory=set)  # whose desired state may differ
     facts: list[Fact] = field(default_factory=list)
@@ -130,6 +132,7 @@ class State:
             return f"{name}, which has not reported or been fenced since the restore"
         return None
 
+    @replaceable
     def admitted(self, array: str) -> int:
         """How many elements count against an array's limit, orphans among them."""
         orphans = self.orphaned_elements.get(array, ())
@@ -138,7 +141,7 @@ class State:
     def put_job(self, job: Job, event: str | None = None) -> Job:
         """Store a job that is new or not yet finished, and add the event to its history."""
         if event:
-            job = self._with_event(job, event)
+            job = self.with_event(job, event)
             self.changes.notes.append(f"Job {job.id} {event}.")
         old = self.jobs.get(job.id)
         job = _stored(job)
@@ -244,7 +247,8 @@ class State:
     def server_name(self, number: int) -> str:
         return self.ledger.cluster.server_name(number)
 
-    def _with_event(self, job: Job, event: str) -> Job:
+    @replaceable
+    def with_event(self, job: Job, event: str) -> Job:
         history = (*job.history[-HISTORY_EVENTS:], JobEvent(self.ledger.at_s, event))
         if job.array:
             return replace(job, history=history[-ARRAY_EVENTS:])

@@ -1,0 +1,55 @@
+"""Differential replay: earlier releases write new random logs, which this one must read alike.
+
+It needs the repository's history. With --keep, the logs are saved in that folder.
+"""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.scheduler.upgrade import replay
+
+RELEASES = {1: "4c3e1ae", 5: "9f4f987"}  # by the format of their state
+
+
+def write_logs(version: int, file: Path, seed: int, count: int) -> None:
+    with tempfile.TemporaryDirectory() as checkout:
+        parts = [RELEASES[version], "src", "tests"], [RELEASES[5], "tests/scheduler/stored_logs.py"]
+        for part in parts:
+            archive = subprocess.check_output(["git", "archive", *part])
+            subprocess.run(["tar", "-x"], input=archive, cwd=checkout, check=True)
+        shutil.copy(Path(replay.__file__).with_name("writer.py"), checkout)
+        command = sys.executable, "writer.py", file.resolve(), str(seed), str(count)
+        subprocess.run(command, cwd=checkout, env=os.environ | {"PYTHONPATH": "src"}, check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--logs", type=int, default=100, help="of each format, of 1,000 entries")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument("--keep", type=Path)
+    given, failures = parser.parse_args(), 0
+    with tempfile.TemporaryDirectory() as scratch:
+        for version in RELEASES:
+            file = Path(given.keep or scratch, f"format-{version}.histories.xz")
+            write_logs(version, file, given.seed, given.logs)
+            for history in replay.read(file):
+                try:
+                    replay.check(history)
+                except Exception as error:
+                    failures += 1
+                    print(f"format {version}, seed {history.seed}: {error!r:.1000}", flush=True)
+    print(
+        json.dumps({"logs": given.logs * len(RELEASES), "failures": failures, "seed": given.seed})
+    )
+    sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main()
