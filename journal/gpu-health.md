@@ -4,11 +4,11 @@
 brake. It was also off by default. It is now one table of fields and bad values, and always on. That makes a false
 alarm costly, since it takes a sound server out.
 
-**Evidence.** The fields come from 28 public reports in NVIDIA's k8s-test-infra and InfluxData's Telegraf, from a
+**Evidence.** The fields come from 27 public reports in NVIDIA's k8s-test-infra and InfluxData's Telegraf, from a
 GTX 1070 Ti to a GB300. Seven of NVIDIA's come from its mock driver. The table fails five: two in MIG mode, and three
-with injected faults. It passes the other 23.
+with injected faults. It passes the other 22.
 
-**A wrong guess.** "The PCIe link is narrower than its maximum" looked like a plain fault. Seven of those 23 sound reports
+**A wrong guess.** "The PCIe link is narrower than its maximum" looked like a plain fault. Six of those 22 sound reports
 have it: T4, A10G, L40S and P2000 cards at 8x of 16x, and an NVL72 tray at 2x. So it counts only on HGX boards, whose wiring is fixed.
 
 | left out | why |
