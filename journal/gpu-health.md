@@ -20,4 +20,4 @@ have it: T4, A10G, L40S and P2000 cards at 8x of 16x, and an NVL72 tray at 2x. S
 | persistence mode, exclusive mode, ECC off | a site's choices |
 | the list of processes | jobs choose those names, and must not be able to spoil the report |
 
-An A100's fabric state reads N/A, so a stopped fabric manager is not seen there.
+An A100's fabric state reads N/A, so where there are NVSwitches and no such state, the check looks for the fabric manager's process.

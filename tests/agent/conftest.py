@@ -46,4 +46,5 @@ def nvidia(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> FakeNvidia:
     monkeypatch.setenv("PATH", str(fake.bin), prepend=":")
     for name, folder in ("DEV", fake.dev), ("DRIVER", fake.driver), ("PCI_DEVICES", fake.pci):
         monkeypatch.setattr(f"hocket.agent.executor.devices.{name}", folder)
+    monkeypatch.setattr("hocket.agent.checks.nvidia.PROC", tmp_path / "proc")
     return fake

@@ -95,3 +95,12 @@ def test_a_sound_gpu_passes(check, fields):
 def test_a_missing_gpu_or_a_failing_driver_fails(check, output, code, words):
     code, said = check(output, code)
     assert code == 1 and words in said
+
+
+def test_nvswitches_need_their_manager_even_if_no_gpu_says_so(check, tmp_path):
+    of_a100s = report([0, 1]).replace("Completed", "N/A").replace("Success", "N/A")
+    (tmp_path / "proc/driver/nvidia-nvswitch/devices/0000:c4:00.0").mkdir(parents=True)
+    assert check(of_a100s) == (1, "it has NVSwitches, and nvidia-fabricmanager is not running")
+    (tmp_path / "proc/7").mkdir()
+    (tmp_path / "proc/7/comm").write_text("nv-fabricmanage\n")
+    assert check(of_a100s)[0] == 0

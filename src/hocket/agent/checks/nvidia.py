@@ -4,8 +4,11 @@ It only reads, so it is safe beside running jobs. A field that a driver or a mod
 sound. journal/gpu-health.md says which fields are left out, and why.
 """
 
+import asyncio
 import re
 from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 from xml.etree.ElementTree import Element, ParseError, fromstring
 
@@ -15,6 +18,7 @@ from hocket.site.programs import run_program
 
 PROGRAM = "nvidia-smi"
 MOST_REPORT_BYTES = 16 << 20  # eight GPUs take a quarter of a MiB
+PROC = Path("/proc")
 
 _REPORT = re.compile(r"<nvidia_smi_log>.*</nvidia_smi_log>", re.DOTALL)
 _PROCESSES = re.compile(r"<processes>.*?</processes>", re.DOTALL)  # jobs choose these names
@@ -64,6 +68,8 @@ async def survey(timeout_s: float) -> dict[Gpu, str]:
     if not gpus or (code != 0 and not any(gpus.values())):
         how = f"exited with code {code}" if code else "lists no GPU"
         raise HocketError(f"{PROGRAM} {how}: {re.sub('<.*>', '', output).strip()[:300]}")
+    if "<state>Completed<" not in output and await asyncio.to_thread(_lacks_fabric_manager):
+        raise HocketError("it has NVSwitches, and nvidia-fabricmanager is not running")
     return gpus
 
 
@@ -87,6 +93,17 @@ def parse(output: str) -> dict[Gpu, str]:
 
 def wrong_count(found: int, expected: int) -> str:
     return f"it has {words.count(found, 'GPU')}, and the cluster file says {expected}"
+
+
+def _lacks_fabric_manager() -> bool:
+    """GPUs before the H100 report no fabric state, but CUDA fails on them all the same."""
+    if not any(PROC.glob("driver/nvidia-nvswitch/devices/*")):
+        return False
+    for process in PROC.glob("[0-9]*"):
+        with suppress(OSError):
+            if (process / "comm").read_bytes().startswith(b"nv-fabricmanage"):
+                return False
+    return True
 
 
 def _fields(element: Element, prefix: str = "") -> Iterator[tuple[str, str]]:
