@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP_INSTALL := flock .venv $(BIN)/pip install --quiet
 
-.PHONY: setup demo browser network-tools fence-agents podman test-tools test test-slow durations lint format lock stored-backup
+.PHONY: setup demo browser network-tools fence-agents podman openmpi test-tools test test-slow durations lint format lock stored-backup
 
 setup: .venv/ready .venv/compiled
 
@@ -52,6 +52,9 @@ network-tools:
 fence-agents:
 	$(call debian,fence_dummy,fence-agents,the test of a standard fence agent)
 
+openmpi:
+	$(call debian,mpirun.openmpi,openmpi-bin,the tests of mpirun)
+
 podman:
 	$(call debian,podman runc newuidmap busybox,podman runc uidmap busybox-static,the tests of --image)
 
@@ -70,7 +73,7 @@ SLURM_PACKAGES := slurmctld slurmd slurm-client munge
 	@micromamba create --quiet --yes --prefix $(CURDIR)/$@ --channel conda-forge apptainer >/dev/null || \
 		{ rm -rf $@; echo "micromamba could not install Apptainer, so its tests are skipped"; }
 
-test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/apptainer browser network-tools fence-agents podman
+test-tools: setup .venv/torch .venv/submitit .venv/slurm .venv/apptainer browser network-tools fence-agents podman openmpi
 
 # Many tests start a cluster or a training framework, so there are three workers to four cores.
 MARKS := not slow

@@ -9,7 +9,17 @@ from pathlib import Path
 import pytest
 
 PACKAGES = "torch", "accelerate", "lightning", "transformers", "submitit", "hydra"
-PROGRAMS = "chromium", "nft", "tc", "fence_dummy", "podman", "runc", "newuidmap", "busybox"
+PROGRAMS = (
+    "chromium",
+    "nft",
+    "tc",
+    "fence_dummy",
+    "podman",
+    "runc",
+    "newuidmap",
+    "busybox",
+    "mpirun.openmpi",
+)
 APPTAINER = Path(sys.prefix, "apptainer/bin/apptainer")
 SLURM = Path(sys.prefix, "slurm")  # Debian's packages, unpacked
 
