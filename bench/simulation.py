@@ -1,8 +1,9 @@
 """Many seeds of the deterministic fault simulation. `--first SEED --seeds 1 --log` replays one.
 
 With `--stops`, half of the jobs can save a checkpoint, and planners try to stop any job.
+With `--declines`, tasks also decline such stops, and users ask again.
 With `--limits`, jobs have time limits, and Hocket's own planner is held to its latest starts.
-With `--pools`, servers are of two kinds and jobs exclude some; seeds take turns at the two above.
+With `--pools`, servers are of two kinds and jobs exclude some; seeds have stops or limits in turn.
 With `--sweeps`, the load of `--limits` also has arrays, dependencies, holds and updates.
 """
 
@@ -24,6 +25,7 @@ from tests.scheduler.simulation.world import simulate, simulate_limits, simulate
 
 KINDS: dict[str, Callable[[int], Checks]] = {
     "stops": partial(simulate, stops=True),
+    "declines": partial(simulate, stops=True, decline_chance=0.25),
     "limits": simulate_limits,
     "pools": simulate_pools,
     "sweeps": simulate_sweeps,

@@ -5,6 +5,7 @@ from contextlib import closing
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from hocket.model.messages import Exit, Status
 from hocket.model.plan import Plan
@@ -15,6 +16,7 @@ from hocket.scheduler.core import machine
 from hocket.scheduler.core.attempts import (
     backoff,
     checkpoints,
+    stop_proposals,
     tasks,
     transitions,
     validator,
@@ -294,6 +296,32 @@ def stop_any_job(patch: pytest.MonkeyPatch) -> None:
 def believe_exit_codes(patch: pytest.MonkeyPatch) -> None:
     honest = checkpoints._outcome_of
     patch.setattr(checkpoints, "_outcome_of", lambda it: "finished" if it.code == 0 else honest(it))
+
+
+def take_a_decline_for_consent(patch: pytest.MonkeyPatch) -> None:
+    honest = stop_proposals.note_report
+    patch.setattr(
+        stop_proposals,
+        "note_report",
+        lambda state, task, seen: honest(state, task, replace(seen, declined="")),
+    )
+
+
+def never_call_off(patch: pytest.MonkeyPatch) -> None:
+    patch.setattr("hocket.agent.core.state.CallOffStop", lambda task: None)
+
+
+@pytest.mark.parametrize("plant", [take_a_decline_for_consent, never_call_off])
+def test_a_planted_bug_in_declines_is_caught(plant, monkeypatch) -> None:
+    plant(monkeypatch)
+    with pytest.raises(AssertionError, match="P13"):
+        for seed in range(200):
+            simulate(seed, stops=True, decline_chance=0.25)
+
+
+def test_promises_hold_while_stops_are_declined() -> None:
+    runs = [simulate(seed, stops=True, decline_chance=0.25) for seed in range(4)]
+    assert sum(run.counts["declined stops"] for run in runs) > 0
 
 
 @pytest.mark.parametrize("plant", [stop_any_job, believe_exit_codes])

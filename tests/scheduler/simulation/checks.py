@@ -11,7 +11,8 @@ from hocket.model.plan import Plan
 from hocket.model.planning import Start
 from hocket.scheduler.core.machine import apply
 from hocket.scheduler.core.state import elements, snapshot
-from hocket.scheduler.core.state.commands import Decided, Entry
+from hocket.scheduler.core.state.commands import Decided, Entry, Requeue
+from hocket.scheduler.core.state.job import Job
 from hocket.scheduler.core.state.state import State
 from hocket.scheduler.replication.log import decode_entry
 from hocket.store.client import Put
@@ -45,6 +46,7 @@ class Checks:
         self.agents: dict[int, str] = {}  # the incarnation of each that is running
         self._harmed: set[tuple[str, int]] = set()  # attempts that have a reason to fail
         self._stopped: set[tuple[str, int]] = set()  # attempts that were told to save
+        self.prepared: set[tuple[int, str, int]] = set()  # a server, a job and a stop's number
         self._asked = set()  # jobs, each with the number of a stop
         self._withdrawn: set[tuple[str, int]] = set()  # attempts, of which no task may ever start
         self._unheard: set[tuple[str, int]] = set()  # attempts that have a reason to be withdrawn
@@ -71,6 +73,7 @@ class Checks:
     def _apply(self, entry: Entry) -> None:
         self._note_harm()
         attempts = {job.id: job.attempt for job in self.truth.placed()}
+        proposals = {job.id: job.latest.proposal for job in self.truth.placed()}
         command = entry.proposals[0].command if entry.proposals else None
         self._waits.before(command)
         if results := apply(self.truth, entry).results:
@@ -90,10 +93,11 @@ class Checks:
             if proposal or (is_told and (job_id, attempt) not in self._stopped):
                 assert job.spec.stoppable, "P13: a job was stopped without its user's leave"
                 stop = job_id, job.next_stop - (not job.is_placed)
-                assert self.truth.ledger.stops or stop in self._asked, (
-                    "P13: stops were switched off"
-                )
+                is_allowed = self.truth.ledger.stops or isinstance(command, Requeue)
+                assert is_allowed or stop in self._asked, "P13: stops were switched off"
                 self._asked.add(stop)
+            if proposals[job_id] and not proposal:
+                self._check_answers(job, attempt, proposals[job_id].number, is_told)
             if is_told:
                 self._stopped.add((job_id, attempt))
             saving = (job_id, attempt) in self._stopped
@@ -108,6 +112,16 @@ class Checks:
         for server, launches in self._alive.items():
             held = {(task.job, task.attempt) for task in self.truth.servers[server].tasks}
             assert held >= launches.keys(), "P3: slots were freed under a live process"
+
+    def _check_answers(self, job: Job, attempt: int, stop: int, is_told: bool) -> None:
+        """A job that has declined runs on, or else `_apply` finds that a sound job was stopped."""
+        self.counts["declined stops"] += job.state == "running"
+        if is_told and (job.id, attempt) not in self._harmed:
+            servers = (
+                server for server, alive in self._alive.items() if (job.id, attempt) in alive
+            )
+            have_prepared = all((server, job.id, stop) in self.prepared for server in servers)
+            assert have_prepared, "P13: a job was stopped though a task had not prepared"
 
     def _note_harm(self) -> None:
         """A task that is not alive may be lost with its agent. Silence harms none."""

@@ -85,6 +85,9 @@ class Process:
     launch: Launch
     version: int
     saving: bool = False
+    ending: bool = False
+    asked: int = 0  # the proposed stop that its shim has
+    answer: events.TaskAnswered | None = None  # to that stop
 
 
 class Host:
@@ -182,18 +185,29 @@ class Host:
                     self.loop.call_later(self._random.uniform(0, 0.3), self._spawn, agent, launch)
                 case events.ApplyPlan(launch):
                     self._apply(launch)
-                case events.PrepareStop() | events.StopTask():
+                case events.PrepareStop() | events.CallOffStop() | events.StopTask():
                     self._stop(agent, instruction)
                 case events.ForgetTask(name):
                     self.disk.pop(name, None)
                     self._table.pop(name, None)
         agent.validate()
+        for launch in agent.launches:
+            process = self.processes.get(TaskId(launch.job, launch.attempt))
+            if process and not process.ending:
+                assert process.asked in (0, launch.proposed_stop), "P13: a task stays parked"
 
-    def _stop(self, agent: AgentState, order: events.PrepareStop | events.StopTask) -> None:
+    def _stop(self, agent: AgentState, order: events.TaskInstruction) -> None:
+        if not (process := self.processes.get(order.task)):
+            return
+        process.ending |= isinstance(order, events.StopTask)
         match order:
+            case events.PrepareStop(name, stop) if stop == process.asked:
+                self.loop.call_soon(self._report_answer, name)
             case events.PrepareStop(name, stop):
-                answer = events.TaskAnswered(name, stop)
-                self.loop.call_later(self._random.expovariate(5.0), self._answer, agent, answer)
+                process.asked, process.answer = stop, None
+                self.loop.call_later(self._random.expovariate(5.0), self._answer, name, stop)
+            case events.CallOffStop():
+                process.asked, process.answer = 0, None
             case events.StopTask(name, hold=True):
                 self.loop.call_later(self._random.expovariate(5.0), self._hold, agent, name)
             case events.StopTask(name, _, save=True):
@@ -220,9 +234,25 @@ class Host:
             self._checks.planned(self.number, launch)
             process.version = launch.version
 
-    def _answer(self, agent: AgentState, answer: events.TaskAnswered) -> None:
-        if agent is self.agent and answer.task in self.processes:
-            self._handle(answer)
+    def _answer(self, name: TaskId, stop: int) -> None:
+        """Some decline, and some more do so later, as when a proposal lapses."""
+        if not (process := self.processes.get(name)) or process.asked != stop:
+            return
+        declines = bool(process.answer) or self._declines()
+        process.answer = events.TaskAnswered(name, stop, "it cannot save; wait" * declines)
+        if not declines:
+            self._checks.prepared.add((self.number, name.job, stop))
+            if self._declines():
+                self.loop.call_later(self._random.expovariate(2.0), self._answer, name, stop)
+        self._report_answer(name)
+
+    def _declines(self) -> bool:
+        chance = self.network.decline_chance
+        return chance > 0 and self.network.timeline.chance(chance)
+
+    def _report_answer(self, name: TaskId) -> None:
+        if (process := self.processes.get(name)) and process.answer:
+            self._handle(process.answer)
 
     def _hold(self, agent: AgentState, name: TaskId) -> None:
         if agent is self.agent and name in self.processes:

@@ -27,6 +27,7 @@ class Network:
         self.timeline = timeline
         self.unreliability = 0.0
         self.stop_chance = 0.0  # that a planner tries to stop a job in a round, allowed or not
+        self.decline_chance = 0.0  # that a task declines a stop
         self.policy: Policy = "best-fit"
         self.before_start: Callable[[Replica, Start], None] = lambda replica, start: None
         self.cuts: list[tuple[str, str]] = []  # from, to; "*" is anyone

@@ -32,9 +32,10 @@ HEALED_WITHIN_S = 600.0  # for all the queued work to be done
 Undo = Callable[[], object]
 
 
-def simulate(seed: int, stops: bool = False) -> Checks:
+def simulate(seed: int, stops: bool = False, decline_chance: float = 0.0) -> Checks:
     """Raises AssertionError if a promise is broken."""
     with closing(World(seed, stops)) as world, patch.object(compaction, "LEAST_LOG_BYTES", 100_000):
+        world.network.decline_chance = decline_chance
         world.run()
     return world.checks
 
@@ -87,6 +88,8 @@ class World:
             self.network.stop_chance = 0.1
             for _ in range(10):
                 self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._switch_stops)
+            for _ in range(200 if self.network.decline_chance else 0):
+                self.loop.call_at(random.uniform(0, FAULTS_S), self._call, self._requeue)
         timeline.run_until(FAULTS_S)
         self.network.unreliability = self.store.unreliability = self.network.stop_chance = 0.0
         timeline.run_until(FAULTS_S + 35.0)
@@ -125,6 +128,11 @@ class World:
 
     async def _switch_stops(self, replica: Replica) -> None:
         await replica.write(commands.SetStops(StopSettings(self.timeline.chance(0.9))))
+
+    async def _requeue(self, replica: Replica) -> None:
+        """Unlike the planner, a user may ask again just after a decline."""
+        if jobs := [job.id for job in replica.state.placed() if job.declined_stops]:
+            await replica.write(commands.Requeue(self.random.choice(jobs), "admin"))
 
     def _set_aside_for_s(self) -> float:
         truth = self.checks.truth
