@@ -3,6 +3,7 @@
 from prometheus_client.parser import text_string_to_metric_families
 
 from hocket.model import api, routes
+from hocket.model.messages import Desired, TaskStatus
 from hocket.model.spec import JobSpec
 from hocket.site.identity import Identity
 from tests.scheduler.served import Served, request
@@ -49,3 +50,16 @@ def test_every_element_of_an_array_counts(served: Served) -> None:
     served.client("alice").submit(JobSpec(("train",), 2, array="1-5000"))
     assert by_tenant(served, "queued_jobs")["default"] == 5000
     assert by_tenant(served, "queued_accelerators")["default"] == 10_000
+
+
+def test_objections_and_declined_stops_are_counted(served: Served) -> None:
+    alice, agent = served.client("alice"), served.agent(0)
+    job = alice.submit(JobSpec(("train",), stoppable=True)).job
+    agent.expect(Desired, lambda desired: desired.launches)
+    agent.report(TaskStatus(job, 1, objection="it is starting; wait"))
+    eventually(lambda: by_tenant(served, "unstoppable_jobs")["default"] == 1)
+    alice.requeue(job)
+    agent.report(TaskStatus(job, 1, answered_stop=1, declined="its save failed", objection=""))
+    eventually(lambda: by_tenant(served, "declined_stops_total")["default"] == 1)
+    assert by_tenant(served, "unstoppable_jobs")["default"] == 0
+    assert by_tenant(served, "stops_total")["default"] == 0
