@@ -102,7 +102,8 @@ from hocket.agent.shim.children import Children
 from hocket.agent.shim.steps import Steps
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
 os.waitpid = lambda *_: (1, 0)
-assert Children(orders := {"cgroup": None}, Steps(orders)).reap()
+orders = dict(cgroup=None, peers=[], node_rank=0, awaits_peers=False, trainer="")
+assert Children(orders, Steps(orders)).reap()
 assert signal.SIGCHLD in signal.sigpending()"""
     subprocess.run([sys.executable, "-c", program], timeout=DEADLINE_S, check=True)
 

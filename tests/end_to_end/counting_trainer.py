@@ -2,6 +2,7 @@
 
 At the moment that the file `moment` names, it makes `MOMENT-RANK` and waits for a file `go`.
 If there is a file `polite`, it leaves only on its own signal, as with `SaveSignal`.
+If there is a file `parks`, it uses the library instead.
 After a few attempts it sets no handler, so that it finishes even if its start outlasts its limit.
 """
 
@@ -37,6 +38,23 @@ def gather(turn: int, word: str) -> set[str]:
     return {str(each.readlink()) for each in words}
 
 
+def save(step: int) -> None:
+    Path(f"draft-{RANK}").write_text(str(step))
+    Path(f"draft-{RANK}").replace(f"run/{RANK}")
+    Path(f"saved-{ATTEMPT}-{RANK}").touch()
+
+
+def train_with_the_library() -> None:
+    from hocket.gate.stops import Stops
+
+    turns = itertools.count()
+    stops = Stops(lambda flag: "True" in gather(next(turns), str(flag)))
+    while "True" in gather(next(turns), str(stays_at("training"))):
+        stops.save_if_asked(lambda: save(STEPS // 2))
+    save(STEPS)
+    gather(-1, "saved")
+
+
 def main() -> None:
     told, checkpoint = [], Path(f"run/{RANK}")
     wait_at("starting")
@@ -53,9 +71,7 @@ def main() -> None:
         Path(f"saving-{RANK}").touch()
     if "told" not in words:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    Path(f"draft-{RANK}").write_text(str(step))
-    Path(f"draft-{RANK}").replace(checkpoint)
-    Path(f"saved-{ATTEMPT}-{RANK}").touch()
+    save(step)
     gather(-1, "saved")
     if "told" not in words:
         wait_at("ending")
@@ -65,4 +81,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    train_with_the_library() if Path("parks").exists() else main()

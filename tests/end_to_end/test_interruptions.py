@@ -18,7 +18,6 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from hocket.agent.timeouts import PEERS_WAIT_S
 from hocket.client import Client, JobSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model.api import JobDetail
@@ -46,11 +45,10 @@ WRAPPERS = {
 INSTALLED = {"busybox": shutil.which("busybox"), "torchrun": find_spec("torch")}
 RUDE_SHUTDOWN = "shutdown, with trainers that leave on a peer's word"
 LATE_CANCELLATION = "cancellation, with a late agent"
-BARE_SHUTDOWN = "shutdown that reaches the trainer before its shim"
-ON_A_PEERS_WORD = RUDE_SHUTDOWN, LATE_CANCELLATION, BARE_SHUTDOWN
-FAILURES = "shutdown", "lost server", RUDE_SHUTDOWN, BARE_SHUTDOWN
+ON_A_PEERS_WORD = RUDE_SHUTDOWN, LATE_CANCELLATION
+FAILURES = "shutdown", "lost server", RUDE_SHUTDOWN
 STOPS = "stop", "limit", "late agent"
-INTERRUPTIONS = *STOPS, "shutdown", "lost server", *ON_A_PEERS_WORD[:2]
+INTERRUPTIONS = *STOPS, "shutdown", "lost server", *ON_A_PEERS_WORD
 MOMENTS = "starting", "training", "saving", "ending"
 LIMIT_S = 5.0
 LATE_S = 1.0  # time enough for a trainer that was signalled too soon to save
@@ -68,26 +66,9 @@ def processes_of_jobs(agent: psutil.Process) -> list[psutil.Process]:
     return [each for each in agent.children(recursive=True) if each not in shims]
 
 
-def is_traced(process: psutil.Process) -> bool:
-    return "TracerPid:\t0\n" not in Path(f"/proc/{process.pid}/status").read_text()
-
-
-def is_guarded(agent: psutil.Process) -> bool:
-    """Whether a wrapper of its one job is traced, and the other shims have heard of that."""
-    with suppress(psutil.NoSuchProcess, OSError, ValueError):
-        (shim,) = agent.children()
-        is_found = any(map(is_traced, shim.children(recursive=True)))
-        return is_found and shim.status() == psutil.STATUS_SLEEPING and len(shim.children()) == 1
-    return False
-
-
-def has_acted(agent: psutil.Process) -> bool:
-    """Whether its jobs have done all that they can: what is left has ended, or is kept stopped."""
-    still = psutil.STATUS_ZOMBIE, psutil.STATUS_TRACING_STOP
-    with suppress(psutil.NoSuchProcess):
-        processes = processes_of_jobs(agent)
-        return all(it.status() in still or "has_agreed" in str(it.cmdline()) for it in processes)
-    return False
+def is_frozen(process: psutil.Process) -> bool:
+    is_in_cgroup = "hocket-held" in Path(f"/proc/{process.pid}/cgroup").read_text()
+    return is_in_cgroup or process.status() == psutil.STATUS_STOPPED
 
 
 class Trial:
@@ -160,10 +141,8 @@ class Trial:
             first.suspend()
         try:
             own = second.children(recursive=True)  # the server may have another trial's job later
-            if self._interruption == RUDE_SHUTDOWN:
+            if "shutdown" in self._interruption:
                 end_jobs_for_a_shutdown(nodes[1].data)
-            if self._interruption == BARE_SHUTDOWN:
-                self._signal_before_the_shim(second, first)
             if self._interruption in FAILURES:
                 self._strike(own)
             elif self._interruption == LATE_CANCELLATION:
@@ -180,19 +159,6 @@ class Trial:
 
     def _published(self) -> str:
         return file.read_text() if (file := self._folder / "published").exists() else ""
-
-    def _signal_before_the_shim(self, agent: psutil.Process, other: psutil.Process) -> None:
-        (shim,) = (each for each in agent.children() if each.children())
-        eventually(lambda: is_guarded(other))
-        shim.suspend()
-        try:
-            for process in *processes_of_jobs(agent), shim:
-                with suppress(psutil.NoSuchProcess):
-                    process.terminate()
-            eventually(lambda: has_acted(other))
-            time.sleep(PEERS_WAIT_S + LATE_S)  # which is all that a shim waits for a blocked port
-        finally:
-            shim.resume()
 
     def _strike(self, processes: list[psutil.Process]) -> None:
         """The shim comes first. A lost server's processes all go at once."""
@@ -216,7 +182,7 @@ class Trial:
         if self._interruption in FAILURES and self._moment == "saving":
             assert job.state == "succeeded", story
         if self._interruption not in (*FAILURES, LATE_CANCELLATION):
-            assert set(outcomes) <= {"saved", "finished", "unstarted"}, story
+            assert set(outcomes) <= {"saved", "finished", "unstarted", "declined"}, story
             assert job.state == "succeeded" or outcomes[-2:] == ["unstarted"] * 2, story
             assert "saved" in outcomes or self._moment not in ("training", "saving"), story
 
@@ -272,12 +238,6 @@ def test_a_shutdown_lets_no_script_go_on_though_its_trainer_leaves_on_a_peers_wo
     small_lab: Lab, tmp_path: Path
 ) -> None:
     cross(small_lab, tmp_path, ["bash"], RUDE_SHUTDOWN, "training")
-
-
-def test_nor_does_a_shutdown_that_signals_the_trainers_itself(
-    small_lab: Lab, tmp_path: Path
-) -> None:
-    cross(small_lab, tmp_path, ["bash", "python", "trap"], BARE_SHUTDOWN, "training")
 
 
 def test_a_cancellation_lets_no_script_go_on_though_its_agent_is_late(

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hocket.agent.shim.signals import GIVE_UP
 from hocket.client import Client, JobSpec
 from hocket.client.errors import Refused
+from hocket.client.steps import StepSpec
 from hocket.lab.lab import Lab, lab_cluster
 from hocket.model import routes
 from hocket.model.api import JobDetail, Reason
@@ -24,15 +25,14 @@ from tests.end_to_end import counting_trainer
 from tests.end_to_end.test_interruptions import (
     LATE_S,
     end_jobs_for_a_shutdown,
-    has_acted,
-    is_guarded,
+    is_frozen,
     processes_of_jobs,
 )
 from tests.waiting import eventually
 
 TRAIN = f"{sys.executable} train.py"
 WRAPPED = f"{TRAIN} && cat run/0 >>published"
-ONLOOKER = "(sleep 600; :) &"  # for which no shim vouches
+ONLOOKER = "(sleep 600; :) &"
 STEPS_PORT = 29937
 # The agent pauses itself when it is told to start a task, or just after it has, if a file says so.
 LEAVES = """
@@ -64,6 +64,10 @@ def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
 def client(lab: Lab) -> Iterator[Client]:
     with lab.client() as client:
         yield client
+        for node in lab.agents:  # so that a test which fails leaves the servers free
+            for process in processes_of_jobs(node.process):
+                with suppress(psutil.NoSuchProcess):
+                    process.kill()
 
 
 class Pair:
@@ -76,6 +80,8 @@ class Pair:
         shutil.copy(counting_trainer.__file__, folder / "train.py")
         (folder / "moment").write_text("training")
         spec = JobSpec(("bash", "-c", script), 2, grace_s=600.0, process_per="server")
+        if script == TRAIN:
+            spec = replace(spec, command=tuple(TRAIN.split()))
         if script.startswith("srun"):
             (folder / "job.sh").write_text(f"#!/bin/bash\n#SBATCH --nodes=2\n{script}")
             spec = replace(batch_job(folder / "job.sh", client.pools()), grace_s=600.0)
@@ -98,9 +104,6 @@ class Pair:
     def script(self, node_rank: int) -> psutil.Process:
         """Beside it there may be a messenger."""
         return min(self.shim(node_rank).children(), key=psutil.Process.create_time)
-
-    def await_guard(self, node_rank: int) -> None:
-        eventually(lambda: is_guarded(self.agents[node_rank]))
 
     def end(self) -> JobDetail:
         eventually(lambda: self.client.status(self.id).finished_s)
@@ -155,15 +158,13 @@ def test_so_does_one_that_comes_while_a_stop_waits_for_the_other_agent(
     script = job.script(1)
     with paused(job.agents[0]):
         client.requeue(job.id)
-        eventually(lambda: script.status() == psutil.STATUS_STOPPED)
+        eventually(lambda: is_frozen(script))
         client.cancel(job.id)
         job.await_no_processes(0, 1)
     assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
 
 
-@pytest.mark.parametrize(
-    ("script", "is_warned"), [(f"{ONLOOKER} {WRAPPED}", False), (f"exec {TRAIN}", True)]
-)
+@pytest.mark.parametrize(("script", "is_warned"), [(f"{ONLOOKER} {WRAPPED}", False), (TRAIN, True)])
 def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     lab: Lab, client: Client, tmp_path: Path, script: str, is_warned: bool
 ) -> None:
@@ -175,44 +176,6 @@ def test_a_silent_shim_costs_only_a_wrapped_trainer_its_warning(
     assert (job.end().state, bool(job.saves), job.has_published) == ("cancelled", is_warned, False)
 
 
-NOTES_SIGNALS = """
-import os, pathlib, signal
-numbers = signal.SIGTERM, signal.SIGCONT
-for number in numbers:
-    signal.signal(number, print)
-signal.pthread_sigmask(signal.SIG_BLOCK, numbers)
-pathlib.Path("training-" + os.environ["NODE_RANK"]).touch()
-pathlib.Path("first-" + os.environ["NODE_RANK"]).write_text(signal.sigwait(numbers).name)
-"""
-
-
-def test_a_bare_trainer_goes_on_while_a_silent_shim_is_awaited(
-    lab: Lab, client: Client, tmp_path: Path
-) -> None:
-    (tmp_path / "notes.py").write_text(NOTES_SIGNALS)
-    notes = f"exec {sys.executable} notes.py"
-    script = f'[ "$NODE_RANK" = 0 ] || {notes}; touch training-0; exec sleep 600'
-    (job := Pair(lab, client, tmp_path, script)).await_training()
-    with paused(job.agents[0], job.shim(0)):
-        client.cancel(job.id)
-        job.await_no_processes(1)
-    assert (job.end().state, (tmp_path / "first-1").read_text()) == ("cancelled", "SIGCONT")
-
-
-def test_it_is_warned_instead_if_that_shim_has_vouched(
-    lab: Lab, client: Client, tmp_path: Path
-) -> None:
-    (tmp_path / "notes.py").write_text(NOTES_SIGNALS)
-    notes = f"{sys.executable} notes.py"
-    job = Pair(lab, client, tmp_path, f'[ "$NODE_RANK" = 0 ] || exec {notes}; {notes}; :')
-    job.await_training()
-    job.await_guard(0)
-    with paused(job.agents[0], job.shim(0)):
-        client.cancel(job.id)
-        job.await_no_processes(1)
-    assert (job.end().state, (tmp_path / "first-1").read_text()) == ("cancelled", "SIGTERM")
-
-
 def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: Path) -> None:
     """Its port is as silent as if it were off."""
     script = f"trap 'touch warned-$NODE_RANK; exit' TERM; {ONLOOKER} {TRAIN} & wait"
@@ -220,7 +183,7 @@ def test_a_fenced_server_is_not_waited_for(lab: Lab, client: Client, tmp_path: P
     shell, server = job.script(1), client.status(job.id).tasks[0].server
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
-        eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+        eventually(lambda: is_frozen(shell))
         eventually(lambda: is_fenced(client, server))
         eventually((tmp_path / "warned-1").exists)
     assert job.end().state == "cancelled"
@@ -239,7 +202,7 @@ def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
     with paused(job.agents[0], job.shim(0)):
         if is_held_first:
             client.requeue(job.id)
-            eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+            eventually(lambda: is_frozen(shell))
         cancelled_s = time.time()
         client.cancel(job.id)
         eventually(lambda: not is_alive(shell))
@@ -255,36 +218,85 @@ def test_a_trap_has_all_of_its_grace_after_the_wait_for_a_silent_shim(
 def test_a_bare_trainer_is_warned_if_it_is_cancelled_while_a_stop_waits_for_a_silent_shim(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
-    job = Pair(lab, client, tmp_path, f"exec {TRAIN}", grace_s=4.0, stoppable=True)
+    job = Pair(lab, client, tmp_path, TRAIN, grace_s=4.0, stoppable=True)
     job.await_training()
     with paused(job.agents[0], job.shim(0)):
         client.requeue(job.id)
-        eventually(lambda: f"Stopping job {job.id}," in job.nodes[1].log.read_text())
+        eventually(lambda: f"Stop 1 of job {job.id}," in job.nodes[1].log.read_text())
         client.cancel(job.id)
         job.await_no_processes(1)
     assert (job.end().state, job.saves) == ("cancelled", 2)
 
 
-UNVOUCHED = pytest.mark.xfail(strict=True, reason="no shim vouches for a shell beside a trainer")
-
-
 @pytest.mark.parametrize(
-    ("script", "stoppable"),
-    [
-        (WRAPPED, False),
-        (f"trap 'rm -f scratch' TERM; {WRAPPED}", True),
-        pytest.param(f"{ONLOOKER} {WRAPPED}", False, marks=UNVOUCHED),
-    ],
+    ("script", "stoppable"), [(f"{ONLOOKER} {WRAPPED}", False), (f"trap : TERM; {WRAPPED}", True)]
 )
-def test_a_wrapped_trainer_is_warned_though_a_shim_stays_silent(
-    lab: Lab, client: Client, tmp_path: Path, script: str, stoppable: bool
-) -> None:
-    (job := Pair(lab, client, tmp_path, script, grace_s=2.0, stoppable=stoppable)).await_training()
-    job.await_guard(0)
+def test_with_the_library_a_wrapped_trainer_saves_though_a_shim_stays_silent(
+    lab, client, tmp_path, script, stoppable
+):
+    (tmp_path / "parks").touch()
+    (job := Pair(lab, client, tmp_path, script, stoppable=stoppable)).await_training()
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
-        await_no_trainer_on_the_second(job)
+        job.await_no_processes(1)
     assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
+
+
+@pytest.mark.parametrize("parks", [False, True])
+@pytest.mark.parametrize("task", [TRAIN, f"-K bash -c '{WRAPPED}'"], ids=["bare", "wrapped"])
+def test_a_trap_runs_once_its_srun_has_saved_everywhere(lab, client, tmp_path, task, parks):
+    (tmp_path / ("parks" if parks else "handles")).touch()
+    script = f"srun true; trap 'ls saved-* >kept' TERM; srun {task} | tee log; touch published"
+    script = script.replace(";", "; [ $HOCKET_ATTEMPT = 1 ] || exit 0;", 1)
+    (job := Pair(lab, client, tmp_path, script, stoppable=True, checkpoint="run")).await_training()
+    client.requeue(job.id)
+    assert [stop.outcome for stop in job.end().stops] == ["saved"] and not job.has_published
+    assert (tmp_path / "kept").read_text().split() == ["saved-1-0", "saved-1-1"]
+
+
+@pytest.mark.parametrize("where", ["", "-N1 -n1 --relative=1"])
+@pytest.mark.parametrize("limit_s", [None, 3.0])
+def test_a_script_goes_on_after_an_srun_that_finishes_unsignalled(
+    lab, client, tmp_path, where, limit_s
+):
+    script = f"srun {where} sh -c ': >waits; until [ -e go ]; do sleep 0.1; done'; touch published"
+    job = Pair(lab, client, tmp_path, script, stoppable=True, time_limit_s=limit_s)
+    eventually((tmp_path / "waits").exists)
+    if limit_s:
+        eventually(lambda: all(is_ending(client, job.id, node_rank) for node_rank in (0, 1)))
+    else:
+        eventually(lambda: client.status(job.id).state == "running")
+        client.requeue(job.id)
+        eventually(lambda: client.status(job.id).stops[-1].outcome == "declined")
+    (tmp_path / "go").touch()
+    assert (job.end().state, job.end().attempt, job.has_published) == ("succeeded", 1, True)
+
+
+def is_ending(client, job, node_rank):
+    try:
+        client.start_step(job, StepSpec(("true",)), node_rank).close()
+    except Refused as refusal:
+        return "ending" in str(refusal)
+    return False
+
+
+def test_a_script_whose_trainer_finishes_needs_no_other_shim(lab, client, tmp_path):
+    (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+    assert "TracerPid:\t0" in Path(f"/proc/{job.script(0).pid}/status").read_text()
+    with paused(*job.agents, job.shim(1)):
+        (tmp_path / "go").touch()
+        job.await_no_processes(0)
+        assert job.has_published
+    assert job.end().state == "succeeded"
+
+
+def test_nor_does_one_whose_trainer_fails(lab, client, tmp_path):
+    """Or the crashes that it causes on other servers would come first, and get the blame."""
+    (job := Pair(lab, client, tmp_path, f"{TRAIN}; [ $NODE_RANK = 1 ] || exit 7")).await_training()
+    with paused(job.shim(1)):
+        (tmp_path / "go").touch()
+        eventually(lambda: client.status(job.id).exit_code == 7)
+    assert job.end().state == "failed"
 
 
 def test_a_server_whose_part_has_ended_is_not_waited_for(
@@ -321,12 +333,6 @@ def test_nor_is_it_with_no_agent_to_say_so(lab: Lab, client: Client, tmp_path: P
     assert job.end().exit_code == 7
 
 
-def await_no_trainer_on_the_second(job: Pair) -> None:
-    """And then for whatever the first server's script does if its own trainer has left too."""
-    job.await_no_processes(1)
-    eventually(lambda: not job.saves or has_acted(job.agents[0]))
-
-
 def is_alive(process: psutil.Process) -> bool:
     with suppress(psutil.NoSuchProcess):
         return bool(process.status() != psutil.STATUS_ZOMBIE)
@@ -352,14 +358,13 @@ def test_a_bare_trainer_lets_no_script_go_on_that_only_a_silent_server_has(
 ) -> None:
     script = f'if [ "$NODE_RANK" = 0 ]; then {first}; else exec {TRAIN}; fi'
     (job := Pair(lab, client, tmp_path, script, grace_s=4.0)).await_training()
-    job.await_guard(0)
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
-        await_no_trainer_on_the_second(job)
+        job.await_no_processes(1)
+        assert not job.saves
     assert (job.end().state, job.has_published) == ("cancelled", False)
 
 
-@pytest.mark.xfail(strict=True, reason="a shim guards only the trainers that it has seen")
 def test_nor_if_that_shim_has_been_paused_since_before_its_trainer_began(
     lab: Lab, client: Client, tmp_path: Path
 ) -> None:
@@ -371,7 +376,8 @@ def test_nor_if_that_shim_has_been_paused_since_before_its_trainer_began(
         (tmp_path / "begin").touch()
         job.await_training()
         client.cancel(job.id)
-        await_no_trainer_on_the_second(job)
+        job.await_no_processes(1)
+        assert not job.saves
     assert (job.end().state, job.has_published) == ("cancelled", False)
 
 
@@ -382,9 +388,9 @@ def test_a_task_that_is_continued_while_it_waits_is_paused_again(
     shell = job.script(1)
     with paused(job.agents[0], job.shim(0)):
         client.cancel(job.id)
-        eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+        eventually(lambda: is_frozen(shell))
         shell.resume()
-        eventually(lambda: shell.status() == psutil.STATUS_STOPPED)
+        eventually(lambda: is_frozen(shell))
     assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)
 
 
@@ -449,10 +455,13 @@ def test_a_failure_beside_one_trainer_lets_no_script_go_on_and_gets_the_blame(
     assert (end.state, end.exit_code, job.saves, job.has_published) == ("failed", 7, 2, False)
 
 
+@pytest.mark.parametrize(
+    "script", [WRAPPED, f"trap : TERM; {WRAPPED}", f"{TRAIN} | (cat; touch published)"]
+)
 def test_a_shutdown_lets_the_trainers_save_with_no_agent_and_gets_the_blame(
-    lab: Lab, client: Client, tmp_path: Path
-) -> None:
-    (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
+    lab, client, tmp_path, script
+):
+    (job := Pair(lab, client, tmp_path, script)).await_training()
     with paused(job.agents[1]):
         with paused(job.agents[0]):
             end_jobs_for_a_shutdown(job.nodes[1].data)
@@ -476,7 +485,7 @@ def test_shims_that_cannot_reach_each_other_take_the_schedulers_word(
     tmp_path: Path, stoppable: bool
 ) -> None:
     """Their messengers hang, as at a port that is blocked."""
-    blocks = """sh -c 'case "$5" in *has_agreed*) exec sleep 600;; esac; exec "$@"' -"""
+    blocks = """sh -c 'case "$5" in *carry_roll*) exec sleep 600;; esac; exec "$@"' -"""
     with lab_that_enters_through(blocks, tmp_path / "site", True) as lab, lab.client() as client:
         (job := Pair(lab, client, tmp_path, WRAPPED, stoppable=stoppable)).await_training()
         client.cancel(job.id)
@@ -489,13 +498,13 @@ def test_a_port_that_a_firewall_rejects_is_not_taken_for_the_end_of_its_task(
 ) -> None:
     """Their messengers are put in an empty network, where every connection is refused."""
     empty = 'unshare --net sh -c "ip link set lo up; exec \\"\\$@\\"" -'
-    rejects = f"""sh -c 'case "$5" in *has_agreed*) exec {empty} "$@";; esac; exec "$@"' -"""
+    rejects = f"""sh -c 'case "$5" in *carry_roll*) exec {empty} "$@";; esac; exec "$@"' -"""
     with lab_that_enters_through(rejects, tmp_path / "site", True) as lab, lab.client() as client:
         (job := Pair(lab, client, tmp_path, WRAPPED)).await_training()
         shell = job.script(1)
         with paused(job.agents[0]):
             client.cancel(job.id)
-            eventually(lambda: job.saves or shell.status() == psutil.STATUS_STOPPED)
+            eventually(lambda: job.saves or is_frozen(shell))
             time.sleep(2 * LATE_S)
             assert not job.saves
         assert (job.end().state, job.saves, job.has_published) == ("cancelled", 2, False)

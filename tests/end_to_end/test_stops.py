@@ -82,7 +82,7 @@ def test_the_planner_stops_a_stoppable_job_for_an_urgent_one_and_no_other(
 ) -> None:
     hocket.run("stops on --min-run 0s")
     saves = f"trap 'touch {tmp_path}/at; exit 0' TERM; while :; do sleep 0.1; done"
-    marks = "", f" --stoppable --checkpoint {tmp_path}/at"
+    marks = "", f" --stoppable --trainer sh --checkpoint {tmp_path}/at"
     unmarked, stoppable = (hocket.script(PAIR + mark, saves) for mark in marks)
     eventually(lambda: [job["state"] for job in hocket.json("jobs")] == ["running"] * 2)
     urgent = hocket.script(f"{PAIR} --priority 1", "true")
@@ -121,6 +121,7 @@ def test_a_job_is_requeued_at_its_time_limit_until_it_is_done(
 ) -> None:
     saves = f"trap 'touch {tmp_path}/at; exit 0' TERM; while :; do sleep 0.1; done"
     options = f"--stoppable --checkpoint {tmp_path}/at --time-limit 1s --requeue-at-limit"
+    options += " --trainer sh"
     job = hocket.script(f"{PAIR} {options}", f"[ $HOCKET_ATTEMPT = 3 ] && exit 0; {saves}")
     hocket.run(f"wait {job}")
     assert [stop["outcome"] for stop in hocket.json(f"status {job}")["stops"]] == ["saved"] * 2

@@ -130,9 +130,9 @@ class Heard(Struct, frozen=True):
 class ShimRequest(Struct, frozen=True):
     """What a shim is sent, as a line of JSON. It refuses one that is meant for another job."""
 
-    verb: StepVerb | Literal["tell", "lost"]
+    verb: StepVerb | Literal["tell", "lost", "stop"]
     step: StepName
-    body: Raw  # the `ToStep`, the `News`, or the launch's settled and finished peers
+    body: Raw  # the `ToStep`, the `News`, the launch's settled peers, or orders about stops
     job: Name
     key: str  # of the job's submission, since a restored backup may use a job's number again
     user: str = ""  # empty from the job's own processes

@@ -72,7 +72,9 @@ def test_what_a_job_leaves_in_shared_memory_goes_with_it(
     unstarted.start(scheduler, f"--accounts={tmp_path}/accounts.toml", single_user=False)
     scheduler.desire(launch("1", FILL_SHM, workdir="/"))
     assert scheduler.exit_of("1").code == 0
-    scheduler.desire(launch("2", "[ -s $HOCKET_GATE ] && ls /dev/shm | wc -l", workdir="/"))
+    scheduler.desire(
+        launch("2", "[ -s $HOCKET_GATE ] && ls /dev/shm | cut -d. -f1 | uniq | wc -l", workdir="/")
+    )
     assert scheduler.exit_of("2").code == 0
     assert scheduler.log("2") == "1\n"
     assert scheduler.status and not scheduler.status.problem

@@ -13,6 +13,7 @@ from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.step import Step
 from hocket.model.steps import Accepted
 from tests.agent.rig import Scheduler
+from tests.agent.shim.ends import ALONE
 from tests.agent.shim.test_steps import RawStep, run
 from tests.waiting import DEADLINE_S, eventually
 
@@ -58,7 +59,7 @@ def test_a_dead_srun_s_late_request_kills_no_later_step(
 
 def test_of_two_steps_that_wait_to_be_forked_only_one_gets_the_gpus() -> None:
     whose = {"job": "1", "key": "k", "user": "alice"}
-    shim = steps.Steps(cast(Orders, whose | {"account": None}))
+    shim = steps.Steps(cast(Orders, ALONE | whose | {"account": None}))
 
     def start(number: int) -> object:
         request = {"verb": "start", "step": str(number), "body": {"spec": of_srun(number)}}
@@ -84,7 +85,7 @@ def test_srun_is_not_told_of_a_good_end_once_a_task_has_asked_for_a_requeue(tmp_
     """On a server that is not the script's, and before the shim's main thread has seen either."""
     whose = {"job": "1", "key": "k", "user": "alice"}
     batch = {"may_requeue": True, "folder": str(tmp_path)}
-    own = steps.Steps(cast(Orders, whose | {"processes": [], "batch": batch}))
+    own = steps.Steps(cast(Orders, ALONE | whose | {"processes": [], "batch": batch}))
     own._steps["a"] = Step(own.lock, True, DEADLINE_S)
     read = whose | {"verb": "read", "step": "a", "body": {}}
     assert own.answer(read, is_own=True)["complete"]

@@ -26,6 +26,7 @@ from hocket.model.batch import Batch
 from hocket.model.messages import Exit
 from tests.agent.launches import launch
 from tests.agent.rig import AgentProcess, Scheduler
+from tests.agent.shim.ends import ALONE
 from tests.agent.shim.test_steps import RawStep, run
 from tests.waiting import DEADLINE_S, eventually
 
@@ -159,7 +160,7 @@ def test_a_job_that_has_ended_well_has_succeeded_though_its_shim_and_agent_both_
 def test_a_lost_step_does_not_end_a_shell_that_has_a_person_at_it(terminal: Json | None) -> None:
     """Such as an `srun` that was suspended for two minutes, and is then brought back."""
     whose = {"job": "1", "key": "k"}
-    steps = Steps(cast(Orders, whose | {"interactive": {"terminal": terminal}}))
+    steps = Steps(cast(Orders, ALONE | whose | {"interactive": {"terminal": terminal}}))
     with suppress(Refusal):
         for what in "open", "lost":
             steps.answer(whose | {"verb": "tell", "step": "a", "body": {"what": what}}, is_own=True)

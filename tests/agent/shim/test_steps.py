@@ -200,7 +200,7 @@ def test_the_warning_reaches_a_shell_s_command_and_then_the_shell_is_hung_up(
 @pytest.mark.usefixtures("agent")
 def test_a_step_from_outside_neither_spoils_a_save_nor_passes_for_one(scheduler: Scheduler) -> None:
     stubborn, obliging = f"trap '' TERM; echo; {LOOP}", f"trap exit TERM; echo; {LOOP}"
-    saver = launch("1", f"trap 'exit 0' TERM; echo ready; {LOOP}", stoppable=True)
+    saver = launch("1", f"trap 'exit 0' TERM; echo ready; {LOOP}", stoppable=True, trainer="sh")
     deaf = launch("2", "exec sleep 600", stoppable=True, save_limit_s=1, slots=(1,))
     scheduler.desire(saver, deaf)
     eventually(lambda: scheduler.task("2") and scheduler.log("1"))
@@ -214,20 +214,20 @@ def test_a_step_from_outside_neither_spoils_a_save_nor_passes_for_one(scheduler:
 
 
 @pytest.mark.usefixtures("agent")
-def test_a_step_from_outside_is_signalled_while_the_trainer_awaits_its_other_servers(
+def test_a_step_from_outside_is_signalled_only_once_a_stop_is_certain(
     scheduler: Scheduler,
 ) -> None:
-    peers = (Peer(0, "127.0.0.1", 29_500), Peer(1, "127.0.0.1", 29_500))
     script = f"trap 'echo saved; exit 0' TERM; echo ready; {LOOP}"
-    saver = launch("1", script, stoppable=True, peers=peers)
+    saver = launch("1", script, stoppable=True, trainer="sh")
     step = run(scheduler, saver)
     eventually(lambda: scheduler.log("1"))
     step.start("echo; exec sleep 600")
     step.line()
-    scheduler.desire(replace(saver, stop=True, save=True, hold=True))
-    assert step.rest()[1] == 143
+    scheduler.desire(replace(saver, proposed_stop=1))
+    eventually(lambda: scheduler.task("1").answered_stop)
     assert "saved" not in str(scheduler.log("1"))
     scheduler.desire(replace(saver, stop=True, save=True))
+    assert step.rest()[1] == 143
     assert scheduler.exit_of("1").save == "in_time"
 
 

@@ -1,69 +1,132 @@
-import signal
+"""Scripts with traps. A trap runs after the save and sees 143, and its script never goes on."""
+
+import shlex
 
 import pytest
 
-from hocket.agent.shim.traps import has_exit, trap_on
+from hocket.agent.executor.batch import script_command
+from hocket.agent.shim.batch_folder import SCRIPT_FILE
+from hocket.model.batch import Batch, Notice
+from tests.agent.shim.ends import COPY, LOUD, TRAIN, driver, short, train, with_program
+from tests.agent.shim.test_wrappers import STAYS, UNTIL_UP, in_each_way
+
+SLOWLY = train("time.sleep(0.3)")
+LOOP = "touch ready; while :; do sleep 0.01; done"
+
+
+@pytest.mark.parametrize(("parks", "cgroups"), [(False, False), (True, True)])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "trap 'COPY && false && exit' TERM; TRAIN; : >published",
+        "trap 'COPY && cd no/such && exit' TERM; TRAIN; exec publish",
+        "trap 'COPY || exit' TERM; TRAIN & wait; publish",
+        "trap 'to=kept; cp -r saves $to' TERM; TRAIN | cat; while :; do : >published; done",
+        "f() { COPY; exit; }; trap 'f | cat' TERM; TRAIN; publish",
+        "trap 'COPY; false || return; exit' TERM; f() { TRAIN; :; }; f; : >published",
+        "trap 'COPY; : $((1/0)); exit' TERM\nTRAIN\n: >published",
+        """trap 'exec sh -c "COPY"' TERM; TRAIN; publish""",
+        "set -m; trap 'COPY' TERM; TRAIN; : >published",
+        "set -euo pipefail; exec > >(tee log); trap 'COPY; exit' TERM; TRAIN; publish",
+        "trap : CHLD; trap 'sleep 0.1; COPY; exit' TERM; TRAIN; : >published",
+        "trap 'COPY' EXIT; trap 'trap - TERM; kill $$' TERM; TRAIN; : >published",
+        "trap 'COPY' EXIT; trap 'kill 0' TERM; TRAIN; : >published",
+        "trap 'COPY' EXIT; trap 'wait || exit' TERM; sleep 600 & TRAIN; publish",
+        "trap 'COPY' EXIT; trap : TERM; mkfifo idle; TRAIN & read <>idle; publish",
+        "trap 'COPY' EXIT; time { TRAIN; } >log; publish",
+        "f() { rm -rf kept; mv saves kept; mkdir saves; : >saves/a; }; trap f EXIT TERM; TRAIN",
+        "trap 'mv inner kept' EXIT; bash -c 'trap \"cp -r saves inner\" TERM; TRAIN; publish'",
+        "echo 'trap \"COPY\" TERM; TRAIN; publish' >run.sh; bash run.sh 2>&1 | tee log",
+        "t=tr; echo ${t}ap '\"COPY\" TERM; TRAIN' >run.sh; . run.sh; publish",
+    ],
+)
+def test_a_trap_runs_after_the_save_and_its_script_does_not_go_on(start, script):
+    job = start(script.replace("TRAIN", TRAIN).replace("COPY", COPY))
+    assert job.saves() and job.has("kept/weights")
+
+
+@in_each_way
+@pytest.mark.parametrize(
+    "traps",
+    [
+        "trap '[ $? = 143 ] || publish' EXIT",
+        "trap '[ $? = 143 ] || publish' EXIT; trap exit TERM",
+        "trap '[ $? = 143 ] || publish' TERM",
+        "trap '[ -v stopped ] || publish' EXIT; trap stopped=1 TERM",
+    ],
+)
+def test_no_trap_takes_a_stopped_trainer_for_a_finished_one(start, traps, how):
+    assert start(f"{traps}; {TRAIN}; echo done").saves(how)
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [
+        f'trap exit TERM; echo "$({LOUD})" >published',
+        f"trap '[ -v out ] && publish' EXIT; trap exit TERM; out=$({LOUD} | tee log); :",
+        f"(trap : TERM; {TRAIN}; publish); publish",
+        with_program("dash", f"dash -c 'trap \"false && exit\" TERM; {TRAIN}; publish'"),
+    ],
+    ids=short,
+)
+def test_a_cancellation_leaves_out_an_unsafe_trap_and_says_so(start, script, stoppable):
+    job = start(script, stoppable=stoppable)
+    assert "a trap of" in job.cancel().fault and job.has("saves/weights")
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [SLOWLY, f"trap exit TERM; {SLOWLY} & wait", f"timeout 1h {SLOWLY}", driver(SLOWLY)],
+    ids=short,
+)
+def test_the_trap_on_exit_waits_for_the_save_at_a_cancellation(start, script, stoppable):
+    job = start(f"trap '{COPY}; kill -9 $!' EXIT; {script}; publish", stoppable=stoppable)
+    assert job.saves("cancel") and job.has("kept/weights")
+
+
+@pytest.mark.parametrize("stoppable", [False, True])
+def test_it_runs_though_a_process_uses_up_the_grace(start, stoppable):
+    script = f"trap ': >kept' EXIT; {STAYS} & {UNTIL_UP}; {LOOP}"
+    (job := start(script, stoppable=stoppable, grace_s=1)).cancel()
+    assert job.has("kept")
+
+
+@pytest.mark.parametrize("first", ["trap 'COPY' INT", "trap 'COPY' TERM", "trap 'COPY' EXIT"])
+def test_traps_run_under_sigint(start, first):
+    job = start(f"{first.replace('COPY', COPY)}; {TRAIN}; publish", warning_signal="SIGINT")
+    assert job.saves() and job.has("kept/weights")
+
+
+def test_a_login_scripts_trap_runs(start, tmp_path):
+    text = f"#!/bin/bash -l\ntrap 'touch kept; exit' TERM\nexec 200>lock; {TRAIN}\ntouch published"
+    (tmp_path / SCRIPT_FILE).write_text(text)
+    job = start(shlex.join(script_command(Batch(text), (), tmp_path)))
+    assert job.saves() and job.has("kept")
+
+
+def test_the_jobs_own_bash_env_is_read_too(start, tmp_path):
+    (tmp_path / "own").write_text(f"keep() {{ {COPY}; }}")
+    job = start(f"trap keep TERM; {TRAIN}; publish", env={"BASH_ENV": "$PWD/own"})
+    assert job.saves() and job.has("kept")
 
 
 @pytest.mark.parametrize(
-    ("script", "trap"),
+    ("script", "fault"),
     [
-        ("trap 'cp a b; exit' TERM", "leaves"),
-        ('trap "cp a b && exit 143" INT SIGTERM # for a stop', "may leave"),
-        ('trap "cp a b; exit 143" INT SIGTERM # for a stop', "leaves"),
-        ("trap 'cp a b && rm a; exit' TERM", "leaves"),
-        ("trap '{ cp a b; exit; }' TERM", "leaves"),
-        ("trap 'case $a in b) c;; esac; tar c a | (cd b; tar x) 2>&1; exit' TERM", "leaves"),
-        ("f() { exit; }; trap 'f >log 2>&1' TERM", "leaves"),
-        ("f() {\n cp a b # it's small\n exit # that's all\n}\ntrap f TERM", "leaves"),
-        ("trap 'exec cp a b 2>&1' TERM", "leaves"),
-        ("trap 'cp a b && { echo done; exit; }' TERM", "may leave"),
-        ("trap '{ cp a b; } && { echo done; exit; }' TERM", "may leave"),
-        ("f() {\n cp a b &&\n  exit\n}\ntrap f TERM", "may leave"),
-        ("f() {\n cp a b || {\n  echo no\n  exit 1\n }\n}\ntrap f TERM", "returns"),
-        ("f() {\n cp a b ||\n  exit\n}\ntrap f TERM", "returns"),
-        ("f() { cp a b; exit; }; trap 'f 2>&1 | tee log' TERM", "returns"),
-        ("f() { exit; }; trap 'cp a b && f' TERM", "returns"),
-        ("f() { exit; }; trap 'f &' TERM", "returns"),
-        ("f() { cp a b || { echo no; return; }; exit; }; trap f TERM", "returns"),
-        ("trap '(cp a b; exit 1)' TERM", "returns"),
-        ("trap 'exec cp a b | tee log' TERM", "returns"),
-        ("trap 'echo \"stopped; exit 1\"' TERM", "returns"),
-        ("trap 'kill $pid && kill $$' TERM", "returns"),
-        ("trap 'touch a && stop=1' TERM", "notes"),
-        ("trap exit 15; trap tidy EXIT", "leaves"),
-        ("copy() {\n  cp ${a} b  # it's small\n  exit 0\n}\ntrap copy TERM", "leaves"),
-        ("function end { exit 1; }\nf() { a; end; }\ntrap 'f now' TERM", "leaves"),
-        ("trap 'tidy; trap - TERM; kill -TERM $$' TERM", "leaves"),
-        ("trap 'stop=1' TERM", "notes"),
-        ("trap 'rm -rf $scratch' EXIT INT TERM; exit", "returns"),
-        ("tidy() { rm a; }\ntrap tidy TERM\nexit 0", "returns"),
-        ("tidy() { [ -d a ] || return; exit; }; trap tidy TERM", "returns"),
-        ("trap '[ -e a ] && exit' TERM", "may leave"),
-        ("trap 'cp a b || exit' TERM", "returns"),
-        ("trap 'exec 2>&-' TERM", "returns"),
-        ("trap exit TERM; trap tidy TERM", "returns"),
-        ("trap tidy EXIT", "returns"),
-        ("# trap exit TERM\ntrap exit INT", "unseen"),
+        (f"trap 'touch saves; exit' TERM; {LOOP}", ""),
+        (f"trap 'touch saves; exit 3' TERM; {LOOP}", "it exited with code 3"),
+        ("trap told=1 TERM; touch ready; until [ $told ]; do sleep 0.01; done; touch saves", ""),
+        (f"trap 'kill $!; wait; exit' TERM; {TRAIN} & wait; publish", ""),
     ],
+    ids=short,
 )
-def test_a_trap_is_said_to_leave_only_if_it_must(script: str, trap: str) -> None:
-    assert trap_on(signal.SIGTERM, script) == trap
-    assert has_exit(signal.SIGTERM, script) or "leave" not in trap
+def test_a_script_that_is_named_is_the_trainer(start, script, fault):
+    job = start(script, trainer="bash")
+    assert job.stop().fault == fault and job.has("saves")
 
 
-@pytest.mark.parametrize(
-    ("script", "has"),
-    [
-        ("trap 'if cp a b; then exit 0; else exit 1; fi' TERM", True),
-        ("trap 'code=$?; cp a b && exit $code' TERM", True),
-        ("end() { exit; }; function f { end; }; trap 'cp a b && f | tee log' TERM", True),
-        ("trap 'cp a b; trap - TERM; kill -- -$$' TERM", True),
-        ("f() { f; }; g() { exit; }; trap f TERM; trap g INT; exit", False),
-        ("trap 'kill $pid; exec 2>&-; wait' TERM", False),
-        ("trap 'case $a in b) exit;; esac' TERM", True),
-        ("trap 'echo \"all will exit\"; touch exit.flag; wait' TERM", False),
-    ],
-)
-def test_an_exit_is_found_anywhere_in_a_trap(script: str, has: bool) -> None:
-    assert has_exit(signal.SIGTERM, script) == has
+def test_slurms_b_names_the_script_and_its_signal(start):
+    text = f"#!/bin/bash\ntrap 'touch saves; exit' USR1\n{LOOP}"
+    assert start("", batch=Batch(text, notice=Notice("SIGUSR1", 60, to_script=True))).saves()

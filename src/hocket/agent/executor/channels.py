@@ -17,13 +17,13 @@ from hocket.gate.channel import CHANNEL_BYTES, TIMING_BYTES, Timing, pack_timing
 
 
 class Channel:
-    def __init__(self, descriptor: int, plans: int | None) -> None:
+    def __init__(self, descriptor: int, plans: int) -> None:
         """Starts the thread, which uses duplicates of the descriptors."""
         self._wanted: Timing | None = None
         self._copy: tuple[bytes, float] | None = None  # with the time at which it was read
         self._closed = False
         self._wake = threading.Event()
-        self._plans = None if plans is None else os.dup(plans)
+        self._plans = os.dup(plans)
         threading.Thread(target=self._serve, args=[os.dup(descriptor)], daemon=True).start()
 
     def contents(self) -> bytes | None:
@@ -60,16 +60,9 @@ class Channel:
                 self._copy = contents, began_s
                 if (wanted := self._wanted) and wanted != written:
                     if not contents.startswith(record := pack_timing(wanted)):
-                        self._write(descriptor, record)
+                        os.write(self._plans, record)
                     written = wanted
             self._wake.wait(GATE_READ_S)
             self._wake.clear()
         os.close(descriptor)
-        if self._plans is not None:
-            os.close(self._plans)
-
-    def _write(self, descriptor: int, record: bytes) -> None:
-        if self._plans is None:
-            os.pwrite(descriptor, record, 0)
-        else:
-            os.write(self._plans, record)
+        os.close(self._plans)

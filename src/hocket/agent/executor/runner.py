@@ -14,22 +14,24 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
-from functools import cache, partial
+from functools import partial
 from typing import Any, NoReturn
 
 from hocket.agent.core.events import (
     ApplyPlan,
     CallOffStart,
+    CallOffStop,
     Event,
     ForgetTask,
     GiveUpOnPeers,
     LetBegin,
+    NameTrainer,
     PassOverPeers,
+    PrepareStop,
     StartTask,
     StopTask,
     Survivor,
     TaskGone,
-    TaskHeld,
     TaskId,
     TaskInstruction,
     TaskPutOff,
@@ -45,11 +47,13 @@ from hocket.agent.executor.readiness import Readiness
 from hocket.agent.executor.routes import Routes
 from hocket.agent.executor.shims import ShimHandle, Submission, end_processes, make_exit, spawn_shim
 from hocket.agent.executor.steps import OpenSocket, ask_shim, listen_for_steps, tell_of_lost_peers
+from hocket.agent.executor.stop_link import StopLink
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.launch_table import LaunchEntry, StallNote
 from hocket.agent.shim.logs import SEAL, Log
-from hocket.agent.shim.orders import HELD, Orders
-from hocket.agent.shim.signals import BEGIN, GIVE_UP, HOLD, SAVE, STOP
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.signals import BEGIN, GIVE_UP, SAVE, STOP
+from hocket.agent.shim.stop_orders import NEWS
 from hocket.agent.shim.tags import remove_channel, remove_channels
 from hocket.agent.telemetry.loops import LoopReader, summarise, timing_of
 from hocket.agent.timeouts import ACCOUNT_AGAIN_S, PRUNE_LOGS_EVERY_S, PUT_OFF_S
@@ -78,6 +82,7 @@ class _Task:
     shim: ShimHandle | None = None
     channel: Channel | None = None  # whenever it has a shim
     loops: LoopReader = field(default_factory=LoopReader)
+    stops: StopLink = field(default_factory=StopLink)
     kept: socket.socket | None = None  # for its shim, until it has one
     ended: bool = False
     success: Exit | None = None  # as a shim that died before this agent had recorded it
@@ -128,7 +133,7 @@ class ProcessRunner:
             *(self._survivor(name, found.exit) for name, found in inventory.items())
         )
         for name, found in inventory.items():
-            task = self._tasks[name]
+            (task := self._tasks[name]).stops.exchange()
             self._group.create_task(self._retire(task) if found.exit else self._watch(task))
             log.info("Adopted %s, which %s.", name, "has ended" if found.exit else "still runs")
         self._group.create_task(asyncio.to_thread(remove_channels, self._host.tags, self._is_live))
@@ -154,10 +159,13 @@ class ProcessRunner:
                     self._routes.follow(launch)
                     self._group.create_task(self._give_plan(task.channel, launch))
                 log.info("Gave %s version %d of its plan.", task.name, launch.version)
-            case StopTask(name, why, save, hold):
+            case NameTrainer(name, trainer):
+                self._tasks[name].stops.exchange(trainer=trainer or "")
+            case PrepareStop(name) | CallOffStop(name):
+                self._tasks[name].stops.exchange(stop=getattr(instruction, "stop", 0))
+            case StopTask(name, why, save):
                 log.info("Stopping %s, because %s.", name, why)
-                order = HOLD if hold else SAVE if save else STOP
-                self._group.create_task(self._stop(self._tasks[name], order))
+                self._group.create_task(self._stop(self._tasks[name], SAVE if save else STOP))
             case ForgetTask(name, success) if name in self._tasks:
                 self._tasks[name].success_to_keep = success
                 self._host.table.forget(self._tasks[name].entry)
@@ -275,10 +283,7 @@ class ProcessRunner:
         await self._audited()
         if not task.shim or task.ended:  # with no shim, it is being killed already
             return
-        if order == HOLD and not task.shim.can_hold():
-            self._tell(TaskHeld(task.name))
-        else:
-            task.shim.send(order)
+        task.shim.send(order)
         task.shim.send(signal.SIGCONT)
 
     async def _start(self, task: _Task, launch: Launch) -> None:
@@ -355,13 +360,19 @@ class ProcessRunner:
         self._tell(TaskPutOff(task.name))
 
     async def _watch(self, task: _Task) -> None:
-        say_held = cache(lambda: self._tell(TaskHeld(task.name)))
-        exit = await _outcome_of(task.shim, say_held) if task.shim else None
+        exit = await self._follow(task, task.shim) if task.shim else None
         if exit is None:
             await end_processes(task.entry, partial(self._readiness.doubt, task.name))
             self._readiness.doubt(task.name, None)
             exit = task.shim.read_record(so_far=True)[1] if task.shim else task.success
         await self._end(task, exit or SHIM_DIED)
+
+    async def _follow(self, task: _Task, shim: ShimHandle) -> Exit | None:
+        link = self._group.create_task(task.stops.run(task.name, shim, self._tell, self._audited))
+        try:
+            return await _outcome_of(shim, task.stops.exchange)
+        finally:
+            link.cancel()
 
     async def _end(self, task: _Task, exit: Exit) -> None:
         log.info("Every process of %s is gone: %s.", task.name, exit.detail or "it ended well")
@@ -395,15 +406,15 @@ class ProcessRunner:
             await asyncio.sleep(PRUNE_LOGS_EVERY_S)
 
 
-async def _outcome_of(shim: ShimHandle, say_held: Callable[[], None]) -> Exit | None:
+async def _outcome_of(shim: ShimHandle, fetch_news: Callable[[], None]) -> Exit | None:
     """Waits for the task's exit. None if the shim dies without recording one."""
     alive = True
     while (exit := shim.read_record()[1]) is None and alive:
         await _readable(shim.bell)
         with suppress(BlockingIOError):
             alive = bool(rings := os.read(shim.bell, 4096))
-            if HELD in rings:
-                say_held()
+            if NEWS in rings:
+                fetch_news()
     return exit
 
 

@@ -57,7 +57,7 @@ from hocket.model.spec import as_line
 
 _ARGUMENTS = ["-S", "-P", "-m", shim.__name__]
 _RECORD_NAME = "hocket-record"
-_REOPENED = {RECORD: os.O_RDONLY, BELL: os.O_RDONLY, CHANNEL: os.O_RDWR}
+_REOPENED = {RECORD: os.O_RDONLY, BELL: os.O_RDONLY, CHANNEL: os.O_RDWR, PLANS: os.O_RDWR}
 
 
 class Submission(NamedTuple):
@@ -81,24 +81,17 @@ class ShimHandle:
     record: int
     bell: int
     channel: int
-    plans: int | None  # none: the shim is of a release that left the agent to write them
+    plans: int
     submission: Submission
 
     def read_record(self, so_far: bool = False) -> tuple[Orders, Exit | None]:
         return parse_record(os.pread(self.record, os.fstat(self.record).st_size, 0), so_far)
 
-    def can_hold(self) -> bool:
-        """One of format 1 would die of that order. It holds its wrappers when told to save."""
-        return "has_peers" in self.read_record()[0]
-
     def meeting(self) -> Meeting | None:
-        """An earlier release's orders do not say."""
-        place = self.read_record()[0].get("meeting")
-        return msgspec.convert(place, Meeting) if place else None
+        return msgspec.convert(self.read_record()[0]["meeting"], Meeting | None)
 
-    def holding(self) -> Holding | None:
-        """Nor this."""
-        return msgspec.convert(self.read_record()[0].get("holding"), Holding | None)
+    def holding(self) -> Holding:
+        return msgspec.convert(self.read_record()[0]["holding"], Holding)
 
     def descendants(self) -> set[int]:
         found: set[int] = set()
@@ -115,10 +108,8 @@ class ShimHandle:
     def close(self) -> None:
         with suppress(ChildProcessError):  # an earlier agent's child
             os.waitid(os.P_PIDFD, self.process, os.WEXITED | os.WNOHANG)
-        for descriptor in self.process, self.record, self.bell, self.channel:
+        for descriptor in self.process, self.record, self.bell, self.channel, self.plans:
             os.close(descriptor)
-        if self.plans is not None:
-            os.close(self.plans)
 
 
 def format_record(orders: Orders) -> bytes:
@@ -242,13 +233,11 @@ def find_shims(is_wanted: Callable[[int], bool]) -> Iterator[ShimHandle]:
             if _RECORD_NAME not in str(Path(f"/proc/{pid}/fd/{RECORD}").readlink()):
                 continue  # it is a shim's fork, on its way to exec
             process = _closed_by(on_failure, os.pidfd_open(pid))
-            record, bell, channel = (
+            record, bell, channel, plans = (
                 _closed_by(on_failure, _reopen(pid, number, mode))
                 for number, mode in _REOPENED.items()
             )
-            orders, plans = parse_record(os.pread(record, os.fstat(record).st_size, 0))[0], None
-            if "plan_bytes" in orders:
-                plans = _closed_by(on_failure, _reopen(pid, PLANS, os.O_RDWR))
+            orders = parse_record(os.pread(record, os.fstat(record).st_size, 0))[0]
             if _shim_tag(pid) == tag:
                 on_failure.pop_all()
                 files = record, bell, channel, plans

@@ -12,12 +12,12 @@ from contextlib import ExitStack, suppress
 from msgspec import Raw, json
 
 from hocket.agent.executor.shims import ShimHandle
-from hocket.agent.shim.orders import STEPS
+from hocket.agent.shim.orders import STEPS, Json
 from hocket.agent.timeouts import STEP_ANSWER_S
 from hocket.model.api import Problem
 from hocket.model.errors import HocketError
 from hocket.model.messages import MAX_STEP_REPLY_BYTES, AskStep, Launch
-from hocket.model.steps import PORT_OFFSET, ShimRequest, encode_problem
+from hocket.model.steps import PORT_OFFSET, ShimRequest, decode_reply, encode_problem
 
 OpenSocket = Callable[[int, int, int], Awaitable[socket.socket]]  # in the network that jobs use
 
@@ -29,8 +29,14 @@ async def ask_shim(shim: ShimHandle | None, ask: AskStep) -> bytes:
 
 async def tell_of_lost_peers(shim: ShimHandle | None, launch: Launch) -> None:
     """If that fails, the shim only waits for them as for any that are silent."""
-    body = Raw(json.encode({"node_ranks": launch.settled_peers, "finished": launch.finished_peers}))
+    body = Raw(json.encode({"node_ranks": launch.settled_peers}))
     await _send(shim, ShimRequest("lost", "peer", body, launch.job, launch.key, launch.user))
+
+
+async def exchange_stop_orders(shim: ShimHandle, job: str, wanted: Json) -> Json | Problem:
+    user, key = shim.submission
+    request = ShimRequest("stop", "stop", Raw(json.encode(wanted)), job, key, user)
+    return decode_reply(await _send(shim, request), dict)
 
 
 async def _send(shim: ShimHandle | None, request: ShimRequest) -> bytes:

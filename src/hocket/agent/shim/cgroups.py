@@ -29,6 +29,11 @@ class Cgroup:
     def parent(self) -> "Cgroup":
         return Cgroup(self.folder.parent)
 
+    @property
+    def held(self) -> "Cgroup":
+        """The frozen child in which `freezer` keeps some of a task's processes."""
+        return Cgroup(self.folder / "hocket-held")
+
     def twins(self) -> dict[str, "Cgroup"]:
         """By controller. Each exists only if it has been given a limit."""
         return {name: Cgroup(own / self.folder.name) for name, own in _own_of_version_1().items()}
@@ -43,7 +48,7 @@ class Cgroup:
             cgroup.write("cgroup.procs", "0")
 
     def pids(self) -> set[int]:
-        return {int(pid) for pid in self.read("cgroup.procs").split()}
+        return {int(pid) for it in (self, self.held) for pid in it.read("cgroup.procs").split()}
 
     def is_empty(self) -> bool:
         return "populated 1" not in self.read("cgroup.events")
@@ -75,7 +80,7 @@ class Cgroup:
 
     def remove(self) -> None:
         """Removes it, if it is empty."""
-        for cgroup in *self.twins().values(), self:
+        for cgroup in *self.twins().values(), self.held, self:
             with suppress(OSError):
                 cgroup.folder.rmdir()
 

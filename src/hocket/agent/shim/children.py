@@ -13,16 +13,13 @@ from pathlib import Path
 
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.container import Container
-from hocket.agent.shim.guard import Guard
+from hocket.agent.shim.debuggers import code_of_zombie, has_ended, kill_tracers, let_go
 from hocket.agent.shim.orders import Orders, owner_of
 from hocket.agent.shim.outcome import ExitRecord, describe_exit
 from hocket.agent.shim.output_files import Tees
-from hocket.agent.shim.process_tree import groups_below_shells, read_process
-from hocket.agent.shim.saving import Save
 from hocket.agent.shim.signals import wake_main_thread
 from hocket.agent.shim.spawn import CANNOT_RUN, become_job
 from hocket.agent.shim.steps import Steps
-from hocket.agent.shim.tracing import code_of_zombie, has_ended, kill_tracers, let_go
 from hocket.agent.timeouts import SHIM_POLL_S, TRACER_WAIT_S
 
 _NO_CONTAINER = 125
@@ -34,17 +31,18 @@ class Children:
         self.running: dict[int, str] = {}  # the job's own processes: by id, its RANK
         self.runtime = 0  # the id of the process that keeps the job's container, if any
         self.failure: ExitRecord | None = None  # the first
-        self.save: Save | None = None  # which is told of every exit
+        self.codes: dict[int, int] = {}  # of the processes that it started, by id, once reaped
+        self.killed_unwarned: set[int] = set()  # which count as ended by the job's warning
+        self.log_pipes: dict[int, int] = {}  # from which the processes' output is read, by rank
         self.tees = Tees()
-        self.guard = Guard(orders, steps.peers)
         self.are_told_to_end = False
         self._spares_tees = True
         self._orders = orders
         self._steps = steps
         self._complaints, self._complain = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
 
-    def start(self) -> dict[int, int]:
-        """Starts the container and the processes. Returns the pipes of their output, by rank."""
+    def start(self) -> None:
+        """Starts the container and the processes."""
         if command := self._orders["container"]:
             orders: Orders = {**self._orders, "command": command}
             self._container = Container(
@@ -52,9 +50,8 @@ class Children:
                 lambda out: become_job(orders, {}, (None, out, out), None),
             )
             self.runtime = self._container.pid
-        pipes = {}
         for variables in self._orders["processes"] if self._orders["interactive"] is None else ():
-            pipes[int(variables["RANK"])], output = os.pipe()
+            self.log_pipes[int(variables["RANK"])], output = os.pipe()
             if owner := owner_of(self._orders):
                 os.fchown(output, *owner)  # so that it can open /dev/stdout
             if (pid := os.fork()) == 0:
@@ -62,7 +59,6 @@ class Children:
                 become_job(self._orders, variables, stdio, self._complain, self.tees.announce)
             os.close(output)
             self.running[pid] = variables["RANK"]
-        return pipes
 
     def has_lost_its_files(self) -> bool:
         return bool(self._orders["container"]) and self._container.has_lost_its_files()
@@ -72,17 +68,8 @@ class Children:
         return self.running.keys() | self._steps.pids(own=True)
 
     def of_the_job(self) -> set[int]:
-        """All but those that serve it, and the steps that were started from outside."""
-        return _children() - self._steps.pids(own=False) - self._servants()
-
-    def tend_guard(self) -> None:
-        """Call it often, until any process is signalled. The job's one script needs no guard.
-
-        It learns from the other servers' own shims how its steps have ended.
-        """
-        peers = self._steps.peers
-        if peers and peers.answer(lambda: not self.failure) and not self.guard.is_lifted:
-            self.guard.tend(self.of_the_job, self.running if self._orders["starts_steps"] else ())
+        """All but those that serve it, and the steps of visitors."""
+        return _children() - self._steps.visitors() - self._servants()
 
     def reap(self) -> bool:
         """Reaps dead children. False once no descendant is left, but those that serve the job.
@@ -98,36 +85,27 @@ class Children:
                     return False
                 if pid == 0:
                     return not (servants := self._servants()) or bool(_children() - servants)
-                is_guarded = self.guard.takes(pid, wait_status)
                 if os.WIFSTOPPED(wait_status):
-                    if not is_guarded:
-                        let_go(pid, wait_status)
+                    let_go(pid, wait_status)
                     wake_main_thread()  # for the rest
                     return True
-                self._steps.collected(pid, code := os.waitstatus_to_exitcode(wait_status))
+                code = os.waitstatus_to_exitcode(wait_status)
+                if pid in self.killed_unwarned and code == -signal.SIGKILL:
+                    code = -self._orders["warning_signal"]
+                if pid in self.workers():
+                    self.codes[pid] = code
+                self._steps.collected(pid, code)
             self._collected(pid, code)
             if time.monotonic() > until_s:
                 wake_main_thread()  # for the rest
                 return True
 
-    def warn(self, warned: set[int], continues: bool = True) -> None:
-        """Gives the job's warning to each target that is not in the set yet, and adds it."""
-        targets = self._but_servants(signal_targets()) - warned
-        for child in self._but_servants(_children()):
-            if -os.getpgid(child) in targets:  # only once, to spare what its traps then start
-                targets |= {-group for group in groups_below_shells(read_process(child))}
-        for target in targets - warned - {-os.getpgrp()}:
-            number = self._orders["warning_signal"]
-            is_relayed = (leader := read_process(abs(target))) and leader.relays_to_group(number)
-            send(abs(target) if is_relayed else target, number)
-            if continues:
-                send(target, signal.SIGCONT)
-            warned.add(target)
-
     def kill_leftovers(self) -> None:
         """One round of SIGKILL, which spares those that serve the job."""
-        for target in self._but_servants(signal_targets() | _children()):
-            send(target, signal.SIGKILL)
+        servants = self._servants()
+        for target in signal_targets() | _children():
+            if abs(target) not in servants:
+                send(target, signal.SIGKILL)
 
     def kill(self) -> None:
         """Returns once they are all gone."""
@@ -156,10 +134,6 @@ class Children:
         helpers = {self.runtime, self._steps.peers.messenger} - {0}
         return helpers | (self.tees.running() if self._spares_tees else set())
 
-    def _but_servants(self, targets: set[int]) -> set[int]:
-        servants = self._servants()
-        return {target for target in targets if abs(target) not in servants}
-
     def _collected(self, pid: int, code: int) -> None:
         self.tees.collected(pid, code)
         self._steps.peers.collected(pid)
@@ -168,8 +142,6 @@ class Children:
             self.failure = self.failure or ExitRecord(
                 cause="exited", code=_NO_CONTAINER, detail=why
             )
-        if self.save:
-            self.save.collected(pid, code)
         rank = self.running.pop(pid, None)
         if rank is not None and code and not self.failure:
             self.failure = self._describe(rank, code)

@@ -40,15 +40,6 @@ def ask(job: Orders, command: list[str], limit_s: float) -> str | None:
     return None
 
 
-def read_files(job: Orders, paths: list[str], limit_s: float) -> str:
-    """The beginning of each that is a text file."""
-    if not paths:
-        return ""
-    script = """PATH=/usr/bin:/bin; exec 2>/dev/null
-for f; do [ -f "$f" ] && head -c 99 "$f" | grep -Iq '' && head -c 131072 "$f"; echo; done"""
-    return ask(job, ["/bin/sh", "-c", script, "hocket", *paths], limit_s) or ""
-
-
 def _has_ended(child: int, within_s: float) -> bool:
     poll = select.poll()
     with os.fdopen(os.pidfd_open(child)) as process:

@@ -59,10 +59,14 @@ def through_launcher(
     return line, held
 
 
+def is_site_launcher(arguments: list[str]) -> bool:
+    """A launcher that forks stays above the job's command, with its command line."""
+    return any(_RUN in word or f'"${{{PREFIX}' in word for word in arguments)
+
+
 def past_launcher(process: Process, depth: int = MOST_DEPTH) -> list[Process]:
-    """The command's own process. A launcher that forks stays above it, with its command line."""
-    is_launcher = depth and any(_RUN in it or f'"${{{PREFIX}' in it for it in process.arguments())
-    children = process.children() if is_launcher else ()
+    """The command's own process."""
+    children = process.children() if depth and is_site_launcher(process.arguments()) else ()
     return [each for child in children for each in past_launcher(child, depth - 1)] or [process]
 
 

@@ -1,6 +1,6 @@
 """What an agent gives a shim: its orders, and the open files that `shim` describes."""
 
-from typing import Any, TypedDict, cast
+from typing import Any, TypedDict
 
 from hocket.agent.shim.batch_folder import BatchOrders
 from hocket.agent.shim.launch_table import LaunchEntry
@@ -8,7 +8,6 @@ from hocket.agent.shim.output_files import OutputFile
 
 RECORD, BELL, ERRORS, CHANNEL, TABLE, TMPFS, PLANS, KEPT, LISTENER, CODE = range(10)
 STEPS = TMPFS  # whose place it takes
-HELD = b"h"  # what BELL gets while the wrappers are held
 
 Json = dict[str, Any]
 
@@ -66,7 +65,7 @@ class Orders(TypedDict):
     grace_s: float
     output_wait_s: float  # for its output files, once it has ended well
     save_limit_s: float | None  # none: the job is not stoppable
-    has_peers: bool  # the job has tasks on other servers
+    trainer: str  # the name of the program that saves, if the job gave one
     holding: list[str | int]  # a `model.messages.Holding`, for a later agent
     meeting: list[int] | None  # then its first server and its port there, for a later agent
     peers: list[tuple[str, int]]  # where their shims listen, by node rank, if they can be asked
@@ -74,13 +73,6 @@ class Orders(TypedDict):
     awaits_peers: bool  # its processes start only once all those are there
     enter_network: list[str]  # a command that enters the network in which they are
     checkpoint: str | None  # an absolute path that a save must change
-
-
-def completed(orders: Json) -> Orders:
-    """An agent of format 2 starts whichever shim is installed, and its orders lack these."""
-    lacking: Json = {"peers": [], "node_rank": 0, "awaits_peers": False, "enter_network": []}
-    lacking |= {"starts_steps": bool(orders["step_key"]), "container_folder": "/"}  # never lost
-    return cast(Orders, lacking | orders)
 
 
 def entry_of(orders: Orders, tag: int) -> LaunchEntry:

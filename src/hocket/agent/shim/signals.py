@@ -1,9 +1,8 @@
 """The signals that a shim takes. They are blocked from birth, and its main thread waits for them.
 
-STOP: warn the job, wait, then kill what is left. SAVE: first let its training processes write a
-checkpoint, and say in the outcome how that went. SIGTERM, which a shutdown sends, is like STOP, but
-the job then counts as lost however well it exits, and the shim does not linger.
-HOLD: prepare for SAVE, but signal nothing yet; see `stop`.
+STOP: end the job within its grace; see `ending`. SAVE: end it within its save limit, and say in the
+outcome whether it saved. SIGTERM, which a shutdown sends, is like STOP, but the job then counts as
+lost however well it exits, and the shim does not linger.
 BEGIN: every server of the job has its shim, so its processes may start; see `peers`.
 GIVE_UP: any shim that the job still lacks will never come.
 """
@@ -15,10 +14,9 @@ from hocket.site.signal_wait import take_signal
 
 STOP = signal.SIGUSR1
 SAVE = signal.SIGUSR2
-HOLD = signal.SIGALRM
-BEGIN = signal.SIGURG  # which an earlier release's shim disregards
-GIVE_UP = signal.SIGWINCH  # likewise
-SIGNALS = (signal.SIGCHLD, STOP, SAVE, HOLD, signal.SIGTERM)
+BEGIN = signal.SIGURG
+GIVE_UP = signal.SIGWINCH
+SIGNALS = (signal.SIGCHLD, STOP, SAVE, signal.SIGTERM)
 
 _taken: set[int] = set()
 

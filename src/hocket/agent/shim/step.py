@@ -44,6 +44,7 @@ class Step:
         self.heard_s = time.monotonic()
         self.hung_up_s: float | None = None
         self.has_terminal = self.was_cut_short = self._ended_in_shutdown = False
+        self.command: list[str] = []
         self.processes: list[StepProcess] = []
         self.holder, self.claims = 0, frozenset[str]()  # its srun, and the GPUs that that locked
         self.strays: list[Process] = []  # its descendants that may outlive it
@@ -187,7 +188,7 @@ class Step:
             process.send(signal.SIGCONT)
         while self.running:
             time.sleep(STEP_IDLE_SHELL_S)
-            if any(each.role == "shell" and not any(each.children()) for each in self._leaders()):
+            if any(each.is_shell and not any(each.children()) for each in self._leaders()):
                 self.signal(signal.SIGHUP)
 
     def hang_up(self) -> None:

@@ -31,6 +31,10 @@ class StepNews:
     def has_lost_a_step(self) -> bool:
         return self._lost_peer is not None
 
+    @property
+    def is_bad(self) -> bool:
+        return self._was_refused or self.has_lost_a_step
+
     def hear(self, teller: str, body: Json, is_ending: bool) -> bool:
         """Takes a `model.steps.News`. True if it is bad, as any start is in an ending job."""
         what, node_rank = body["what"], int(body.get("node_rank", 0))

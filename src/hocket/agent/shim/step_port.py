@@ -3,25 +3,19 @@
 A caller's first bytes, its TLS greeting, must ask for a server name that is made from the attempt's
 key. The kernel holds back callers that have sent nothing, until it runs out of room for them. Those
 that then get through wait here, where the address that has most loses its oldest.
-
-An earlier release's library asks for no name. So a few greetings a second get through without it,
-and their handshakes have places of their own.
 Standard library only, for the shim.
 """
 
 import select
 import socket
-import time
 from contextlib import suppress
 from typing import Any
 
-from hocket.agent.timeouts import NAMELESS_EVERY_S, STEP_CONNECTION_S
+from hocket.agent.timeouts import STEP_CONNECTION_S
 
 MOST_SILENT = 128
-MOST_NAMELESS = 32  # at once
 
 _GREETING_BYTES = 4096
-_HANDSHAKE = bytes([22, 3])  # how a greeting of TLS begins
 _UNRECOGNIZED_NAME = bytes([21, 3, 3, 0, 2, 2, 112])  # a fatal alert of TLS
 
 
@@ -31,7 +25,6 @@ class StepPort:
         self._name = name.encode()
         self._silent: dict[Any, dict[int, socket.socket]] = {}  # by address, then by descriptor
         self._addresses: dict[int, Any] = {}
-        self._nameless_until_s = 0.0  # when those so far would have come, at that pace
         self._poll = select.poll()
         self._poll.register(listener, select.POLLIN)
         listener.setblocking(False)
@@ -48,27 +41,16 @@ class StepPort:
                 caller, address = self._listener.accept()
                 self._hold(caller, address[0])
 
-    def is_named(self, caller: socket.socket) -> bool:
-        return self._name in caller.recv(_GREETING_BYTES, socket.MSG_PEEK)
-
     def _admits(self, caller: socket.socket) -> bool:
         """Any other is told so, since it may be of the job that had this port before."""
         with suppress(OSError):
             caller.setblocking(False)
-            if self.is_named(caller) or self._admits_nameless(caller):
+            if self._name in caller.recv(_GREETING_BYTES, socket.MSG_PEEK):
                 return True
             caller.recv(_GREETING_BYTES)
             caller.send(_UNRECOGNIZED_NAME)
         caller.close()
         return False
-
-    def _admits_nameless(self, caller: socket.socket) -> bool:
-        until_s = max(self._nameless_until_s, now_s := time.monotonic()) + NAMELESS_EVERY_S
-        is_greeting = caller.recv(2, socket.MSG_PEEK) == _HANDSHAKE
-        if not is_greeting or until_s > now_s + MOST_NAMELESS * NAMELESS_EVERY_S:
-            return False
-        self._nameless_until_s = until_s
-        return True
 
     def _hold(self, caller: socket.socket, address: Any) -> None:
         if len(self._addresses) >= MOST_SILENT:

@@ -28,7 +28,7 @@ from hocket.agent.timeouts import SHIM_POLL_S, STEP_CONNECTION_S
 
 MOST_REQUEST_BYTES = 256 * 1024
 MOST_CONNECTIONS = 256  # of each kind
-MOST_HANDSHAKES = 32  # of callers that know the name, and as many of others
+MOST_HANDSHAKES = 32
 LARGE_REQUEST_BYTES, MOST_LARGE_REQUESTS = 4096, 4  # since JSON grows as it is read
 
 Answer = Callable[[Json], Json]
@@ -93,7 +93,7 @@ class _Server:
         self._tls = _tls_wrapper(key) if key else None
         self._room = threading.Semaphore(MOST_CONNECTIONS)
         self._large = threading.Semaphore(MOST_LARGE_REQUESTS)
-        self._named, self._nameless = deque[socket.socket](), deque[socket.socket]()
+        self._handshakes = deque[socket.socket]()
         self._lock = threading.Lock()
         self._is_closed = False
         threading.Thread(target=self._accept, daemon=True).start()
@@ -131,8 +131,7 @@ class _Server:
             return plain
         if plain.family != socket.AF_UNIX:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        is_nameless = self._port and not self._port.is_named(plain)
-        handshakes = self._nameless if is_nameless else self._named
+        handshakes = self._handshakes
         with plain.dup() as handle:
             with self._lock:
                 handshakes.append(handle)

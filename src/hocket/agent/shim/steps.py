@@ -29,6 +29,7 @@ from hocket.agent.shim.signals import BEGIN, is_shutting_down, wake_main_thread
 from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import MARK_VARIABLE, Step, in_thread
 from hocket.agent.shim.step_news import StepNews
+from hocket.agent.shim.stop_orders import StopOrders
 from hocket.agent.timeouts import (
     ABANDONED_AFTER_S,
     MOST_ABANDONED_AFTER_S,
@@ -62,6 +63,7 @@ class Steps:
         self.lock = threading.RLock()
         self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
         self.peers = Peers(orders)
+        self.stop_orders = StopOrders(orders["trainer"])
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
         self._orders = orders
@@ -79,9 +81,15 @@ class Steps:
         steps = (step for step in self._steps.values() if step.is_own == own)
         return {process.pid for step in steps for process in step.running}
 
-    def own_groups(self) -> list[set[int]]:
-        """The running processes of each of the job's own steps."""
-        return [{it.pid for it in step.running} for step in self._steps.values() if step.is_own]
+    def at_work(self) -> list[Step]:
+        """The job's own running steps, without those at a person's terminal."""
+        return [it for it in self._steps.values() if it.running and not _is_a_visitor(it)]
+
+    def visitors(self) -> set[int]:
+        """The running processes of all other steps."""
+        return {
+            it.pid for step in filter(_is_a_visitor, self._steps.values()) for it in step.running
+        }
 
     def has_own_work(self) -> bool:
         """Whether any of the job's own steps still runs, or was cut short by a shutdown."""
@@ -96,10 +104,12 @@ class Steps:
         is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
         if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
             raise Refusal("not_found", "the job is not running on that server")
-        if verb == ("peer" if is_own else "lost"):
-            return self.peers.hear(body) if is_own else self.peers.pass_over(body)
-        if verb == "guard" and is_own:
-            return self.peers.hear_of_guard(body)
+        if verb == "peer" and is_own:
+            return self.peers.hear(body)
+        if verb == "lost" and not is_own:
+            return self.peers.pass_over(body)
+        if verb == "stop" and not is_own:
+            return self.stop_orders.exchange(body)
         if verb == "tell" and is_own:
             return self._hear(name, body)
         if verb == "start" and name == SHELL:
@@ -182,17 +192,11 @@ class Steps:
         """The steps that still run will be lost to their clients, however well they exit."""
         self._disavowed = {step for step in self._steps.values() if step.running}
 
-    def warn_terminals(self, number: int) -> None:
-        """Gives the job's warning where one to the steps' own process groups would not reach."""
-        for step in self._steps.values():
+    def warn_visitors(self, number: int) -> None:
+        for step in filter(_is_a_visitor, self._steps.values()):
             if step.has_terminal:
-                in_thread(step.warn_terminal, number)
-
-    def signal_outsiders(self, number: int) -> None:
-        """Signals all the processes of the steps that the job did not start itself."""
-        for step in self._steps.values():
-            if not step.is_own:
-                in_thread(step.signal_tree, number)
+                step.signal(number)
+            in_thread(step.warn_terminal if step.has_terminal else step.signal_tree, number)
 
     def flush(self, deadline_s: float) -> None:
         """Lets clients take their steps' last output and exit codes, for as long as they ask."""
@@ -266,6 +270,7 @@ class Steps:
             raise _gpus_are_taken()
         step = Step(self.lock, is_own, patience_s)
         step.holder, step.claims = _claims(spec)
+        step.command = list(map(str, spec["command"]))
         why = ENDING
         try:
             for variables in takewhile(lambda _: not must_end(), processes):
@@ -313,6 +318,10 @@ class Steps:
         self._over[name] = why
         self._steps[name].hang_up()
         wake_main_thread()
+
+
+def _is_a_visitor(step: Step) -> bool:
+    return step.has_terminal or not step.is_own
 
 
 def _claims(spec: Json) -> tuple[int, frozenset[str]]:

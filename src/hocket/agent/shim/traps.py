@@ -1,161 +1,100 @@
-"""What a script's trap on a signal does, as far as the script's text shows.
+"""Runs a frozen bash's traps, and none of its other commands. Standard library only, for the shim.
 
-From outside, a trap's commands look like those that follow it, and a shell goes on with its script
-once the trap has returned. So the text decides whether a trap may be run after a save, where
-`trap_watch` cannot. It is read, and never run. Standard library only, for the shim.
+Each bash of a job reads `PRELUDE` through BASH_ENV, which gives it a trap on SIGRTMAX. That trap
+runs the script's own trap on the job's signal and then exits, so the trap on EXIT runs too. Both
+see a `$?` of 143. No other shell can be made to do that.
 """
 
-import re
+import os
+import resource
 import signal
-from typing import Literal
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
 
-Trap = Literal[
-    "unseen",  # there is none, or it is in a file that was not found
-    "leaves",  # it ends the shell, whether or not its other commands succeed
-    "may leave",  # only if they do, as `cp a b && exit`
-    "notes",  # it sets a variable, on which the script itself acts
-    "returns",  # as after cleaning up; or it has only an EXIT trap
-]
+from hocket.agent.shim.family import Member
 
-MOST_SOURCED = 8
-MOST_CALLS = 4  # deep, from a trap through the script's functions
-MOST_FUNCTIONS = 32  # at each depth
+PRELUDE_VARIABLE = "HOCKET_PRELUDE"
 
-_COMMENT = re.compile(r"(^|[ \t])#[^\n'\"]*$|^[ \t]*#.*", re.MULTILINE)
-_WORD = r"""(?:'[^']*+'|"(?:\\.|[^"\\])*+"|\\.|[^\s'"\\;&|])++"""
-_TRAP = re.compile(rf"""\btrap[ \t]+(?:--[ \t]+)?({_WORD})((?:[ \t]+["']?[\w${{}}]+["']?)++)""")
-_SOURCE = re.compile(r"(?:^|[;&|])[ \t]*+(?:source|\.)[ \t]++([^\n;&|#]{1,256})", re.MULTILINE)
-_QUOTED = re.compile(r"""'([^']*)'|"((?:\\.|[^"\\])*)"|\\(.)""")
-_PIECE = re.compile(
-    r"""'[^']*+'|"(?:\\.|[^"\\])*+"|`[^`]*+`|\\.|(?<!\S)#[^\n]*+|(?:&&|\|\|?)\s*+|.""", re.DOTALL
-)
-_NESTING = {"(": 1, "{": 1, ")": -1, "}": -1}
-_IN_A_SUBSHELL = re.compile(r"(?<!\|)\|(?!\|)|&$")
-_LEAVES = re.compile(
-    r"(builtin )?exit( [^|&]*)?|exec [a-z/.$\"]\S.*|kill [^|&]*(\$\$|\$BASHPID)\"?"
-)
-_RETURNS = re.compile(r"(^|[\n;&|{)]|then|else|do) ?return\b")
-_ASSIGNS = re.compile(r"(^|[\n;&{] ?)(export )?\w+=")
-_ENDS = re.compile(
-    r"(^|[\n;&|{()]|\b(then|else|do|builtin|command|eval))[ \t]*+exit(?![\w.-])"
-    r"""|\bexec[ \t]++[a-z/.$"]|\bkill[^\n;&|]{0,256}\$(\$|BASHPID)"""
-)
-_TEST = re.compile(r"\s*(! )?(\[|test\b|\(\()|.*(\]\]|\)\))\s*$")
-_TRAPS_CHILDREN = re.compile(r"\btrap\b[^\n]{0,256}CHLD\b")
-_DEFINES = re.compile(r"\bfunction[ \t]++([\w:.-]++)|(?<![\w:.-])([\w:.-]++)[ \t]*+\([ \t]*+\)")
+PRELUDE = r"""# Hocket ends this script by SIGRTMAX, so that only its traps run.
+_hocket_end() {
+    trap - CHLD ERR DEBUG RETURN  # bash misreads a $(...) during which another trap comes
+    set +eu
+    ulimit -Sn hard
+    local _hocket_own _hocket_exit _hocket_signal=${HOCKET_SIGNAL:-SIGTERM}
+    eval "_hocket_own=($(trap -p "$_hocket_signal" "${_hocket_signal/INT/TERM}"))"
+    eval "_hocket_exit=($(trap -p EXIT))"
+    trap '' "$_hocket_signal" TERM
+    [[ ${_hocket_own[2]} == "${_hocket_exit[2]}" ]] || _hocket_run_trap "$@"
+    exit 143
+}
+_hocket_run_trap() { (exit 143); eval "${_hocket_own[2]}"; }  # a `return` in it leaves only this
+# Any trap keeps `bash -c COMMAND` from becoming its command, so none is set needlessly.
+case " ${BASH_EXECUTION_STRING-trap}" in
+    *trap* | *source* | *[[:space:]\;\&]". "*) trap '_hocket_end "$@"' RTMAX ;;
+esac
+if [[ ${BASH_ENV-} == '${HOCKET_PRELUDE:-'* ]]; then  # the job's own BASH_ENV follows
+    HOCKET_PRELUDE= eval "_hocket_next=\"$BASH_ENV\""
+    if [[ -f $_hocket_next ]]; then . "$_hocket_next"; fi
+    unset _hocket_next
+fi
+"""
 
 
-def trap_on(number: int, script: str) -> Trap:
-    """Of several traps on the signal any may be in force, so it `leaves` only if they all do."""
-    script = _plain(script)
-    traps = [_commands(each, script, MOST_CALLS) for each in _actions(number, script)]
-    if not traps:
-        return "returns" if re.search(r"\btrap\b.*[ \t](EXIT|0)\b", script) else "unseen"
-    if all(map(_leaves, traps)):
-        return "leaves"
-    if any(_ASSIGNS.search(each) for trap in traps for each in trap):
-        return "notes"
-    return "may leave" if all(_leaves(trap) or _may_leave(trap) for trap in traps) else "returns"
+def write_prelude(path: Path) -> None:
+    with path.open("x") as file:
+        os.fchmod(file.fileno(), 0o444)
+        file.write(PRELUDE)
 
 
-def has_exit(number: int, script: str) -> bool:
-    """Whether a trap on the signal, or a function that it names, has any way to end the shell."""
-    script = _plain(script)
-    text, seen = "\n".join(_actions(number, script)), set[str]()
-    defined = {"".join(names) for names in _DEFINES.findall(script)}
-    for _ in range(MOST_CALLS):
-        named = defined.intersection(re.findall(r"[\w:.-]+", text)) - seen
-        seen |= (named := set(sorted(named)[:MOST_FUNCTIONS]))
-        text = "\n".join([text, *(_function(name, script) or "" for name in named)])
-    return bool(_ENDS.search(text))
+def prelude_variables(variables: Mapping[str, str]) -> dict[str, str]:
+    """Bash expands BASH_ENV, so this value holds on any server, and outside Hocket too."""
+    own, start = variables.get("BASH_ENV", ""), f"${{{PRELUDE_VARIABLE}:-"
+    return {"BASH_ENV": own if own.startswith(start) else f"{start}{own}}}"}
 
 
-def may_be_watched(number: int, script: str) -> bool:
-    """Before 5.2, bash says for ever that a trap is running once that has left by `return`.
+def has_trap(member: Member, number: int) -> bool:
+    """With a trap on EXIT bash catches every fatal signal, and every shell catches SIGINT.
 
-    And after a trap on SIGCHLD it says that none is, even in the middle of another.
+    A fork of bash that still catches SIGRTMAX has yet to drop its parent's traps.
     """
-    actions = _actions(number, script := _plain(script))
-    returns = any(re.search(r"\breturn\b", each) for each in actions)
-    return not (returns or _TRAPS_CHILDREN.search(script))
-
-
-def returns_only_on_failure(number: int, script: str) -> bool:
-    """Of a trap that `may leave`. After `[ -e told ] && exit || touch told` the save is to come."""
-    script = _plain(script)
-    for commands in (_commands(each, script, MOST_CALLS) for each in _actions(number, script)):
-        if not _leaves(commands):
-            *before, last = commands[-1].partition("||")[0].split("&&")
-            if not (before and _ENDS.search(last)) or _TEST.match(before[-1]):
-                return False
-    return True
-
-
-def sourced_by(script: str) -> list[str]:
-    """The files that it sources. Of a path that begins with an expansion, only the rest."""
-    words = (re.sub(r"[\"']", "", word).strip() for word in _SOURCE.findall(script))
-    return [re.sub(r".*[$`][^/]*/", "", word) for word in words][:MOST_SOURCED]
-
-
-def _plain(script: str) -> str:
-    return _COMMENT.sub("", script).replace("\\\n", " ")
-
-
-def _actions(number: int, script: str) -> list[str]:
-    name = signal.Signals(number).name
-    names = {name, name.removeprefix("SIG"), str(number)}
-    actions = (
-        _QUOTED.sub(lambda quoted: "".join(quoted.groups("")), action)
-        for action, signals in _TRAP.findall(script)
-        if "$" in signals or names.intersection(re.findall(r"\w+", signals.upper()))
-    )
-    return [each for each in actions if each not in ("", "-")]
-
-
-def _commands(text: str, script: str, calls: int) -> list[str]:
-    """In order. If the last is a group, or calls the script's function, theirs take its place."""
-    commands, body = _split(text), None
-    if commands and calls and not _IN_A_SUBSHELL.search(last := commands[-1]):
-        body = _function(last.split()[0], script)
-    if commands and calls and _is_group(commands[-1]):
-        body = commands[-1][1:-1]
-    return commands if body is None else commands[:-1] + _commands(body, script, calls - 1)
-
-
-def _split(text: str) -> list[str]:
-    """The commands that follow each other even if one fails. So `a && { b; c; }` is one."""
-    commands: list[list[str]] = [[]]
-    depth = 0
-    for piece in _PIECE.findall(text):
-        depth = max(depth + _NESTING.get(piece, 0), 0)  # a pattern of `case` opens nothing
-        if piece in (";", "\n") and not depth:
-            commands.append([])
-        elif piece[:1] != "#" or piece == "#":  # which drops comments
-            commands[-1].append(piece)
-    texts = ("".join(pieces).strip() for pieces in commands)
-    return [re.sub(r"[ \t]+", " ", each) for each in texts if each]
-
-
-def _is_group(command: str) -> bool:
-    return command[0] + command[-1] == "{}" and len(_split(command.replace("}", "};"))) == 1
-
-
-def _function(name: str, script: str) -> str | None:
-    name = re.escape(name)
-    head = re.search(rf"(\bfunction[ \t]+{name}|(?<![\w-]){name}[ \t]*\([ \t]*\))\s*\{{", script)
-    depth = 1
-    for brace in re.compile("[{}]").finditer(script, head.end()) if head else ():
-        depth += 1 if brace[0] == "{" else -1
-        if head and not depth:
-            return script[head.end() : brace.start()]
-    return None
-
-
-def _leaves(commands: list[str]) -> bool:
-    if not commands or any(map(_RETURNS.search, commands)) or _IN_A_SUBSHELL.search(commands[-1]):
+    process, number = member.process, signal.SIGTERM if number == signal.SIGINT else number
+    if member.role != "shell" or not process.catches(number):
         return False
-    return bool(_LEAVES.fullmatch(commands[-1]))
+    return not (process.is_fork and process.catches(signal.SIGRTMAX))
 
 
-def _may_leave(commands: list[str]) -> bool:
-    return bool(commands and re.search(r"\bexit\b", commands[-1].partition("&&")[2]))
+def why_traps_cannot_run(shell: Member) -> str:
+    """Empty if they can. Bash would finish a command that has `$(train)` before any trap."""
+    if shell.process.is_fork:
+        return "is in a subshell; put it in the bash script itself"
+    if shell.program == "bash" and not shell.process.catches(signal.SIGRTMAX):
+        return f'is in a bash that has not read BASH_ENV; begin with `. "${PRELUDE_VARIABLE}"`'
+    if shell.program != "bash":
+        return f"cannot be run safely in {shell.program}; use bash"
+    own = {end.pipe for end in shell.pipe_ends if not end.reads}  # as make's, to count its jobs
+    written = {end.pipe for it in shell.below() for end in it.pipe_ends if not end.reads} - own
+    if any(end.pipe in written for end in shell.pipe_ends):
+        return "cannot be run during a `$(...)`; send that command's output to a file"
+    return ""
+
+
+def arm_traps(shell: Member) -> bool:
+    """Has a frozen bash run its traps once it is thawed. False if it must not be thawed.
+
+    Until the prelude lifts the limit, a command that bash was still expanding can open nothing.
+    """
+    try:
+        most = resource.prlimit(shell.pid, resource.RLIMIT_NOFILE)[1]
+        resource.prlimit(shell.pid, resource.RLIMIT_NOFILE, (0, most))
+    except OSError:
+        return False
+    return shell.process.send(signal.SIGRTMAX)
+
+
+def remind(shell: Member) -> None:
+    """A bash in `read` sleeps on if SIGCHLD came together with the signal. Call it often."""
+    with suppress(OSError):
+        is_asleep = (now := shell.process.now()) and now.state == "S"
+        if is_asleep and not resource.prlimit(shell.pid, resource.RLIMIT_NOFILE)[0]:
+            shell.process.send(signal.SIGRTMAX)

@@ -16,7 +16,7 @@ from contextlib import contextmanager, suppress
 from hocket.agent.shim.cgroups import Cgroup
 from hocket.agent.shim.orders import Orders
 from hocket.agent.shim.process_tree import children_of
-from hocket.agent.shim.signals import HOLD, SAVE, orders_so_far, waiting_orders
+from hocket.agent.shim.signals import SAVE, orders_so_far, waiting_orders
 from hocket.agent.timeouts import OUTPUT_FLUSH_S, WATCHDOG_S
 
 
@@ -35,11 +35,11 @@ def watchdog(orders: Orders, limit_at_s: float, deadline_s: Callable[[], float])
     def watch() -> None:
         since_s: dict[str, float] = {}
         while not is_over.wait(WATCHDOG_S):
-            now_s, waiting = time.monotonic(), waiting_orders()
-            ordered = waiting | (orders_so_far() - {HOLD})
+            now_s = time.monotonic()
+            must_end = orders_so_far() or now_s >= limit_at_s
             undone = {
-                "stop": waiting - {SAVE, HOLD},
-                "begin to end": deadline_s() == math.inf and (ordered or now_s >= limit_at_s),
+                "stop": waiting_orders() - {SAVE},
+                "begin to end": deadline_s() == math.inf and must_end,
                 "kill": now_s >= deadline_s(),
             }
             since_s = {duty: since_s.get(duty, now_s) for duty in undone if undone[duty]}

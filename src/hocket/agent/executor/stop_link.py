@@ -1,0 +1,62 @@
+"""The agent's side of `shim.stop_orders`: orders go to one shim, and its reports to the core."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from hocket.agent.core.events import Event, TaskAnswered, TaskHeld, TaskId, TaskObjects
+from hocket.agent.executor.shims import ShimHandle
+from hocket.agent.executor.steps import exchange_stop_orders
+from hocket.agent.shim.orders import Json
+from hocket.agent.shim.stop_orders import Report
+from hocket.agent.timeouts import STEP_TEND_S
+from hocket.model.api import Problem
+
+log = logging.getLogger(__name__)
+
+
+class StopLink:
+    def __init__(self) -> None:
+        self._wanted: Json = {}  # what this agent has ordered, of a `stop_orders.Wanted`
+        self._is_due = asyncio.Event()
+
+    def exchange(self, **wanted: object) -> None:
+        """Has these orders sent soon, and the shim's report fetched."""
+        self._wanted |= wanted
+        self._is_due.set()
+
+    async def run(
+        self,
+        name: TaskId,
+        shim: ShimHandle,
+        tell: Callable[[Event], None],
+        audited: Callable[[], Awaitable[None]],
+    ) -> NoReturn:
+        last = Report()
+        while True:
+            await self._is_due.wait()
+            self._is_due.clear()
+            wanted = self._wanted | {"serial": time.monotonic_ns()}
+            await audited()
+            answer = await exchange_stop_orders(shim, name.job, wanted)
+            if not isinstance(answer, Problem):
+                report = Report(**answer)
+            elif answer.code in ("unavailable", "unknown"):
+                await asyncio.sleep(STEP_TEND_S)
+                self._is_due.set()
+                continue
+            else:
+                why = "its shim takes no orders to stop; it can be moved from its next attempt on"
+                report = Report(answered=wanted.get("stop", 0), declined=why, objection=why)
+            if report.answered != last.answered:
+                what = f"declines it: {report.declined}" if report.declined else "has prepared"
+                log.info("Stop %d of %s is proposed, and it %s.", report.answered, name, what)
+            last = report
+            if report.objection is not None:
+                tell(TaskObjects(name, report.objection))
+            if report.answered:
+                tell(TaskAnswered(name, report.answered, report.declined))
+            if report.is_held:
+                tell(TaskHeld(name))

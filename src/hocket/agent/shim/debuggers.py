@@ -1,0 +1,68 @@
+"""Keeps a debugger from holding up a job's end. The shim itself traces nothing.
+
+A child can make the shim its tracer, and then stops at every signal until it is let go. A tracer
+elsewhere can keep a dead child from being reaped, or stop a killed one just before it frees its
+memory and files. Standard library only, for the shim.
+"""
+
+import ctypes
+import os
+import signal
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from hocket.agent.shim.process_tree import read_process
+
+_DETACH = 17
+
+_ptrace = ctypes.CDLL(None).ptrace
+
+
+def let_go(pid: int, wait_status: int) -> None:
+    """Stops tracing a thread, and gives it the signal that stopped it, unless tracing made that."""
+    number = os.WSTOPSIG(wait_status)
+    _ptrace(_DETACH, pid, None, ctypes.c_long(0 if number == signal.SIGTRAP else number))
+
+
+def has_ended(pid: int) -> bool:
+    """Whether all its threads are zombies. Raises an `OSError` once it has been reaped."""
+    threads = _threads(pid)
+    are_dead = all(_status(thread).get("State") == "Z" for thread in threads)
+    return are_dead and threads == _threads(pid)
+
+
+def code_of_zombie(pid: int) -> int:
+    """It counts as killed if its exit code cannot be read."""
+    process = read_process(pid)
+    code = process.exit_code() if process else None
+    return -signal.SIGKILL if code is None else code
+
+
+def kill_tracers(pids: Iterable[int], spares_root: bool) -> None:
+    """Kills whatever keeps a thread of these processes stopped, and whatever keeps that stopped."""
+    left, seen = list(pids), {os.getpid()}
+    while left:
+        with suppress(OSError):
+            for status in map(_status, _threads(left.pop())):
+                tracer = _status(int(status["TracerPid"])) if status.get("State") == "t" else {}
+                if not tracer or (spares_root and tracer["Uid"] == "0"):
+                    continue
+                if (pid := int(tracer["Tgid"])) not in seen and (process := read_process(pid)):
+                    process.send(signal.SIGKILL)
+                    seen.add(pid)
+                    left.append(pid)
+
+
+def _threads(pid: int) -> set[int]:
+    return {int(thread.name) for thread in Path(f"/proc/{pid}/task").iterdir()}
+
+
+def _status(thread: int) -> dict[str, str]:
+    """The first word of each line. Empty if the thread is gone."""
+    try:
+        lines = Path(f"/proc/{thread}/status").read_bytes().split(b"\n")
+    except OSError:
+        return {}
+    fields = (line.decode("latin-1").split() for line in lines)
+    return {words[0].rstrip(":"): words[1] for words in fields if len(words) > 1}

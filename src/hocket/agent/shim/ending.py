@@ -1,0 +1,319 @@
+"""One procedure for every end of a task: a stop, a cancellation, a time limit, a shutdown.
+
+    ask     trainers that use the library save, and park              `trainers`
+    hold    all but the trainers and what they need is frozen         `survey`, `freezer`
+    agree   every server of the job is held for good                  `peers`
+    tell    trainers that have only a handler get the signal          `winding_up`
+    traps   each bash runs its traps and exits, the innermost first   `traps`
+    kill    what is frozen is never thawed
+
+A stop is first proposed. The shim then takes the first two steps, or declines, and a stop that is
+called off leaves the job unharmed. No other end can be declined. It leaves out what is unsafe, and
+says so. Standard library only, for the shim.
+"""
+
+import math
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from hocket.agent.shim.batch_folder import asks_for_requeue
+from hocket.agent.shim.checkpoint_path import CheckpointPath
+from hocket.agent.shim.children import Children
+from hocket.agent.shim.family import Member, processes
+from hocket.agent.shim.freezer import Freezer
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.outcome import Saved
+from hocket.agent.shim.signals import SAVE, STOP, orders_so_far
+from hocket.agent.shim.steps import Steps
+from hocket.agent.shim.survey import Survey, TaskFacts
+from hocket.agent.shim.trainers import Trainers
+from hocket.agent.shim.unread_output import log_end
+from hocket.agent.shim.waiting import Waiting
+from hocket.agent.shim.winding_up import WindingUp
+from hocket.agent.timeouts import (
+    FILTERS_S,
+    FIRST_SURVEY_S,
+    HOLD_AT_LIMIT_S,
+    PEER_AGREES_S,
+    PEERS_WAIT_S,
+    PROPOSAL_SLACK_S,
+    SURVEY_EVERY_S,
+    WATCHDOG_S,
+)
+
+_MOST_HOLD_ROUNDS = 20
+_NOT_PARKED = (
+    "its trainer did not come to a step at which it can save; try again, or raise --save-limit"
+)
+_NOT_TOLD = "another server was silent, so its trainer got no signal; use save_if_asked"
+
+
+class Ending:
+    def __init__(
+        self, orders: Orders, children: Children, steps: Steps, trainers: Trainers
+    ) -> None:
+        self._orders, self._children, self._steps, self._trainers = (
+            orders,
+            children,
+            steps,
+            trainers,
+        )
+        self._peers, self._stop_orders = steps.peers, steps.stop_orders
+        self._freezer = Freezer(children.cgroup)
+        self.waiting = Waiting(orders, children, self._freezer)
+        self.began_at = 0  # the offset in its log
+        self._save_limit_s = orders["save_limit_s"] or 0.0
+        self._is_stoppable = orders["save_limit_s"] is not None
+        self._changed_s = time.monotonic()
+        self.survey_at_s = self._changed_s + FIRST_SURVEY_S if self._is_stoppable else math.inf
+        self._surveyed: object = None  # the name and the processes that the last survey was for
+        self._held: Survey | None = None
+        self._ask_fault = self._hold_fault = ""
+        self._checkpoint: CheckpointPath | None = None
+        self._say_held_at_s = math.inf
+
+    @property
+    def is_prepared(self) -> bool:
+        return self._held is not None
+
+    def report_objection(self) -> None:
+        """Tells the agent whether a stop would be declined. Call it often."""
+        now_s, subject = (
+            time.monotonic(),
+            (self._stop_orders.wanted.trainer, self._children.workers()),
+        )
+        if self._is_stoppable and (self._trainers.has_news or subject != self._surveyed):
+            self._trainers.has_news, self._surveyed, self._changed_s = False, subject, now_s
+            self.survey_at_s = min(self.survey_at_s, now_s + FIRST_SURVEY_S)
+        if now_s >= self.survey_at_s:
+            if (objection := self._survey().objection()) != self._stop_orders.report.objection:
+                self._changed_s = now_s
+                self._stop_orders.tell(objection=objection)
+            wait_s = min(max(FIRST_SURVEY_S, (now_s - self._changed_s) / 4), SURVEY_EVERY_S)
+            self.survey_at_s = time.monotonic() + wait_s
+
+    def prepare(self, stop: int, must_end: Callable[[], bool]) -> None:
+        """Answers a proposed stop. Returns once that is off, or the task `must_end`."""
+        stop_orders, began_s = self._stop_orders, time.monotonic()
+
+        def is_settled() -> bool:
+            self._steps.tend(lambda: bool(orders_so_far()))
+            if self._held and self._children.workers() - self._held.roots:
+                self._hold()
+            return must_end() or stop_orders.wanted.stop != stop
+
+        if not (why := self._survey().objection()):
+            self._look_at_checkpoint()
+            self._ask(False, is_settled, self._save_limit_s)
+            why = self._ask_fault or self._hold().objection() or self._hold_fault
+        if not why:
+            stop_orders.tell(answered=stop, declined="")
+            left_s = began_s + self._save_limit_s + PROPOSAL_SLACK_S - time.monotonic()
+            self.waiting.until(is_settled, left_s)
+            why = "the scheduler did not confirm the stop in time; try again"
+        if not must_end():
+            self._held = None
+            self._freezer.thaw_all()
+            self._trainers.unpark()
+            stop_orders.tell(answered=stop, declined=why)
+
+    def end(self, must_save: bool, has_ended_well: bool = False) -> Saved:
+        """All but the last kill. With `must_save` it has the save limit, and else the grace."""
+        children, peers, waiting = self._children, self._peers, self.waiting
+        waiting.end_within(self._save_limit_s if must_save else self._orders["grace_s"])
+        is_alone = has_ended_well or not (peers and children.of_the_job())
+        if not is_alone:
+            peers.end_job(must_save)
+            waiting.meanwhile = lambda: self._keep_in_touch(must_save)
+        if not (survey := self._held):
+            if not self._trainers.is_forcing:
+                self._ask(force=True)
+            survey = self._hold()
+        if self._hold_fault == _NOT_PARKED and not self._ask_fault:  # it has only just registered
+            self._ask(force=True)
+        peers.note_held()
+        unsafe = [] if is_alone else self._agree(survey, must_save)
+        self._steps.news.holds_back = False
+        if waiting.left_s:
+            self._steps.warn_visitors(self._orders["warning_signal"])
+        last_steps = WindingUp(self._orders, survey, children, self._freezer, waiting)
+        if survey.asked or (self._is_stoppable and not has_ended_well):
+            saved = self._stop_trainers(survey, last_steps, unsafe)
+        else:
+            has_left_out = last_steps.warn_all(unsafe)
+            saved = Saved(fault=_NOT_TOLD if unsafe else survey.trap_left_out() * has_left_out)
+        last_steps.await_filters()
+        waiting.until(lambda: not self._steps.visitors(), FILTERS_S if must_save else math.inf)
+        if must_save:
+            return self._with_evidence(saved, survey)
+        return Saved(fault=saved["fault"]) if saved.get("fault") else {}
+
+    def await_trainer(self) -> bool:
+        """Before a save that is forced, since it may be starting. False if the job ends first."""
+        children, limit_s = self._children, self._save_limit_s
+        self.waiting.end_within(limit_s)
+        if self._held:
+            return bool(self._held.members)
+        self._look_at_checkpoint()
+
+        def has_ended() -> bool:
+            is_requeued = asks_for_requeue(self._orders["batch"])
+            return bool(children.failure) or not children.workers() or is_requeued
+
+        def may_go_on() -> bool:
+            """A script goes on after an srun whose tasks finish unsignalled on other servers."""
+            survey = self._survey()
+            is_due = SAVE in orders_so_far() or self._peers.must_save or self._steps.news.is_bad
+            is_ready = not survey.missing_trainer() and (survey.trainers or is_due)
+            for_traps_s = min(self._orders["grace_s"], limit_s / 2) if survey.trapped else 0.0
+            is_cut_short = orders_so_far() - {SAVE} or self._peers.ended_by is not None
+            return (
+                bool(survey.members and (is_ready or is_cut_short))
+                or self.waiting.left_s <= for_traps_s
+            )
+
+        while self.waiting.until(lambda: has_ended() or may_go_on()) and not has_ended():
+            self._ask(force=True)
+            if not (self._ask_fault and self.waiting.left_s) or self._survey().asked:
+                break  # or else its training has ended by itself
+        return not has_ended()
+
+    def _survey(self) -> Survey:
+        children, batch = self._children, self._orders["batch"]
+        notice = batch["notice"] if batch else None
+        return Survey(
+            TaskFacts(
+                children.of_the_job(),
+                set(children.running),
+                [{it.pid for it in step.running} for step in self._steps.at_work()],
+                self._trainers.registered(),
+                self._orders["warning_signal"],
+                self._stop_orders.wanted.trainer,
+                notice["signal"] if notice and notice["to_script"] and self._is_stoppable else 0,
+                has_cgroup=bool(children.cgroup),
+                has_peers=bool(self._peers),
+            )
+        )
+
+    def _look_at_checkpoint(self) -> None:
+        """Unless a trainer is still saving or parked for an earlier request, which then counts."""
+        states = {said.state for said in self._trainers.registered().values()}
+        if not (self._checkpoint and (self._trainers.is_asking or "parked" in states)):
+            self._checkpoint = CheckpointPath(self._orders, self._save_limit_s / 4)
+            self.began_at = log_end(Path(self._orders["log_folder"]))
+
+    def _ask(
+        self, force: bool, is_off: Callable[[], bool] = bool, limit_s: float = math.inf
+    ) -> None:
+        trainers, self._ask_fault = self._trainers, ""
+        if not (trainers.registered() and (asked := [it.pid for it in self._survey().asked])):
+            return
+
+        def errors() -> list[str]:
+            answers = filter(None, map(trainers.answer_of, asked))
+            return [it.error or "its save failed" for it in answers if it.state == "failed"]
+
+        def have_answered() -> bool:
+            return all(trainers.answer_of(it) for it in trainers.registered().keys() & asked)
+
+        trainers.ask(force)
+        self.waiting.until(lambda: have_answered() or (errors() and not force) or is_off(), limit_s)
+        unparked = [_NOT_PARKED for pid in asked if not self._is_parked(pid)]
+        self._ask_fault = next(iter(errors() + unparked), "")
+
+    def _is_parked(self, pid: int) -> bool:
+        return (answer := self._trainers.answer_of(pid)) is not None and answer.state == "parked"
+
+    def _hold(self) -> Survey:
+        """Until two surveys agree, since a shell may fork or exec before it is frozen."""
+        survey, self._hold_fault = self._survey(), "its processes keep changing; try again"
+        for _ in range(_MOST_HOLD_ROUNDS):
+            refused = self._freezer.freeze(processes(survey.frozen))
+            self._freezer.thaw(processes(it for it in survey.members if it in survey.running))
+            before, survey = survey, self._survey()
+            if {it.pid for it in before.frozen} == {it.pid for it in survey.frozen}:
+                faults = [f"{it.title} cannot be frozen; run it without sudo" for it in refused]
+                faults += [_NOT_PARKED for it in survey.asked if not self._is_parked(it.pid)]
+                self._hold_fault = next(iter(faults), "")
+                break
+            if not self.waiting.left_s:
+                break
+        self._held = survey
+        return survey
+
+    def _agree(self, survey: Survey, must_save: bool) -> list[Member]:
+        """Returns what must get no signal, if a server stays silent.
+
+        Its trainers would save and exit with these, and a script there would go on.
+        """
+        waiting, peers, grace_s = self.waiting, self._peers, self._orders["grace_s"]
+        wrapped = [it for it in (*survey.told, *survey.services) if not self._is_bare(it, survey)]
+        wrapped = [it for it in wrapped if it in survey.told or not survey.trainers]
+        waiting.heed_orders()
+        failure, left_s = self._children.failure, waiting.left_s
+        self._say_held_at_s = time.monotonic() + PEER_AGREES_S
+        is_extra = not must_save  # so the grace counts from the end of this wait
+        if must_save:
+            wait_s = left_s / 2 if wrapped else min(left_s / 4, HOLD_AT_LIMIT_S)
+        elif wrapped:
+            wait_s = max(PEERS_WAIT_S, grace_s)
+        elif failure and failure["cause"] == "time_limit":  # at which the others hold unasked
+            wait_s, is_extra = min(PEER_AGREES_S, left_s / 4), False
+        else:
+            wait_s = PEERS_WAIT_S if survey.trainers or survey.clients else PEER_AGREES_S
+        waiting.leave_at_least(left_s + wait_s * is_extra)
+        have_agreed = waiting.until(lambda: not peers.unheld, wait_s)
+        waiting.end_within(left_s)
+        if orders_so_far() - {SAVE}:
+            waiting.leave_at_least(min(left_s, grace_s))
+        if peers.unheld & 1:  # the first server, which has the script
+            self._steps.disavow()
+        return [] if have_agreed else wrapped
+
+    def _keep_in_touch(self, must_save: bool) -> None:
+        """Shims that cannot reach each other take the scheduler's word that all are held.
+
+        A stoppable job that says so unasked is taken to be at its time limit.
+        """
+        self._peers.spread()
+        is_expected = must_save or STOP in orders_so_far() or not self._is_stoppable
+        if is_expected and time.monotonic() > self._say_held_at_s:
+            self._stop_orders.tell(is_held=True)
+
+    def _is_bare(self, trainer: Member, survey: Survey) -> bool:
+        """Whether it is the command that was given, or its rank, so that no server has a script."""
+        orders, root = self._orders, trainer.root
+        steps = (it for it in self._steps.at_work() if root.pid in [p.pid for p in it.running])
+        program, *rest = next(
+            (it.command for it in steps), orders["command"][len(orders["wrapper"]) :]
+        )
+        first, *others = root.words[-len(rest) - 1 :] or [""]
+        is_command = (Path(first).name, others) == (Path(program).name, rest)
+        drivers = [it for it in trainer.above() if it.role not in ("launcher", "wrapper")]
+        return is_command and all(it in survey.told for it in drivers)
+
+    def _stop_trainers(self, survey: Survey, last_steps: WindingUp, unsafe: list[Member]) -> Saved:
+        have_left, fault = last_steps.tell_trainers([it for it in survey.told if it not in unsafe])
+        fault = self._ask_fault or fault
+        if have_left and not (fault or unsafe):
+            self._steps.have_saved = bool(survey.trainers)
+            last_steps.tell_services(survey.services)
+        have_traps_ended = last_steps.end_the_rest()
+        if unsafe or not have_left or fault == _NOT_PARKED:
+            return Saved(save="too_late", fault=_NOT_TOLD if unsafe else fault)
+        if fault:
+            return Saved(save="failed", fault=fault)
+        if not have_traps_ended:
+            return Saved(save="too_late", fault="its srun or its script's trap did not end")
+        return Saved(
+            save="in_time" if survey.trainers else "no_trainer", fault=survey.trap_left_out()
+        )
+
+    def _with_evidence(self, saved: Saved, survey: Survey) -> Saved:
+        if missing := survey.missing_trainer() * (not self._steps.news.is_bad):
+            return Saved(save="too_late", fault=missing)
+        if self._checkpoint and saved["save"] in ("in_time", "no_trainer"):
+            limit_s = max(self.waiting.left_s, WATCHDOG_S)
+            saved["checkpoint_changed"] = self._checkpoint.has_changed(limit_s)
+        return saved

@@ -1,0 +1,61 @@
+"""What one shim knows about all the shims of its job, and with which of them it shares that.
+
+A set of node ranks is the bits of an integer: 2 KiB for 16,384 servers. Knowledge only grows, so
+two rolls are merged by their union, in any order and any number of times. A shim exchanges rolls
+with the servers at a distance of 1, 4, 16 and so on in each direction: 14 for 16,384 servers. News
+reaches all of them in about 10 rounds, and finds its way around any that are silent or gone.
+Standard library only, for the shim.
+"""
+
+from typing import NamedTuple
+
+from hocket.agent.shim.orders import Json
+
+_STRIDE = 4
+
+
+class Roll(NamedTuple):
+    there: int = 0  # whose shims have started
+    held: int = 0  # where no script can go on, whatever its trainer does
+    gone: int = 0  # whose tasks have ended
+    ended_by: int | None = None  # a server that ends the job, for a cause of its own
+    must_save: bool = False  # the job is at its time limit, or its stop has been agreed
+
+    def merged(self, other: "Roll") -> "Roll":
+        return Roll(
+            self.there | other.there,
+            self.held | other.held,
+            self.gone | other.gone,
+            other.ended_by if self.ended_by is None else self.ended_by,
+            self.must_save or other.must_save,
+        )
+
+    def to_json(self) -> Json:
+        sets = [f"{ranks:x}" for ranks in (self.there, self.held, self.gone)]
+        return {"sets": sets, "ended_by": self.ended_by, "must_save": self.must_save}
+
+    @classmethod
+    def from_json(cls, body: Json, servers: int) -> "Roll":
+        there, held, gone = (int(ranks, 16) & everyone(servers) for ranks in body["sets"])
+        if (ended_by := body["ended_by"]) is not None and not 0 <= (
+            ended_by := int(ended_by)
+        ) < servers:
+            raise ValueError("the node rank is out of bounds")
+        return cls(there, held, gone, ended_by, bool(body["must_save"]))
+
+    def neighbours(self, own: int, servers: int) -> set[int]:
+        """One that is gone is replaced by the next one beyond it."""
+        if not (left := everyone(servers) & ~self.gone & ~(1 << own)):
+            return set()
+        found, distance = set(), 1
+        while distance < servers:
+            ahead, behind = (own + distance) % servers, (own - distance) % servers
+            later = left >> ahead << ahead or left
+            earlier = left & everyone(behind + 1) or left
+            found |= {(later & -later).bit_length() - 1, earlier.bit_length() - 1}
+            distance *= _STRIDE
+        return found
+
+
+def everyone(servers: int) -> int:
+    return (1 << servers) - 1

@@ -1,0 +1,57 @@
+"""What a shim and its agent tell each other about stops. Standard library only, for the shim.
+
+The agent sends all that it wants, and the answer is all that the shim has to report. It asks when
+its orders change, when the shim rings its bell, and when it adopts the task. So neither a lost
+request nor a new agent needs a rule of its own.
+"""
+
+import os
+import threading
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from hocket.agent.shim.orders import BELL, Json
+from hocket.agent.shim.signals import wake_main_thread
+
+NEWS = b"n"  # what the bell gets when the report has changed
+
+
+class Wanted(NamedTuple):
+    trainer: str = ""  # the job's `--trainer`
+    stop: int = 0  # the number of the stop that is proposed, if any
+    serial: int = 0  # the monotonic clock, since requests may overtake each other
+
+
+class Report(NamedTuple):
+    is_held: bool = False  # for good
+    answered: int = 0  # the latest stop that it has prepared for, or declined
+    declined: str = ""  # why; empty if it has prepared
+    objection: str | None = None  # why it would decline a stop now; none until it has looked
+
+
+class StopOrders:
+    def __init__(self, trainer: str) -> None:
+        self.wanted, self.report = Wanted(trainer), Report()
+        self._lock = threading.Lock()
+
+    @property
+    def unanswered_stop(self) -> int:
+        return 0 if (stop := self.wanted.stop) == self.report.answered else stop
+
+    def exchange(self, body: Json) -> Json:
+        """On the request's own thread."""
+        with self._lock:
+            if body["serial"] > self.wanted.serial:
+                self.wanted = self.wanted._replace(**body)
+                wake_main_thread()
+        return self.report._asdict()
+
+    def tell(self, **news: Any) -> None:
+        if (report := self.report._replace(**news)) != self.report:
+            self.report = report
+            ring(NEWS)
+
+
+def ring(byte: bytes = b"!") -> None:
+    with suppress(BrokenPipeError, BlockingIOError):  # no agent is listening
+        os.write(BELL, byte)

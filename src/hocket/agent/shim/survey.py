@@ -1,0 +1,208 @@
+"""Which of a task's processes are its trainers, and whether it is safe to stop them.
+
+A process is a trainer by the first of these that the task has:
+
+1. It has registered through the library, to save when it is asked.
+2. The job names it with `--trainer`.
+3. It has registered a handler through the library.
+4. It is the batch script, and Slurm's `--signal=B:...` names that.
+5. It has a handler, and is a launcher's child or has only known helpers below it.
+
+Any other unknown program with a handler is a *service*. Trainers, services and what is below them
+keep running while the task is held, as do launchers, filters, mounts and srun. The rest is frozen.
+Never loosen a rule here to let a script through: add to `family`'s lists, or ask for a name.
+
+A survey changes nothing. Standard library only, for the shim.
+"""
+
+import re
+import signal
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from hocket.agent.shim.family import MOST_PROCESSES, Member, family_of
+from hocket.agent.shim.trainers import Registration
+from hocket.agent.shim.traps import has_trap, why_traps_cannot_run
+from hocket.site.prctl import STEP_CLIENT_TITLE
+
+_RETURNS_THE_CODE = re.compile(r"-[afq]*e\w*|--return")  # of the options of `script`
+
+
+class TaskFacts(NamedTuple):
+    roots: set[int]  # the shim's children that belong to the job, orphans included
+    own: set[int]  # those that it started as the job's processes
+    steps: list[set[int]]  # and as those of each of the job's steps
+    registered: Mapping[int, Registration]
+    signal: int
+    named: str = ""
+    script_signal: int = 0  # that the batch script asked for with B:
+    has_cgroup: bool = False
+    has_peers: bool = False
+
+
+class Survey:
+    def __init__(self, facts: TaskFacts) -> None:
+        self._facts = facts
+        self.roots, self.members = facts.roots, family_of(facts.roots)
+        self.signal = facts.signal  # for the trainers
+        self.asked = [it for it in self.members if self._state(it) not in ("", "handler")]
+        self.told = self._declared()  # the trainers that get the signal
+        self.services: list[Member] = []
+        self.clients = [it for it in self.members if self._is_client(it)]
+        self._doubtful: list[Member] = []  # which have a handler and unknown children
+        declared = [*self.asked, *self.told]
+        self._is_declared = bool(declared)
+        self._above_declared = {each for it in declared for each in it.above()}
+        self.running = {each for it in declared for each in (it, *it.below())} | {*self.clients}
+        for member in self.members:
+            if member not in self.running:
+                self._place(member)
+        self._choose_among_services({it.root for it in declared})
+        self.frozen = [it for it in self.members if it not in self.running]
+        shells = [
+            it for it in self.frozen if it.role == "shell" and it.process.catches(facts.signal)
+        ]
+        whys = {it: why_traps_cannot_run(it) for it in shells}
+        self.trapped = [it for it in shells if not whys[it]]
+        self.unsafe_traps = {
+            it: whys[it] for it in shells if whys[it] and has_trap(it, facts.signal)
+        }
+
+    @property
+    def trainers(self) -> list[Member]:
+        return [*self.asked, *self.told]
+
+    def objection(self) -> str:
+        """Why a stop must be declined now, and the cure. Empty if it is safe."""
+        return next(filter(None, self._objections()), "")
+
+    def missing_trainer(self) -> str:
+        """Each of the job's processes needs one, and so does each process of one of its steps."""
+        facts, alive = self._facts, {it.pid for it in self.members}
+        lacking = alive - {it.root.pid for it in (*self.trainers, *self.clients)}
+        lacks_in_steps = facts.steps and all(step & lacking for step in facts.steps)
+        has_only_srun = self.clients and not (self.trainers or facts.has_peers)
+        if not (facts.own & lacking or lacks_in_steps or has_only_srun):
+            return ""
+        name = signal.Signals(facts.signal).name
+        if facts.named:
+            return f"no process named {facts.named} handles {name} yet; wait, or change --trainer"
+        if shell := next((it for it in self.frozen if has_trap(it, facts.signal)), None):
+            cure = f"wait, or give --trainer {shell.name} if that trap saves"
+            return f"only a script's trap handles {name} so far; {cure}"
+        return f"none of its processes handles {name} yet; wait, or use save_if_asked"
+
+    def trap_left_out(self) -> str:
+        return next((f"a trap of {it.name} {why}" for it, why in self.unsafe_traps.items()), "")
+
+    def _objections(self) -> Iterator[str]:
+        yield from (
+            self._facts.registered[it.pid].objection for it in self.members if self._state(it)
+        )
+        if len(self.members) >= MOST_PROCESSES:
+            yield f"it has over {MOST_PROCESSES} processes on one server"
+        for member in self.frozen:
+            if member.process.title == STEP_CLIENT_TITLE:
+                yield f"{member.name} might go on after its steps; use srun, or give --trainer"
+        for member in self._doubtful:
+            yield f"{member.name} may be a trainer or only drive one; give --trainer NAME"
+        yield self.missing_trainer()
+        yield self.trap_left_out()
+        for member in self._unknown_readers():
+            yield f"{member.name} would lose the end of the trainer's output; use tee, or a file"
+        for member in self._possible_trainers():
+            yield f"{member.name} may be a trainer that cannot save yet; wait, or give --trainer"
+
+    def _state(self, member: Member) -> str:
+        registration = self._facts.registered.get(member.pid)
+        return registration.state if registration else ""
+
+    def _is_named(self, member: Member) -> bool:
+        return member.name == self._facts.named.rpartition("/")[2]
+
+    def _is_client(self, member: Member) -> bool:
+        """Whether it stands for steps, which their own shims stop."""
+        is_like_srun = member.process.title == STEP_CLIENT_TITLE and self._is_named(member)
+        return member.role == "srun" or is_like_srun
+
+    def _declared(self) -> list[Member]:
+        facts = self._facts
+        registered = [it for it in self.members if self._state(it) == "handler"]
+        if self.asked:
+            return registered
+        named = [it for it in self.members if self._is_named(it) and not self._is_client(it)]
+        named = list(_topmost(it for it in named if self._has_handler(it)))
+        if named or registered or facts.named or not (number := facts.script_signal):
+            return named or registered
+        scripts = [it for it in self.members if it.pid in facts.own and it.process.catches(number)]
+        self.signal = number if scripts else self.signal
+        return scripts
+
+    def _has_handler(self, member: Member) -> bool:
+        """A fork of the shim has the shim's blocked signals until it is ready for its exec."""
+        is_starting = member.process.is_fork and member.pid in self._started()
+        return member.process.handles(self._facts.signal) and not is_starting
+
+    def _started(self) -> set[int]:
+        return self._facts.own.union(*self._facts.steps)
+
+    def _place(self, member: Member) -> None:
+        if self._must_keep_running(member):
+            self.running.add(member)
+        is_driver = member in self._above_declared or member.process.title == STEP_CLIENT_TITLE
+        if member.role != "unknown" or is_driver or not self._has_handler(member):
+            return
+        is_rank = member.parent and member.parent.role == "launcher"
+        known = [it for it in member.children if is_rank or it.role in ("helper", "filter")]
+        if any(it in self._doubtful for it in member.above()):
+            return
+        if known != member.children:
+            if self._is_declared or self._facts.named:
+                return
+            self._doubtful.append(member)
+        self.services.append(member)
+        self.running.update([member], known, *(it.below() for it in known))
+
+    def _must_keep_running(self, member: Member) -> bool:
+        if member.role == "terminal":  # which pauses itself if its command gets SIGSTOP
+            return self._facts.has_cgroup and any(map(_RETURNS_THE_CODE.fullmatch, member.words))
+        is_filter = member.role == "filter" and member.input is not None
+        return is_filter or member.role in ("launcher", "mount")
+
+    def _choose_among_services(self, served: set[Member]) -> None:
+        """One started with `&` is a trainer only if it is like one, or there is no other."""
+        started = set() if self._facts.named else self._started()
+        possible = [it for it in self.services if it.root.pid in started and it.root not in served]
+        foreground = [it for it in possible if not it.process.is_background]
+        names, roots = {it.name for it in foreground}, {it.root for it in foreground}
+        self.told += [it for it in possible if it.name in names or it.root not in roots]
+        self.services = [it for it in self.services if it not in self.told]
+
+    def _unknown_readers(self) -> Iterator[Member]:
+        """A shell that has left the reading to a filter is none."""
+        above = {each for it in (*self.trainers, *self.clients) for each in it.above()}
+        reached = {end.pipe for it in (*self.trainers, *self.clients) for end in it.outputs}
+        filters = [it for it in self.running if it.role == "filter"]
+        for _ in filters:
+            reached |= {end.pipe for it in filters if it.input in reached for end in it.outputs}
+        unread = reached - {it.input for it in filters}
+        for member in self.frozen:
+            if member.role == "terminal" if member in above else member.input in unread:
+                yield member
+
+    def _possible_trainers(self) -> Iterator[Member]:
+        """What uses an accelerator, or runs in the foreground beside a guess in the background."""
+        is_guess = self.told and not self._is_declared
+        is_weak = is_guess and all(it.process.is_background for it in self.told)
+        above = {each for it in self.told for each in it.above()}
+        for member in self.frozen:
+            if member.role == "unknown" and member not in self._above_declared:
+                is_beside = is_weak and member.parent in above and member not in above
+                is_in_front = is_beside and not member.process.is_background
+                if is_in_front or member.process.has_accelerator_open():
+                    yield member
+
+
+def _topmost(some: Iterable[Member]) -> Iterator[Member]:
+    members = list(some)
+    return (it for it in members if not any(each in members for each in it.above()))

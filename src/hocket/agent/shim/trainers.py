@@ -1,0 +1,153 @@
+"""The socket at which trainers that use Hocket's library register, and are asked to save.
+
+Each rank has a connection of its own, and the kernel says whose it is. Each side sends lines of
+JSON. A line is the sender's whole state, and nothing is acknowledged.
+
+    trainer   {"state": "ready"}                            it saves and parks when it is asked
+              {"state": "handler"}                          it saves on the job's signal, and exits
+              {"state": "parked", "ask": N}                 every rank has saved, and it waits
+              {"state": "failed", "ask": N, "error": ...}   it did not save
+              with any of these, "objection": ...           why it must not be stopped for now
+    shim      {"ask": N, "force": ...}                      save and park; with 0, train on
+
+With "force" the end cannot be declined, so objections do not count.
+Standard library only, for the shim.
+"""
+
+import json
+import os
+import selectors
+import socket
+import struct
+import threading
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.timeouts import ENDING_POLL_S, PEERS_WAIT_S
+
+TRAINERS_VARIABLE = "HOCKET_STOPS"
+MOST_TRAINERS = 256
+MOST_LINE_BYTES = 1 << 16
+_CREDENTIALS = struct.Struct("3i")  # a process id, and its account and group
+
+
+class Registration(NamedTuple):
+    state: str
+    objection: str = ""
+    ask: int = 0
+    error: str = ""
+
+
+@dataclass
+class _Trainer:
+    pid: int
+    said: Registration | None = None
+    unfinished: bytes = b""  # line
+
+
+class Trainers:
+    def __init__(self) -> None:
+        self.has_news = False
+        self._ask = self._last_ask = 0
+        self.is_forcing, self._asked_s = False, 0.0
+        self._trainers: dict[socket.socket, _Trainer] = {}
+        self._lock = threading.Lock()
+        self._listener, self._is_closed = socket.socket(socket.AF_UNIX), False
+
+    def listen(self, path: Path, owner: tuple[int, int] | None) -> None:
+        listener = self._listener
+        os.fchmod(listener.fileno(), 0o600)
+        listener.bind(str(path))
+        os.chown(path, *owner or (-1, -1), follow_symlinks=False)
+        listener.listen(MOST_TRAINERS)
+        threading.Thread(target=self._serve, args=[listener], daemon=True).start()
+
+    def close(self) -> None:
+        self._is_closed = True
+        with suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RDWR)  # which wakes the thread
+
+    @property
+    def is_asking(self) -> bool:
+        return bool(self._ask)
+
+    def registered(self) -> dict[int, Registration]:
+        """By process id."""
+        with self._lock:
+            return {each.pid: each.said for each in self._trainers.values() if each.said}
+
+    def answer_of(self, pid: int) -> Registration | None:
+        """To the present request.
+
+        One that parked on its peers' word may be stuck waiting for a peer that is gone. If the end
+        is forced, and it says no more for a while, that counts as its answer.
+        """
+        if not (self._ask and (said := self.registered().get(pid))):
+            return None
+        is_stuck = self.is_forcing and time.monotonic() > self._asked_s + PEERS_WAIT_S
+        return said if said.ask == self._ask or (is_stuck and said.state == "parked") else None
+
+    def ask(self, force: bool) -> None:
+        self._last_ask, self._asked_s = self._last_ask + 1, time.monotonic()
+        self._tell_all(self._last_ask, force)
+
+    def unpark(self) -> None:
+        if self._ask:
+            self._tell_all(0, False)
+
+    def _tell_all(self, ask: int, force: bool) -> None:
+        with self._lock:
+            self._ask, self.is_forcing = ask, force
+            for connection in self._trainers:
+                self._tell(connection)
+
+    def _tell(self, connection: socket.socket) -> None:
+        with suppress(OSError):  # it has gone, or reads nothing
+            connection.send(
+                json.dumps({"ask": self._ask, "force": self.is_forcing}).encode() + b"\n"
+            )
+
+    def _serve(self, listener: socket.socket) -> None:
+        (selector := selectors.PollSelector()).register(listener, selectors.EVENT_READ)
+        while not self._is_closed:
+            for key, _ in selector.select():
+                with self._lock, suppress(OSError):
+                    if key.data is None:
+                        self._admit(listener.accept()[0], selector)
+                    elif not self._read(key.data):
+                        selector.unregister(key.data)
+                        del self._trainers[key.data]
+                        key.data.close()
+            self.has_news = True
+            wake_main_thread()
+            time.sleep(ENDING_POLL_S)  # so that no job can keep its shim busy
+
+    def _admit(self, connection: socket.socket, selector: selectors.BaseSelector) -> None:
+        if len(self._trainers) >= MOST_TRAINERS:
+            connection.close()
+            return
+        connection.setblocking(False)
+        whose = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+        self._trainers[connection] = _Trainer(_CREDENTIALS.unpack(whose)[0])
+        selector.register(connection, selectors.EVENT_READ, connection)
+        if self._ask:
+            self._tell(connection)
+
+    def _read(self, connection: socket.socket) -> bool:
+        """False once it has closed, or has sent nonsense."""
+        trainer = self._trainers[connection]
+        with suppress(Exception):  # the job may send anything
+            data = connection.recv(MOST_LINE_BYTES)
+            lines, _, trainer.unfinished = (trainer.unfinished + data).rpartition(b"\n")
+            if lines:
+                said = json.loads(lines.rpartition(b"\n")[2])
+                objection, error = (str(said.get(name) or "") for name in ("objection", "error"))
+                trainer.said = Registration(
+                    str(said["state"]), objection, said.get("ask", 0), error
+                )
+            return bool(data) and len(trainer.unfinished) < MOST_LINE_BYTES
+        return False

@@ -1,0 +1,70 @@
+"""Keeps a trainer that prints from waiting for a frozen reader, and finds its last words.
+
+Standard library only, for the shim.
+"""
+
+import os
+import re
+import select
+from collections.abc import Iterable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from hocket.agent.shim.family import Member
+from hocket.agent.shim.logs import Log
+from hocket.agent.shim.step import in_thread
+from hocket.agent.timeouts import SHIM_POLL_S
+
+OUTPUT_LINES = 5
+OUTPUT_LETTERS = 600
+_READ_BYTES = 1 << 16
+_ERROR = re.compile(r"(\[\w+\]: ?)?[\w.]*(Error|Exception)(:|$)")
+
+
+def drain_into_log(running: Iterable[Member], frozen: Iterable[Member], log: int | None) -> None:
+    """`log` is a pipe that the shim copies to the log. Without one, the output is dropped."""
+    ends = [end for member in running for end in member.pipe_ends]
+    unread = {end.pipe for member in frozen for end in member.pipe_ends if end.reads}
+    unread -= {end.pipe for end in ends if end.number == 0}
+    for end in {it.pipe: it for it in ends if it.number in (1, 2) and it.pipe in unread}.values():
+        if (source := end.open(os.O_RDONLY)) is not None:
+            in_thread(_copy, source, os.devnull if log is None else f"/proc/self/fd/{log}")
+
+
+def _copy(source: int, path: str) -> None:
+    with suppress(OSError), ExitStack() as stack:
+        stack.callback(os.close, source)
+        stack.callback(os.close, sink := os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+        (room := select.poll()).register(sink, select.POLLOUT)
+        os.set_blocking(source, True)
+        while data := os.read(source, _READ_BYTES):
+            while data and room.poll(1000 * SHIM_POLL_S):  # the log may have been closed
+                with suppress(BlockingIOError):
+                    data = data[os.write(sink, data) :]
+
+
+def log_end(folder: Path) -> int:
+    try:
+        return Log(folder).read(-1, 0)[2]
+    except OSError:
+        return 0
+
+
+def last_lines(folder: Path, signalled_at: int) -> str:
+    """The job's last output, up to the first error after the signal.
+
+    Launchers and peers add their own errors after that one.
+    """
+    try:
+        after = _lines(Log(folder).read(signalled_at, _READ_BYTES)[1])
+        last = _lines(Log(folder).read(-_READ_BYTES, _READ_BYTES)[1])
+    except OSError:
+        return ""
+    error = next((at for at, line in enumerate(after) if _ERROR.match(line)), None)
+    lines = last if error is None else after[: error + 1]
+    return "\n".join(lines[-OUTPUT_LINES:])[-OUTPUT_LETTERS:]
+
+
+def _lines(output: bytes) -> list[str]:
+    lines = filter(str.strip, output.decode(errors="replace").splitlines())
+    return ["".join(letter if letter.isprintable() else " " for letter in line) for line in lines]

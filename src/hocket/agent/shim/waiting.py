@@ -1,0 +1,52 @@
+"""How a shim's main thread waits while its job ends. Standard library only, for the shim."""
+
+import math
+import time
+from collections.abc import Callable
+
+from hocket.agent.shim.children import Children
+from hocket.agent.shim.freezer import Freezer
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.signals import SAVE, await_signal, orders_so_far
+from hocket.agent.timeouts import ENDING_POLL_S, SHIM_POLL_S
+
+
+class Waiting:
+    def __init__(self, orders: Orders, children: Children, freezer: Freezer) -> None:
+        self.deadline_s = math.inf  # by which the job must be gone, once it is told to end
+        self.meanwhile: Callable[[], object] = lambda: None
+        self._has_only_grace = False
+        self._orders, self._children, self._freezer = orders, children, freezer
+
+    @property
+    def left_s(self) -> float:
+        """A job whose container has ended gets no time, since its files may be gone."""
+        has_lost_container = bool(self._orders["container"]) and not self._children.runtime
+        return 0.0 if has_lost_container else max(0.0, self.deadline_s - time.monotonic())
+
+    def end_within(self, limit_s: float) -> None:
+        self.deadline_s = min(self.deadline_s, time.monotonic() + limit_s)
+
+    def leave_at_least(self, least_s: float) -> None:
+        self.deadline_s = max(self.deadline_s, time.monotonic() + least_s)
+
+    def heed_orders(self) -> None:
+        """A cancellation or a shutdown cuts the time down to the job's grace, once."""
+        if not self._has_only_grace and orders_so_far() - {SAVE}:
+            self._has_only_grace = True
+            self.end_within(self._orders["grace_s"])
+
+    def until(self, is_so: Callable[[], object], limit_s: float = math.inf) -> bool:
+        """False if the limit or the deadline comes first."""
+        until_s, pause_s = time.monotonic() + limit_s, ENDING_POLL_S
+        while True:
+            self.heed_orders()
+            self._children.reap()
+            self.meanwhile()
+            if is_so():
+                return True
+            if (left_s := min(self.left_s, until_s - time.monotonic())) <= 0:
+                return False
+            await_signal(min(pause_s, left_s))
+            self._freezer.keep_frozen()
+            pause_s = min(1.2 * pause_s, SHIM_POLL_S)

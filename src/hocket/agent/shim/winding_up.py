@@ -1,0 +1,208 @@
+"""The last steps of `ending`: tell, traps and kill. Standard library only, for the shim."""
+
+import signal
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
+
+from hocket.agent.shim.children import Children
+from hocket.agent.shim.family import Member, family_of, processes
+from hocket.agent.shim.freezer import Freezer
+from hocket.agent.shim.orders import Orders
+from hocket.agent.shim.survey import Survey
+from hocket.agent.shim.traps import arm_traps, remind
+from hocket.agent.shim.unread_output import drain_into_log
+from hocket.agent.shim.waiting import Waiting
+from hocket.agent.timeouts import FILTERS_S, OUTPUT_FLUSH_S, TRAPS_AT_LEAST_S
+
+_SUBMITIT_CODE = 255
+
+
+class WindingUp:
+    """For a task that is held."""
+
+    def __init__(
+        self, orders: Orders, survey: Survey, children: Children, freezer: Freezer, waiting: Waiting
+    ) -> None:
+        self._orders, self._survey, self._children = orders, survey, children
+        self._freezer, self._waiting, self._number = freezer, waiting, orders["warning_signal"]
+        running = [it for it in survey.members if it in survey.running]
+        self._filters = {it for it in running if it.role in ("filter", "terminal")}
+        self._kept = self._filters | {it for it in running if it.role == "mount"}
+
+    def tell_trainers(self, trainers: list[Member]) -> tuple[bool, str]:
+        """Signals them, and waits. Returns whether they left in time, and any sign of a failure."""
+        self._drain(self._survey.frozen)
+        reporters = list(dict.fromkeys(map(self._reporter_of, trainers)))
+        self._send(trainers, self._survey.signal)
+        is_restarted = partial(self._has_restarted, trainers)
+        if not self._waiting.until(lambda: _have_left(reporters) or is_restarted()):
+            return False, ""
+        if not _have_left(reporters):
+            return True, "its launcher started it again, as after a failure"
+        self._children.reap()
+        number = self._survey.signal
+        good = {0, -number, 128 + number, _SUBMITIT_CODE} if self._orders["checkpoint"] else {0}
+        codes = map(self._exit_code_of, reporters)
+        return True, next((_describe(code) for code in codes if code not in good), "")
+
+    def tell_services(self, services: list[Member]) -> None:
+        self._send(services, self._number)
+        share = 0.5 if self._survey.trainers else 1.0
+        self._waiting.until(partial(_have_left, services), share * self._waiting.left_s)
+
+    def end_the_rest(self) -> bool:
+        """Kills it, and runs its traps once srun has left. False if the time runs out."""
+        clients = self._survey.clients
+        return self._end(clients, lambda it: it not in clients)
+
+    def warn_all(self, unwarned: Collection[Member]) -> bool:
+        """In place of all the above, for a job that is not stoppable.
+
+        All but its shells get the warning. Returns whether any trap was left out.
+        """
+        doomed = self._not_to_be_warned() | set(unwarned)
+        free = [it for it in self._survey.members if it not in doomed and it not in self._kept]
+        relays = {it: self._relay_above(it, doomed) for it in free}
+        self._drain(doomed)
+        self._freezer.freeze(processes(it for it in self._survey.members if it in doomed))
+
+        def warn() -> None:
+            due = [it for it, relay in relays.items() if not (relay and relay.is_alive())]
+            self._send(due, self._number)
+            for member in due:
+                del relays[member]
+
+        if self._waiting.left_s:
+            warn()
+            self._freezer.thaw(processes(free))
+            self._send([it for it in free if it.process.is_paused], signal.SIGCONT)
+        awaited = [it for it in free if not it.process.ignores(self._number)]
+        self._end(awaited, doomed.__contains__, warn)
+        self._waiting.until(partial(self._has_only_kept, warn))
+        return not doomed.isdisjoint(self._survey.unsafe_traps)
+
+    def await_filters(self) -> None:
+        if not _have_left(self._filters):
+            self._waiting.leave_at_least(FILTERS_S)
+            self._waiting.until(partial(_have_left, self._filters), OUTPUT_FLUSH_S)
+
+    def _not_to_be_warned(self) -> set[Member]:
+        """Shells, and what would pass the warning on to one, or would die of it above one.
+
+        Where nothing could save, a shell that has its own way with the signal is left to that.
+        """
+        survey, found = self._survey, set[Member]()
+        could_save = survey.trainers or survey.services or survey.clients
+        for member in reversed(survey.members):
+            dies = member.process.dies_of(self._number)
+            if member.role == "shell":
+                has_own_way = member in survey.unsafe_traps or member.process.ignores(self._number)
+                found.update([member] if could_save or not has_own_way else [])
+            elif member.role == "wrapper" or (
+                (dies or member.role == "launcher") and not found.isdisjoint(member.children)
+            ):
+                found.add(member)
+        return found - set(survey.told) - self._kept
+
+    def _relay_above(self, member: Member, doomed: set[Member]) -> Member | None:
+        """A program with a handler is trusted to warn the process groups that it has made."""
+        others = (it for it in member.above() if it.process.group != member.process.group)
+        relays = (it for it in others if it not in doomed and it not in self._kept)
+        return next((it for it in relays if it.process.handles(self._number)), None)
+
+    def _has_only_kept(self, meanwhile: Callable[[], None]) -> bool:
+        """Whatever the warned processes or the traps have started counts too."""
+        meanwhile()
+        kept = {it.pid for it in self._kept}
+        return all(it.pid in kept for it in family_of(self._children.of_the_job()))
+
+    def _end(
+        self,
+        awaited: list[Member],
+        is_doomed: Callable[[Member], bool],
+        meanwhile: Callable[[], None] = lambda: None,
+    ) -> bool:
+        """Ends the doomed from the innermost out, each once the awaited below it have left."""
+        left = [it for it in self._survey.members if is_doomed(it) and it not in self._kept]
+        self._freezer.freeze(processes(left))
+        trapped = [it for it in self._survey.trapped if is_doomed(it)]
+        killed: list[Member] = []
+
+        def advance() -> bool:
+            meanwhile()
+            for shell in trapped:
+                remind(shell)
+            busy = _above_the_living([*awaited, *trapped])
+            due = [it for it in reversed(left) if it not in busy]
+            killed.extend(self._kill(it for it in due if it not in trapped))
+            dying = _above_the_living(killed)
+            for shell in (it for it in due if it in trapped and it not in dying):
+                self._run_traps(shell)
+            left[:] = [it for it in left if it in busy or (it in trapped and it in dying)]
+            return not left and _have_left([*awaited, *trapped])
+
+        was_in_time = self._waiting.until(lambda: advance() or _have_left(awaited))
+        if not _have_left(trapped):
+            self._kill(reversed(awaited))
+            self._waiting.leave_at_least(min(TRAPS_AT_LEAST_S, self._orders["grace_s"]))
+        has_ended = self._waiting.until(advance)
+        self._kill(reversed([*left, *awaited]))
+        return was_in_time and has_ended
+
+    def _run_traps(self, shell: Member) -> None:
+        if arm_traps(shell):
+            self._freezer.thaw([shell.process])
+        else:
+            self._kill([shell])
+
+    def _kill(self, members: Iterable[Member]) -> list[Member]:
+        killed = list(members)
+        for member in killed:
+            if member.process.dies_of(self._number) and self._orders["grace_s"]:
+                self._children.killed_unwarned.add(member.pid)
+            member.process.send(signal.SIGKILL)
+        return killed
+
+    def _send(self, members: Iterable[Member], number: int) -> None:
+        for member in members if self._waiting.left_s else ():
+            member.process.send(number)
+
+    def _drain(self, frozen: Collection[Member]) -> None:
+        log = next(iter(self._children.log_pipes.values()), None)
+        drain_into_log(set(self._survey.members).difference(frozen), frozen, log)
+
+    def _reporter_of(self, trainer: Member) -> Member:
+        """Whose exit code stands for it. That one's parent is frozen, so it stays a zombie."""
+        while trainer.parent and trainer.parent in self._survey.running:
+            trainer = trainer.parent
+        return trainer
+
+    def _has_restarted(self, trainers: list[Member]) -> bool:
+        """Whether a launcher has new ranks in their place."""
+        ranks = {it.parent: it for it in trainers if it.parent and it.parent.role == "launcher"}
+        known = {it.pid for it in self._survey.members}
+        return _have_left(trainers) and any(
+            child.pid not in known and child.arguments() == rank.words
+            for launcher, rank in ranks.items()
+            for child in launcher.process.children()
+        )
+
+    def _exit_code_of(self, member: Member) -> int | None:
+        zombie = member.process.now()
+        return zombie.exit_code() if zombie else self._children.codes.get(member.pid)
+
+
+def _have_left(members: Iterable[Member]) -> bool:
+    return not any(map(Member.is_alive, members))
+
+
+def _above_the_living(members: Iterable[Member]) -> set[Member]:
+    return {each for it in members if it.is_alive() for each in it.above()}
+
+
+def _describe(code: int | None) -> str:
+    if code is None:
+        return "its exit code could not be seen"
+    if code < 0:
+        return f"it was ended by signal {-code} ({signal.strsignal(-code)})"
+    return f"it exited with code {code}"
