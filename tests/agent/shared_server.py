@@ -89,7 +89,7 @@ def build_image(folder: Path) -> str:
         archive.add(root.parent, ".")
     shutil.rmtree(root.parent)
     variables = ["PATH=/bin:/of/image", "GREETING=image", "FLAVOUR=two words", "WORLD_SIZE=99"]
-    variables.append("PYTHONUNBUFFERED=image")
+    variables += ["PYTHONUNBUFFERED=image", "BASH_ENV=/etc/bashrc"]
     digest = "sha256:" + hashlib.sha256(layer.read_bytes()).hexdigest()
     files = {
         "config.json": {

@@ -10,6 +10,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from hocket.agent.shim.traps import prelude_variables
 from hocket.model.batch import Batch
 from hocket.model.messages import Exit, Launch
 from hocket.model.resources import ServerSize
@@ -103,6 +104,12 @@ def test_an_images_variables_beat_a_logins_but_not_those_chosen(server, schedule
     assert scheduler.exit_of("1").is_success and scheduler.exit_of("2").is_success
     assert scheduler.log("1") == "/bin:/mine,two words,,login,login,image,0\n"
     assert scheduler.log("2") == "/bin:/of/image,two words,login,login,login,image,1\n"
+
+
+def test_an_images_bash_env_follows_the_shims_prelude(server, scheduler):
+    scheduler.desire(server.job("1", 'printf %s "$BASH_ENV"', login_env={"BASH_ENV": "/lmod"}))
+    assert scheduler.exit_of("1").is_success
+    assert {"BASH_ENV": scheduler.log("1")} == prelude_variables({"BASH_ENV": "/etc/bashrc"})
 
 
 @pytest.mark.parametrize("runtime", ["apptainer --nv"])

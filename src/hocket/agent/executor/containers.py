@@ -17,6 +17,7 @@ from pathlib import Path
 
 from hocket.agent.executor.launcher import find_program
 from hocket.agent.shim.launcher import PREFIX
+from hocket.agent.shim.traps import PRELUDE_VARIABLE
 from hocket.model import words
 from hocket.model.errors import HocketError
 
@@ -81,6 +82,7 @@ _START = {
 # Variables rank so: a login's, the image's, those that the user chose, Hocket's. The submitter's
 # arrive under PREFIX, and the next shell restores them. $1 names those that yield to the image's.
 # Apptainer keeps the GPU driver's libraries at the end of any library path, and so do we.
+# The image's BASH_ENV follows the shim's prelude, as a job's own does.
 _LIBRARIES = f"{PREFIX}LD_LIBRARY_PATH"
 _INSIDE = f"""
 unset PATH LANG $1; ours=$(export -p); . "$0/variables"; eval "$ours"
@@ -90,6 +92,7 @@ done
 case ${{{_LIBRARIES}+set}}:$LD_LIBRARY_PATH in set*:/.singularity.d/libs)
     {_LIBRARIES}=${{{_LIBRARIES}:+${_LIBRARIES}:}}/.singularity.d/libs
 esac
+[ -z "$BASH_ENV" ] || BASH_ENV='${{{PRELUDE_VARIABLE}:-'$BASH_ENV'}}'
 shift; exec "$@"
 """
 
