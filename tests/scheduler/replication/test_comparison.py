@@ -11,6 +11,7 @@ from hocket.model.spec import JobSpec
 from hocket.scheduler.core.state.commands import Submit
 from hocket.scheduler.replication import compaction
 from hocket.store.layout import MANIFEST_KEY, chunk_key, open_chunk, open_manifest
+from tests.scheduler.core.driver import Driver
 from tests.scheduler.invariants import contents, loaded
 from tests.scheduler.simulation.world import World
 from tests.scheduler.test_simulation import propose
@@ -134,3 +135,9 @@ def test_three_that_each_read_an_entry_their_own_way_agree_again(world):
     assert watch(world, 60.0) == {0, 1, 2}
     assert not watch(world, 15.0) and published(world).ledger.position > position
     assert {node.replica.state.jobs["2"].key for node in world.network.nodes} == {"misread0"}
+
+
+def test_a_diverged_leader_that_takes_an_array_for_a_job_halts_nobody():
+    site = Driver()
+    site.place(site.submit(JobSpec(("train",), 8, array="0-3")), 0)
+    assert not any(site.busy_slots)

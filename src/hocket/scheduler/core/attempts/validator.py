@@ -60,7 +60,7 @@ def carry_out(state: State, command: Decided) -> None:
     if job and command.seen is not None and command.seen < job.revised and job.state == "queued":
         return  # the facts that take this job back from the planner are on their way
     match command.decision, job:
-        case Start() as start, Job(state="queued") as job:
+        case Start() as start, Job(state="queued", array=None) as job:
             _start(state, job, start, command)
         case Replan() as replan, Job(is_placed=True, latest=Attempt(partly_released=False)) as job:
             _replan(state, job, replan)
