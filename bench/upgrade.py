@@ -18,12 +18,15 @@ from tests.scheduler.upgrade import replay
 RELEASES = {1: "4c3e1ae", 5: "9f4f987"}  # by the format of their state
 
 
+def check_out(commit: str, folder: str, *paths: str) -> None:
+    archive = subprocess.check_output(["git", "archive", commit, *paths])
+    subprocess.run(["tar", "-x"], input=archive, cwd=folder, check=True)
+
+
 def write_logs(version: int, file: Path, seed: int, count: int) -> None:
     with tempfile.TemporaryDirectory() as checkout:
-        parts = [RELEASES[version], "src", "tests"], [RELEASES[5], "tests/scheduler/stored_logs.py"]
-        for part in parts:
-            archive = subprocess.check_output(["git", "archive", *part])
-            subprocess.run(["tar", "-x"], input=archive, cwd=checkout, check=True)
+        check_out(RELEASES[version], checkout, "src", "tests")
+        check_out(RELEASES[5], checkout, "tests/scheduler/stored_logs.py")
         shutil.copy(Path(replay.__file__).with_name("writer.py"), checkout)
         command = sys.executable, "writer.py", file.resolve(), str(seed), str(count)
         subprocess.run(command, cwd=checkout, env=os.environ | {"PYTHONPATH": "src"}, check=True)
