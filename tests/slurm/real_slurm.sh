@@ -22,6 +22,7 @@ SlurmUser=root
 StateSaveLocation=/run/slurm/state
 SlurmdSpoolDir=/run/slurm/%n
 SlurmdPidFile=/run/slurm/%n.pid
+SlurmctldLogFile=/run/slurm/log
 MailProg=/bin/true
 ProctrackType=proctrack/pgid
 TaskPlugin=task/none
@@ -33,13 +34,16 @@ SlurmdParameters=config_overrides
 EnforcePartLimits=ALL
 SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0,bf_interval=-1
 NodeName=n[1-4] NodeHostname=login NodeAddr=127.0.0.1 Port=[7001-7004] Sockets=1 CoresPerSocket=96 RealMemory=983040 Gres=gpu:8
-PartitionName=default Nodes=ALL Default=YES
+PartitionName=gpu Nodes=ALL Default=YES
 END
 mungekey --create --keyfile /run/munge/key
 munged --force --origin=127.0.0.1 --key-file=/run/munge/key --log-file=/run/munge/log --seed-file=/run/munge/seed
 slurmctld
 for node in n{1..4}; do slurmd -N $node; done
-until [ "$(sinfo --noheader --states=idle --format=%D)" = 4 ]; do sleep 0.1; done
+until [ "$(sinfo --noheader --states=idle --format=%D)" = 4 ]; do
+    [ $SECONDS -lt 60 ] || { cat /run/slurm/log >&2; exit 1; }
+    sleep 0.1
+done
 
 for script in *.sbatch; do # one at a time, so that each finds the nodes empty
     name=${script%.sbatch}
