@@ -158,10 +158,10 @@ def test_a_variable_named_rank_is_the_user_s(client: Client) -> None:
 
 
 def test_export_does_not_split_within_quotes() -> None:
-    variables = exported("""NONE,"SEEDS=1,2,3",'A=x,"y',B="4,5",C=6""")
+    variables = exported("""NONE,"SEEDS=1,2,3",'A=x,"y',B="4,5",C=6""", {}).assigned
     assert variables.items() >= {"SEEDS": "1,2,3", "A": 'x,"y', "B": '"4,5"', "C": "6"}.items()
     with pytest.raises(HocketError, match="--export has a quote that is not closed"):
-        exported('ALL,"SEEDS=1,2')
+        exported('ALL,"SEEDS=1,2', {})
 
 
 def test_the_umask_goes_from_sbatch_to_the_script_and_from_srun_to_its_tasks(

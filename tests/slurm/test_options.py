@@ -67,7 +67,7 @@ def test_a_script_as_people_write_one() -> None:
     assert (spec.output, spec.error, spec.workdir) == ("logs/%x#%A_%a.out", "logs/%j.err", "/data")
     assert spec.batch and spec.batch.notice == Notice("SIGUSR1", 90, to_script=True)
     assert spec.batch.append and spec.batch.only_if_lost and spec.restarts
-    assert spec.env["SEED"] == "1" and "PATH" not in spec.env
+    assert spec.env["SEED"] == "1" and "PATH" not in spec.whole_env
 
 
 @pytest.mark.parametrize(
@@ -116,9 +116,9 @@ def test_a_job_does_not_inherit_the_place_of_the_job_that_submits_it(
     for name in "SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE", "HOCKET_SITE", "DATA":
         monkeypatch.setenv(name, "1")
     monkeypatch.setenv("LATIN", "caf\udce9")
-    assert job("-J x").env["DATA"] == "1"
-    assert not job("-J x").env.keys() & {"SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE"}
-    assert job("--export=NONE").env.keys() & {"HOCKET_SITE", "DATA"} == {"HOCKET_SITE"}
+    assert job("-J x").whole_env["DATA"] == "1"
+    assert not job("-J x").whole_env.keys() & {"SLURM_ARRAY_TASK_ID", "SLURM_NTASKS", "HOCKET_GATE"}
+    assert job("--export=NONE").whole_env.keys() & {"HOCKET_SITE", "DATA"} == {"HOCKET_SITE"}
 
 
 def test_a_recipe_follows_the_script_and_not_the_login(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -56,7 +56,7 @@ def test_a_script_s_key_can_be_sent_again_from_another_login() -> None:
     line = "hocket submit --hold --key logins job.sbatch"
     assert printed(f"SSH_TTY=/dev/pts/1 {line}") == printed(f"SSH_CONNECTION=2 {line}")
     other = shell(f"RATE=0.1 {line}")
-    assert (other.returncode, "RATE" in other.stderr) == (1, True)
+    assert (other.returncode, "which differs" in other.stderr) == (1, True)
     assert shell(f"SSH_CONNECTION=2 {line} argument").returncode == 1
 
 
@@ -73,7 +73,7 @@ def test_a_setting_does_not_pass_for_a_variable_of_the_login(name: str, line: st
     line = f"unset STY; {line} --hold --key {name} job.sbatch"
     printed(line.format(5))
     other = shell(line.format(10))
-    assert (other.returncode, f"value of {name}" in other.stderr) == (1, True)
+    assert (other.returncode, "which differs" in other.stderr) == (1, True)
 
 
 def test_a_requeued_script_can_send_its_keys_again(client: Client) -> None:

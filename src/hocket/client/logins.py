@@ -1,34 +1,111 @@
-"""A batch job has all its submitter's variables, some of which differ from login to login.
+"""What a job gets from the process that submits it: the environment and the working folder."""
 
-So does the folder of Slurm's commands on the PATH of each attempt of a script that submits others.
-A job that differs only in those is the same job, and its key may be sent again.
-"""
-
+import hashlib
 import os
 import re
-from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
 
+from msgspec.structs import replace
+
+from hocket.model.batch import TORCHRUN_VARIABLE
+from hocket.model.errors import complain
+from hocket.model.spec import JobSpec
+
+SITE_VARIABLES = "HOCKET_SITE", "HOCKET_USER"  # with these, a job can submit others
+NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
+
+_OF_THIS_PROCESS = re.compile(
+    r"(HOCKET|SLURMD)_.*|(CUDA|NVIDIA|ROCR|HIP)_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|HOSTNAME|_"
+)
+# Slurm's output variables. Any other SLURM_ variable is the user's own.
+_OF_AN_ALLOCATION = re.compile(
+    r"""SLURM_(
+        JOB_(ID|NAME|NODELIST|NUM_NODES|CPUS_PER_NODE|GPUS|ACCOUNT|PARTITION|QOS|RESERVATION)
+        |JOB_(DEPENDENCY|USER|UID|GID|START_TIME|END_TIME)|ARRAY_JOB_ID
+        |ARRAY_TASK_(ID|COUNT|MIN|MAX|STEP)|STEP_(ID|NODELIST|NUM_NODES|NUM_TASKS|TASKS_PER_NODE|GPUS)
+        |(JOB|STEP|PROC|LOCAL|NODE)ID|NODELIST|NNODES|NPROCS|NTASKS|GPUS|GTIDS|TASK_PID
+        |(N?TASKS|CPUS|GPUS|MEM|THREADS|TRES)_(PER|ON)_(NODE|TASK|CPU|GPU|CORE|SOCKET)
+        |SUBMIT_(DIR|HOST)|RESTART_COUNT|LAUNCH_NODE_IPADDR|CLUSTER_NAME|UMASK|RLIMIT_.*
+        |DISTRIBUTION|DIST_PLANESIZE|GPU_BIND|OPEN_MODE|OVERCOMMIT|HOSTFILE
+    )""",
+    re.VERBOSE,
+)
+_OF_A_RENDEZVOUS = re.compile(
+    r"(LOCAL|GROUP|ROLE|NODE|CROSS)_(RANK|WORLD_SIZE)|WORLD_SIZE|(PET_)?MASTER_(ADDR|PORT)"
+    r"|PET_(NNODES|NODE_RANK|LOCAL_ADDR|RDZV_(ID|ENDPOINT))|(TORCHELASTIC|OMPI_COMM_WORLD|PMIX?)_.*"
+)
+# These differ between two logins of one person.
 _OF_A_LOGIN = re.compile(
-    r"(SSH|XDG_SESSION|DBUS|TMUX|VSCODE|ITERM|LC_TERMINAL)(_.*)?|SLURM_SUBMIT_HOST|KRB5CCNAME"
+    r"(SSH|XDG_SESSION|DBUS|TMUX|VSCODE|ITERM|LC_TERMINAL)(_.*)?|KRB5CCNAME"
     r"|DISPLAY|XAUTHORITY|COLORTERM|COLUMNS|LINES|TERMCAP|STY|WINDOWID|GPG_TTY|MOTD_SHOWN"
     r"|TERM(_PROGRAM(_VERSION)?|_SESSION_ID)?|OLDPWD|SHLVL|PS1|LS_COLORS|INVOCATION_ID"
-    r"|JOURNAL_STREAM"
+    r"|JOURNAL_STREAM|SLURM_SUBMIT_HOST"
 )
 _JOBS_COMMANDS = re.compile(r"/dev/shm/hocket-[^/:]*/bin:")
+_PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 
 
-def differences(first: Mapping[str, str], again: Mapping[str, str]) -> list[str]:
-    """The names of the variables whose difference makes another job."""
-    given = {name for name, value in again.items() if value != os.environ.get(name)}
-    given.discard("SLURM_SUBMIT_HOST")  # by `sbatch` itself
-    return sorted({name for name, _ in _essence(first, given) ^ _essence(again, given)})
+def from_here(spec: JobSpec) -> JobSpec:
+    """The job with the caller's environment and folder, unless it has its own."""
+    login = login_variables() if spec.login_env is None else spec.login_env
+    workdir = "" if spec.workdir == "" else str(Path(spec.workdir or "").absolute())
+    return replace(spec, login_env=login, workdir=workdir, login_digest=_digest(spec, login))
 
 
-def _essence(variables: Mapping[str, str], given: set[str]) -> set[tuple[str, str]]:
-    """What the submitter has `given`, and not inherited, is a setting whatever its name."""
-    of_screen = {"WINDOW"} if "STY" in variables else set()
+def own_variables() -> dict[str, str]:
+    """The caller's variables, but for those that are true only of its own process or server."""
+    given = given_by_hocket()
     return {
-        (name, _JOBS_COMMANDS.sub("", value))
-        for name, value in variables.items()
-        if name in given or not (_OF_A_LOGIN.fullmatch(name) or name in of_screen)
+        name: value
+        for name, value in _as_given().items()
+        if name in SITE_VARIABLES or not (name in given or _OF_THIS_PROCESS.fullmatch(name))
     }
+
+
+def login_variables() -> dict[str, str]:
+    """What a new job gets: nothing about the caller's own job, if it is in one."""
+    variables = own_variables()
+    is_in_a_job = os.environ.keys() & {"HOCKET_JOB", "SLURM_JOB_ID", "TORCHELASTIC_RUN_ID"}
+    if is_in_a_job and "WORLD_SIZE" in os.environ:  # alone, RANK is a setting, as of LoRA
+        variables.pop("RANK", None)
+    if "PATH" in variables:
+        variables["PATH"] = _JOBS_COMMANDS.sub("", variables["PATH"])
+    for name, value in list(variables.items()):
+        if _OF_AN_ALLOCATION.fullmatch(name) or (is_in_a_job and _OF_A_RENDEZVOUS.fullmatch(name)):
+            del variables[name]
+        elif NOT_TEXT.search(name + value):
+            complain(f"hocket: the variable {name!a} is not passed on, since it is not UTF-8")
+            del variables[name]
+    return variables
+
+
+def given_by_hocket() -> list[str]:
+    """Those of torchrun's variables that are true only of the caller's own job or step."""
+    return [name for name in os.environ.get(TORCHRUN_VARIABLE, "").split(",") if name]
+
+
+def _as_given() -> dict[str, str]:
+    """The caller's variables. In the locale C, Python has changed one of its own copy."""
+    variables = dict(os.environ)
+    if variables.get("LC_CTYPE") in _PYTHON_S_LOCALES:
+        with suppress(OSError):
+            given = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+            del variables["LC_CTYPE"]
+            pairs = (each.partition("=") for each in given)
+            variables |= {name: value for name, _, value in pairs if name == "LC_CTYPE"}
+    return variables
+
+
+def _digest(spec: JobSpec, login: dict[str, str]) -> str:
+    """Of the variables in which two jobs of one key may not differ.
+
+    Those are the ones that were asked for by name and, since scripts take their settings from the
+    environment, all of a batch job's that do not change from login to login.
+    """
+    names = set(spec.pass_env)
+    if spec.batch:
+        of_screen = {"WINDOW"} if "STY" in login else set()
+        names |= {name for name in login.keys() - of_screen if not _OF_A_LOGIN.fullmatch(name)}
+    settings = ascii([(name, login.get(name)) for name in sorted(names)])
+    return hashlib.blake2b(settings.encode(), digest_size=4).hexdigest() if names else ""

@@ -92,7 +92,7 @@ class JobSpec(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tru
     name: Line = ""
     process_per: ProcessPer = "auto"  # a server if the command is a launcher, else an accelerator
     env: Annotated[dict[Variable, Text], Meta(max_length=512)] = {}  # set on purpose, and shown
-    workdir: Text | None = None  # none: a folder that the agent makes
+    workdir: Text | None = None  # none: the caller's, by `Client.submit`; empty: a new folder
     pattern: Pattern | None = None  # short for a simple `mesh`
     stages: Count = 1  # the rows of a grid
     declared: Profile | None = None

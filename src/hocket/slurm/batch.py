@@ -11,11 +11,12 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+from hocket.client.logins import NOT_TEXT, login_variables
 from hocket.model.batch import MOST_SCRIPT_LETTERS
 from hocket.model.errors import HocketError
 from hocket.model.pool import Pool
 from hocket.model.spec import MOST_PRIORITY, JobSpec, to_spec
-from hocket.slurm.environment import NOT_TEXT, exported, job_named, umask_variable
+from hocket.slurm.environment import exported, job_named, umask_variable
 from hocket.slurm.options import Options, Syntax, memory_gib, number, time_limit_s
 from hocket.slurm.shape import (
     GPU_OPTIONS,
@@ -140,6 +141,7 @@ def job_fields(
     pool = _pool(options, pools)
     shape = shape_of(options, pool.accelerators_per_server)
     usual_output = "slurm-%A_%a.out" if "array" in options else "slurm-%j.out"
+    variables = exported(options.get("export", "ALL"), login_variables())
     fields = {
         **{field: options[name] for name, field in _AS_THEY_ARE.items() if options.get(name)},
         **_resources(options, shape, pool, tell),
@@ -152,7 +154,9 @@ def job_fields(
         "restarts": RESTARTS * ("requeue" in options),
         "workdir": str(Path(options.get("chdir", "")).absolute()),
         "output": options.get("output", usual_output),
-        "env": exported(options.get("export", "ALL"), True) | _variables(options, shape, pool),
+        "env": variables.assigned | _variables(options, shape, pool),
+        "login_env": variables.inherited | {"SLURM_SUBMIT_HOST": socket.gethostname()},
+        "pass_env": variables.named,
     }
     if dependency := options.get("dependency"):
         fields["dependency"] = re.sub(r"[0-9_]+", lambda job: job_named(job[0]), dependency)
@@ -264,7 +268,6 @@ def _variables(options: Options, shape: Shape, pool: Pool) -> dict[str, str]:
         **umask_variable(),
         "SLURM_JOB_CPUS_PER_NODE": "exclusive" not in options and in_short(cpus),
         "SLURM_SUBMIT_DIR": Path.cwd(),
-        "SLURM_SUBMIT_HOST": socket.gethostname(),
         "SLURM_JOB_PARTITION": pool.name,
         "SLURM_NTASKS": has_tasks and sum(shape.tasks),
         "SLURM_NPROCS": has_tasks and sum(shape.tasks),

@@ -44,6 +44,11 @@ def scontrol(arguments: Sequence[str]) -> int:
     return 0
 
 
+def sinfo(arguments: Sequence[str]) -> int:
+    """DeepSpeed takes a site for Slurm's if this command exists."""
+    raise HocketError("Hocket cannot honour `sinfo`; use `hocket pools` or `hocket servers`")
+
+
 def job_ids(words: Sequence[str]) -> list[str]:
     if not (jobs := [job_named(job) for word in words for job in word.split(",") if job]):
         raise HocketError("name a job")

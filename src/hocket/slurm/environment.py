@@ -2,59 +2,32 @@
 
 import os
 import re
-from contextlib import suppress
-from pathlib import Path
+from typing import NamedTuple
 
 from hocket.agent.shim.launcher import UMASK_VARIABLE
-from hocket.model.batch import TORCHRUN_VARIABLE
-from hocket.model.errors import HocketError, complain
+from hocket.client.logins import NOT_TEXT, SITE_VARIABLES
+from hocket.model.errors import HocketError
 
-# These find the site and the user's credentials, for a job that runs `scontrol` or `sbatch`.
-_ALWAYS = "HOCKET_SITE", "HOCKET_USER"
-# These describe the caller's own job or server.
-_NEVER = re.compile(r"(HOCKET|SLURM|SLURMD)_.*|CUDA_VISIBLE_DEVICES|HOSTNAME|_")
-NOT_TEXT = re.compile("[\ud800-\udfff]")  # as Python holds bytes that are not UTF-8
-_PYTHON_S_LOCALES = "C.UTF-8", "C.utf8", "UTF-8"
 _ITEM = re.compile(r"""(?:"[^"]*"|'[^']*'|[^,"'])+""")
 
 
-def exported(export: str, is_a_login: bool = False) -> dict[str, str]:
-    """Reads ALL, NONE, or a list such as ALL,SEED=1,DATA.
+class Exported(NamedTuple):
+    inherited: dict[str, str]  # from the caller's environment
+    named: list[str]  # those of them that were asked for by name
+    assigned: dict[str, str]
 
-    A login may have any odd variable, so one that cannot be passed on is only named.
-    """
+
+def exported(export: str, everything: dict[str, str]) -> Exported:
+    """Reads ALL, which stands for `everything`, NONE, or a list such as ALL,SEED=1,DATA."""
     items = _items(export)
-    everything = any(item.upper() == "ALL" for item in items)
-    given = given_by_hocket()
-    variables = {
-        name: value
-        for name, value in _as_given().items()
-        if name in (*_ALWAYS, *items)
-        or (everything and not _NEVER.fullmatch(name) and name not in given)
-    }
-    for name in [name for name, value in variables.items() if NOT_TEXT.search(name + value)]:
-        if name in items or not is_a_login:
+    named = [item for item in items if item in os.environ]
+    inherited = {name: os.environ[name] for name in (*SITE_VARIABLES, *named) if name in os.environ}
+    if any(item.upper() == "ALL" for item in items):
+        inherited = everything | inherited
+    for name, value in inherited.items():
+        if NOT_TEXT.search(name + value):
             raise HocketError(f"the variable {name!a} cannot be passed on, since it is not UTF-8")
-        complain(f"hocket: the variable {name!a} is not passed on, since it is not UTF-8")
-        del variables[name]
-    return variables | dict(item.split("=", 1) for item in items if "=" in item)
-
-
-def _as_given() -> dict[str, str]:
-    """The caller's variables. In the locale C, Python has changed one of its own copy."""
-    variables = dict(os.environ)
-    if variables.get("LC_CTYPE") in _PYTHON_S_LOCALES:
-        with suppress(OSError):
-            given = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
-            del variables["LC_CTYPE"]
-            pairs = (each.partition("=") for each in given)
-            variables |= {name: value for name, _, value in pairs if name == "LC_CTYPE"}
-    return variables
-
-
-def given_by_hocket() -> list[str]:
-    """Those of torchrun's variables that are true only of the caller's own job or step."""
-    return [name for name in os.environ.get(TORCHRUN_VARIABLE, "").split(",") if name]
+    return Exported(inherited, named, dict(item.split("=", 1) for item in items if "=" in item))
 
 
 def umask_variable() -> dict[str, str]:

@@ -5,11 +5,11 @@ from contextlib import suppress
 from typing import BinaryIO, NamedTuple
 
 from hocket.agent.shim.steps import MOST_PROCESSES, MOST_STEPS
+from hocket.client.logins import given_by_hocket
 from hocket.model import file_patterns, hostlist
 from hocket.model.batch import TORCHRUN_VARIABLE
 from hocket.model.errors import HocketError
 from hocket.model.rendezvous import rendezvous_variables
-from hocket.slurm.environment import given_by_hocket
 from hocket.slurm.options import Options, number
 from hocket.slurm.shape import (
     GPU_OPTIONS,

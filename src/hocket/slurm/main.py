@@ -6,7 +6,7 @@ from importlib import import_module
 
 from hocket.model.errors import HocketError, complain
 
-_MODULES = {"scancel": "control", "scontrol": "control"}
+_MODULES = {"scancel": "control", "scontrol": "control", "sinfo": "control"}
 
 
 def run(name: str, arguments: Sequence[str]) -> int:

@@ -14,6 +14,7 @@ from pathlib import Path
 from hocket.agent.shim.ulimits import limit_variables
 from hocket.client.errors import Refused
 from hocket.client.inside import forward_signals, merged, start_step
+from hocket.client.logins import own_variables
 from hocket.client.steps import Output, Step, StepLost, StepSpec
 from hocket.model.batch import EXPORTED_VARIABLE, STEPS_VARIABLE, through_env
 from hocket.model.errors import HocketError
@@ -169,7 +170,8 @@ def _step_spec(
 ) -> StepSpec:
     """A step's variables are laid over the job's, so any that the script unset are removed."""
     slurms = {name: value for name, value in os.environ.items() if name.startswith("SLURM_")}
-    variables = slurms | exported(options.get("export", "ALL")) | settings
+    inherited, _, assigned = exported(options.get("export", "ALL"), own_variables())
+    variables = slurms | inherited | assigned | settings
     workdir = Path(options.get("chdir", "")).absolute()
     if "/" not in (name := command[0]) and not shutil.which(name, path=variables.get("PATH")):
         command = [f"./{name}" if shutil.which(workdir / name) else name, *command[1:]]

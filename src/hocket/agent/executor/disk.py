@@ -93,7 +93,8 @@ class AgentDisk:
             _remove_as_root(Path(folder))
             make_work_folder(Path(folder), owner_of(orders))
         record_file = Path(orders["record_file"])
-        record_file.write_bytes(format_record(orders))
+        # The environment may hold secrets, and nothing is ever started from this copy.
+        record_file.write_bytes(format_record({**orders, "environment": {}}))
         _sync(record_file)
         _sync(record_file.parent)
 
