@@ -67,6 +67,10 @@ class Children:
         """The running processes that do the job's work: its own, and those of its own steps."""
         return self.running.keys() | self._steps.pids(own=True)
 
+    def strangers(self) -> set[int]:
+        """The container runtime, and the steps that were started from outside. For any thread."""
+        return {self.runtime, self._steps.peers.messenger} | self._steps.pids(own=False)
+
     def of_the_job(self) -> set[int]:
         """All but those that serve it, and the steps of visitors."""
         return _children() - self._steps.visitors() - self._servants()

@@ -34,6 +34,10 @@ _MESSENGER = (pkgutil.get_data(__name__, "messenger.py") or b"").decode()
 _READ_BYTES = 1 << 20
 
 
+def messenger_command(orders: Orders) -> list[str]:
+    return [*orders["enter_network"], sys.executable, "-I", "-S", "-c", _MESSENGER]
+
+
 class Peers:
     def __init__(self, orders: Orders) -> None:
         self.messenger = 0  # its process id
@@ -183,7 +187,7 @@ class Peers:
 
     def _send_messenger(self) -> None:
         orders = self._orders
-        command = [*orders["enter_network"], sys.executable, "-I", "-S", "-c", _MESSENGER]
+        command = messenger_command(orders)
         self._line, its = socket.socketpair()
         self._line.setblocking(False)
         with its:

@@ -30,6 +30,7 @@ from hocket.agent.shim.spawn import fork_step
 from hocket.agent.shim.step import MARK_VARIABLE, Step, in_thread
 from hocket.agent.shim.step_news import StepNews
 from hocket.agent.shim.stop_orders import StopOrders
+from hocket.agent.shim.worlds import Worlds
 from hocket.agent.timeouts import (
     ABANDONED_AFTER_S,
     MOST_ABANDONED_AFTER_S,
@@ -63,6 +64,7 @@ class Steps:
         self.lock = threading.RLock()
         self.news = StepNews((orders.get("interactive") or {}).get("terminal") is not None)
         self.peers = Peers(orders)
+        self.worlds = Worlds(orders, self.peers.is_gone)
         self.stop_orders = StopOrders(orders["trainer"])
         # Then their wrappers' codes are hidden, or `srun -K` would kill those that still save.
         self.have_saved = False
@@ -104,8 +106,8 @@ class Steps:
         is_for_this_job = (request["job"], request["key"]) == (orders["job"], orders["key"])
         if not (is_for_this_job and (is_own or request["user"] == orders["user"])):
             raise Refusal("not_found", "the job is not running on that server")
-        if verb == "peer" and is_own:
-            return self.peers.hear(body)
+        if verb in ("peer", "worlds") and is_own:
+            return (self.peers if verb == "peer" else self.worlds).hear(body)
         if verb == "lost" and not is_own:
             return self.peers.pass_over(body)
         if verb == "stop" and not is_own:

@@ -1,0 +1,204 @@
+"""Fails a job whose launchers do not make one world. See docs/launchers.md.
+
+    fault             it is found when
+    separate copies   the same work has a rank 0 in two places, and runs for `COPIES_S`, or is all
+                      that the job did
+    no rendezvous     torchrun has waited for `RENDEZVOUS_S`, and no server can still join it
+
+A shim asks its neighbours only when one of these is due, so a sound job costs one question.
+Standard library only, for the shim.
+"""
+
+import json
+import os
+import threading
+import time
+from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+from subprocess import PIPE, Popen
+from typing import TypedDict
+
+from hocket.agent.shim.launcher_watch import SEPARATE_VARIABLE, Launcher, LauncherWatch, World
+from hocket.agent.shim.orders import Json, Orders
+from hocket.agent.shim.peers import messenger_command
+from hocket.agent.shim.process_tree import read_process
+from hocket.agent.shim.signals import wake_main_thread
+from hocket.agent.timeouts import (
+    ASK_WORLDS_S,
+    COPIES_S,
+    LAUNCHER_SCAN_S,
+    NEW_LAUNCHER_S,
+    RENDEZVOUS_A_SERVER_S,
+    RENDEZVOUS_S,
+    WORKER_POLL_S,
+)
+
+_SCAN_SHARE = 0.005  # of a core, at most
+_AT_ONCE = 32
+
+
+class Report(TypedDict):
+    """What a shim answers about its server."""
+
+    rank_zeros: list[str]  # the `World.work` of each that it has or had
+    waits: bool  # a torchrun has waited too long
+    alone: list[str]  # the `Launcher.command` of each that has begun without any other server
+    is_idle: bool  # for as long, nothing has run that could yet start a launcher
+
+
+_FINISHED = Report(rank_zeros=[], waits=True, alone=[], is_idle=True)  # it will not join either
+
+
+def cannot_meet(command: str, reports: Collection[Report | None]) -> bool:
+    """Whether all these servers have started their launchers, or none is doing anything else."""
+    known = list(filter(None, reports))
+    return len(known) == len(reports) and (
+        all(it["waits"] or command in it["alone"] for it in known)
+        or all(it["is_idle"] for it in known)
+    )
+
+
+class Worlds:
+    def __init__(self, orders: Orders, is_gone: Callable[[int], bool]) -> None:
+        """`is_gone` says whether the task of a node rank is known to have ended."""
+        self.fault = ""  # why the task must fail
+        self._orders, self._is_gone = orders, is_gone
+        self._node_rank, self._servers = orders["node_rank"], len(orders["peers"]) or 1
+        self._watch = LauncherWatch()
+        self._others_rank_zeros: dict[int, list[str]] = {}  # by node rank
+        self._judged: set[Launcher] = set()
+        self._ask_at_s = 0.0
+
+    def watch(self, strangers: Callable[[], Collection[int]]) -> None:
+        """`strangers` gives the ids of the shim's children that are no part of the job.
+
+        A person at a terminal sees what happens, and would lose their shell.
+        """
+        if not (self._orders["interactive"] or {}).get("terminal"):
+            threading.Thread(target=self._keep_watch, args=[strangers], daemon=True).start()
+
+    def hear(self, body: Json) -> Json:
+        """Answers another server's shim, which may end before this one has anything to compare."""
+        if 0 <= (node_rank := int(body["node_rank"])) < self._servers:
+            self._others_rank_zeros[node_rank] = list(body["rank_zeros"])
+        return dict(self._report())
+
+    def verdict(self) -> str:
+        """Why a task whose processes have exited with 0 has failed all the same, or else ""."""
+        worlds = list(self._watch.worlds)
+        may_be_copies = all(it.has_rank_zero and it.servers == 1 for it in worlds)
+        if worlds and may_be_copies and self._orders["processes"]:
+            return self.fault or ("" if self._watch.has_other_work else self._copies(worlds))
+        return self.fault
+
+    def _keep_watch(self, strangers: Callable[[], Collection[int]]) -> None:
+        children = Path(f"/proc/self/task/{os.getpid()}/children")  # of the main thread
+        pause_s = WORKER_POLL_S
+        while not self.fault:
+            began_s = time.thread_time()
+            with suppress(OSError, IndexError, KeyError):  # a process ended as it was read
+                pids = set(map(int, children.read_text().split())).difference(strangers())
+                self._watch.scan(filter(None, map(read_process, pids)))
+            pause_s = max(
+                min(1.5 * pause_s, LAUNCHER_SCAN_S), (time.thread_time() - began_s) / _SCAN_SHARE
+            )
+            self._look_for_workers(time.monotonic() + pause_s)
+            if fault := self._lasting_copies() or self._failed_rendezvous():
+                self.fault = fault
+        wake_main_thread()
+
+    def _look_for_workers(self, until_s: float) -> None:
+        while (now_s := time.monotonic()) < until_s:
+            self._watch.find_worlds()
+            launchers = self._watch.launchers.values()
+            is_due = any(not it.world and now_s < it.seen_s + NEW_LAUNCHER_S for it in launchers)
+            time.sleep(WORKER_POLL_S if is_due else until_s - now_s)
+
+    def _lasting_copies(self) -> str:
+        lasting = {it for it in self._watch.launchers.values() if it.ran_s > COPIES_S}
+        due, self._judged = lasting - self._judged, lasting
+        worlds = (it.world for it in due if it.world and it.world.has_rank_zero)
+        return next(filter(None, (self._copies([world]) for world in worlds)), "")
+
+    def _copies(self, worlds: list[World]) -> str:
+        """The fault, if each of these has another rank 0: here, or where the next world begins."""
+        world, here = worlds[-1], self._node_rank
+        self._ask({here - world.servers, here - 1, here + 1, here + world.servers})
+        elsewhere = {work for each in list(self._others_rank_zeros.values()) for work in each}
+        local = [it for it in list(self._watch.worlds) if it.has_rank_zero]
+        for each in worlds:
+            starters = {it.starter for it in local if it.work == each.work}
+            if len(starters) < 2 and each.work not in elsewhere:
+                return ""
+        return (
+            f"its launchers ran separate copies of one command, each with WORLD_SIZE={world.size} "
+            f"(start one on each server, for {self._servers} node{'s' * (self._servers > 1)}, "
+            f"or set {SEPARATE_VARIABLE}=1 if copies are meant)"
+        )
+
+    def _failed_rendezvous(self) -> str:
+        """Of a row of servers that wait, only the first asks all the others."""
+        if not (waiting := self._waiting()) or time.monotonic() < self._ask_at_s:
+            return ""
+        command, before = waiting[0].command, self._ask([self._node_rank - 1])
+        leads = not any(it and it is not _FINISHED and it["waits"] for it in before)
+        has_failed = leads and self._can_none_join(command, [*before, self._report()])
+        self._ask_at_s = time.monotonic() + ASK_WORLDS_S
+        self._watch.find_worlds()
+        if not (has_failed and self._waiting()):
+            return ""
+        return (
+            f"torchrun started no worker in {waiting[0].waited_s:.0f} s, with no server left to "
+            f"join (it or Accelerate needs --nnodes={self._servers}, each server's own node rank, "
+            "and one --rdzv-id and address to meet at, not localhost)"
+        )
+
+    def _can_none_join(self, command: str, reports: list[Report | None]) -> bool:
+        """Asks a few servers at a time, until one is found that may yet join."""
+        for first in range(0, self._servers, _AT_ONCE):
+            if not cannot_meet(command, reports):
+                return False
+            reports += self._ask(range(first, first + _AT_ONCE))
+        return cannot_meet(command, reports)
+
+    def _patience_s(self) -> float:
+        return RENDEZVOUS_S + RENDEZVOUS_A_SERVER_S * self._servers
+
+    def _waiting(self) -> list[Launcher]:
+        launchers = self._watch.launchers.values()
+        return [it for it in launchers if not it.world and it.waited_s > self._patience_s()]
+
+    def _report(self) -> Report:
+        launchers = self._watch.launchers.values()
+        return Report(
+            rank_zeros=[it.work for it in list(self._watch.worlds) if it.has_rank_zero],
+            waits=bool(self._waiting()),
+            alone=[it.command for it in launchers if it.world and it.world.servers == 1],
+            is_idle=self._watch.idle_s > self._patience_s(),
+        )
+
+    def _ask(self, node_ranks: Iterable[int]) -> list[Report | None]:
+        """The reports of those that are other servers of the job. None if one does not answer."""
+        others = [it for it in node_ranks if 0 <= it < self._servers and it != self._node_rank]
+        finished, answers = set(filter(self._is_gone, others)), {}
+        if asked := [it for it in others if it not in finished]:
+            with suppress(OSError, ValueError):
+                answers = self._send_messenger(asked)
+        self._others_rank_zeros |= {rank: it["rank_zeros"] for rank, it in answers.items()}
+        return [_FINISHED if it in finished else answers.get(it) for it in others]
+
+    def _send_messenger(self, node_ranks: list[int]) -> dict[int, Report]:
+        orders = self._orders
+        body = {"node_rank": self._node_rank, "rank_zeros": self._report()["rank_zeros"]}
+        request = {"verb": "worlds", "step": "peer", "job": orders["job"], "key": orders["key"]}
+        settings = {"key": orders["step_key"], "name": orders["step_name"], "request": request}
+        waits = {"wait_s": ASK_WORLDS_S, "most_wait_s": ASK_WORLDS_S, "again_s": 0}
+        call = [(rank, *orders["peers"][rank]) for rank in node_ranks], body
+        with Popen(messenger_command(orders), stdin=PIPE, stdout=PIPE, text=True) as messenger:
+            assert messenger.stdin and messenger.stdout
+            for line in settings | waits, call:
+                print(json.dumps(line), file=messenger.stdin, flush=True)
+            answers = map(json.loads, islice(messenger.stdout, len(node_ranks)))
+            return {rank: it for rank, it in answers if not isinstance(it, str)}
