@@ -12,7 +12,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hocket.client.errors import Refused
-from hocket.model.launchers import SEPARATE_VARIABLE, Launcher, ReadScript, find_launchers
+from hocket.model.launchers import (
+    MPIRUN_VARIABLE,
+    SEPARATE_VARIABLE,
+    Launcher,
+    ReadScript,
+    find_launchers,
+)
 from hocket.model.spec import JobSpec
 
 MOST_SCRIPT_BYTES = 1 << 16
@@ -50,7 +56,7 @@ def fit_to_launchers(spec: JobSpec, accelerators_per_server: Callable[[], int]) 
     if launchers := find_launchers(spec.command, read_shell_script):
         _check_servers(spec, launchers[0], accelerators_per_server)
         if spec.process_per == "auto" and all(it.kind == "mpirun" for it in launchers):
-            return replace(spec, process_per="job")
+            return replace(spec, process_per="job", env=spec.env | {MPIRUN_VARIABLE: "1"})
         if find_launchers(spec.command):
             return spec
     else:

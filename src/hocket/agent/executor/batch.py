@@ -84,7 +84,8 @@ def torchrun_names(launch: Launch, usual: dict[str, str]) -> dict[str, str]:
     """Names the variables that are true of this job alone, and so of none that it submits."""
     given = usual.keys() | {name for name in default_variables(launch) if name.startswith("PET_")}
     names = (name for name in given if not name.startswith(("HOCKET_", "CUDA_")))
-    return {TORCHRUN_VARIABLE: ",".join(["RANK", "LOCAL_RANK", *sorted(names)])}
+    ranks = ["RANK", "LOCAL_RANK"] if "WORLD_SIZE" in usual else []
+    return {TORCHRUN_VARIABLE: ",".join([*ranks, *sorted(names)])}
 
 
 def batch_variables(

@@ -1,0 +1,100 @@
+"""Real launchers in a lab of two racks: one world, in the planned order, or a failure."""
+
+import re
+import shutil
+import sysconfig
+
+import pytest
+
+from hocket.client import Client
+from tests.end_to_end.terminal import Terminal
+from tests.installed import needs
+
+pytestmark = needs("torch")
+
+CLUSTER = """[cluster]
+racks = 2
+servers_per_rack = 2
+accelerators_per_server = 2
+spines = 1
+server_gbps = 0.4
+link_gbps = 0.1
+"""
+WORKER = """import os, time
+said = "rank {RANK} of {WORLD_SIZE} on {HOCKET_SERVER}\\n".format(**os.environ)
+os.write(1, said.encode())
+time.sleep(1)
+"""
+C10D = "torchrun --nproc-per-node 1 --rdzv-id 7 --rdzv-backend c10d"
+
+
+@pytest.fixture(scope="module")
+def hocket(namespaces, tmp_path_factory):
+    terminal = Terminal(tmp_path_factory.mktemp("lab"))
+    (terminal.folder / "cluster.toml").write_text(CLUSTER)
+    (terminal.folder / "worker.py").write_text(WORKER)
+    terminal.run("up --detach --cluster cluster.toml")
+    yield terminal
+    terminal.run("down")
+
+
+def run(hocket, script, servers=2, batch=False):
+    """The job's last status, and its log."""
+    top = f"#SBATCH --nodes={servers} --gpus-per-node=2 --ntasks-per-node=1\n" * batch
+    path = f"export PATH={sysconfig.get_path('scripts')}:$PATH"
+    (hocket.folder / "job.sh").write_text(f"#!/bin/bash\n{top}set -e\n{path}\n{script}\n")
+    job = hocket.run("submit job.sh" if batch else f"submit -n {2 * servers} -- bash job.sh")
+    with Client.for_site(hocket.site) as client:
+        status = client.wait(job)
+        pages = (page for rank in range(servers) for page in client.read_log(job, rank))
+        return status, "".join(page.data.decode() for page in pages)
+
+
+def real_order(log):
+    return [int(server) for _, server in sorted(re.findall(r"rank (\d) of \d on (\d)", log))]
+
+
+@pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
+def test_the_c10d_rendezvous_keeps_an_order_that_is_not_ascending(hocket, batch):
+    head = "$(scontrol show hostnames | head -n 1)" if batch else "$MASTER_ADDR"
+    script = f"{'srun ' * batch}{C10D} --nnodes 3 --rdzv-endpoint {head}:29400 worker.py"
+    hocket.run("drain server0")  # so the larger piece, which comes first, is in the second rack
+    status, log = run(hocket, script, servers=3, batch=batch)
+    hocket.run("undrain server0")
+    planned = [task.server for task in status.tasks]
+    assert real_order(log) == planned != sorted(planned), log
+
+
+def test_a_job_with_its_own_local_address_is_planned_as_it_will_run(hocket):
+    options = "--nnodes 3 --rdzv-endpoint $MASTER_ADDR:29400 --local-addr $(hostname)"
+    hocket.run("drain server0")
+    status, log = run(hocket, f"{C10D} {options} worker.py", servers=3)
+    hocket.run("undrain server0")
+    assert real_order(log) == [task.server for task in status.tasks] == [1, 2, 3], log
+
+
+@pytest.mark.parametrize("batch", [True, False], ids=["under srun", "on each server"])
+def test_a_script_that_says_one_node_in_a_variable_fails(hocket, batch):
+    options = "--nnodes $NODES --node_rank 0 --master_addr localhost --master_port 6000"
+    status, log = run(hocket, f"NODES=1\n{'srun ' * batch}torchrun {options} worker.py", 2, batch)
+    assert status.state == "failed" and "separate copies" in status.reason, log
+
+
+def test_a_shard_on_each_server_can_meet_at_the_address_that_it_is_given(hocket):
+    meet = "import torch.distributed as d; d.init_process_group('gloo'); d.destroy_process_group()"
+    alone = "torchrun --standalone --nnodes 1 --nproc-per-node 1 --no-python"
+    status, log = run(hocket, f'{alone} python -c "{meet}" --shard $NODE_RANK')
+    assert status.state == "succeeded", log
+
+
+@pytest.mark.slow
+def test_a_script_that_meets_at_localhost_fails(hocket):
+    status, log = run(hocket, f"{C10D} --rdzv-endpoint localhost:0 worker.py")
+    assert status.state == "failed" and "not localhost" in status.reason, log
+
+
+@pytest.mark.skipif(not shutil.which("mpirun.openmpi"), reason="Open MPI is not installed")
+def test_mpirun_spans_the_servers(hocket):
+    say = "sh -c 'echo rank $RANK$OMPI_COMM_WORLD_RANK of ${WORLD_SIZE:-4} on $HOCKET_SERVER'"
+    status, log = run(hocket, f"mpirun.openmpi --allow-run-as-root --bind-to none {say}")
+    assert real_order(log) == [task.server for task in status.tasks for _ in range(2)], log
