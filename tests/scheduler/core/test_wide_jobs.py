@@ -1,0 +1,51 @@
+"""A report costs the same however wide its job is. Work is counted, and not timed."""
+
+import sys
+from statistics import mean
+
+import pytest
+
+from hocket.model.spec import JobSpec
+from hocket.scheduler.core.servers.presence import desired, lacks_a_gone_peer
+from hocket.scheduler.core.state.job import Job
+from tests.scheduler.core.wide_jobs import ENDS, Site
+
+
+def work(width, end):
+    """For each report: the lines of Python that it runs, and the servers that must be told."""
+    site, lines, told = Site(width, width), [], []
+
+    def count(frame, event, argument):
+        lines[-1] += 1
+        return count
+
+    tracer = sys.gettrace()
+    for entry in site.reports(end):
+        lines.append(0)
+        sys.settrace(count)
+        try:
+            told.append(len(site.apply(entry).servers))
+        finally:
+            sys.settrace(tracer)
+    return lines, told
+
+
+@pytest.mark.parametrize("end", ENDS)
+def test_a_report_of_a_wide_job_is_no_more_work(end):
+    for narrow, wide in zip(work(16, end), work(512, end), strict=True):
+        assert mean(wide) <= 1.1 * mean(narrow)
+        assert sum(each > max(narrow) for each in wide) <= 4, "only those that change all orders"
+
+
+def test_a_first_lost_server_is_announced_at_once_and_a_later_one_at_the_next_ping(site):
+    site.run(JobSpec(("train",), 24), 0, 1, 2)
+    site.fence(2)
+    (launch,) = desired(site.state, 0).launches
+    assert 0 in site.state.changes.servers and not lacks_a_gone_peer(site.state, launch)
+    site.fence(1)
+    assert lacks_a_gone_peer(site.state, launch)
+    assert desired(site.state, 0).launches[0].lost_peers == (1, 2)
+
+
+def test_what_belongs_to_an_attempt_stays_out_of_the_job():
+    assert len(Job.__struct_fields__) <= 45
