@@ -44,7 +44,6 @@ def test_an_empty_key_is_refused(hocket: Shell) -> None:
         client.submit(JobSpec(("true",), hold=True), "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list has arrays, not elements")
 def test_a_name_finds_the_elements_that_kept_it(hocket: Shell) -> None:
     array = hocket.script("--name former --array 0-3%1", "exec sleep 600")
     hocket.await_state(f"{array}_0", "running")

@@ -1,5 +1,6 @@
 """The routes that list jobs, and the summary of one."""
 
+import heapq
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -26,11 +27,33 @@ async def list_jobs(call: Call[api.JobQuery]) -> api.JobList:
     if query.array:
         return await _list_elements(call, await call.job(query.array))
     state = await call.replica.read()
+    renamed = await _elements_named(state, query.name, user) if query.name and not query.key else []
+    apart = {job.id for job in renamed}
 
     def listed(job: Job) -> Job | None:
-        return job if not job.is_element and _matches(state, query, job) else None
+        is_shown = not job.is_element or job.id in apart
+        return job if is_shown and _matches(state, query, job) else None
 
-    return await _page(state, _newest_first(state, user, query.key), listed, query.limit)
+    jobs = _newest_first(state, user, query.key)
+    if renamed:
+        whole = (job for job in jobs if not job.is_element)
+        jobs = heapq.merge(whole, renamed, key=lambda job: id_order(job.id), reverse=True)
+    return await _page(state, jobs, listed, query.limit)
+
+
+async def _elements_named(state: State, name: str, user: str | None) -> list[Job]:
+    """Newest first, those that have this name while their array has another."""
+
+    def is_wanted(job: Job) -> bool:
+        array = state.jobs.get(split_id(job.id)[0])
+        return bool(array and job.spec.name == name != array.spec.name)
+
+    found: list[Job] = []
+    async for some in in_slices(state.jobs.values()):
+        found += (
+            job for job in some if user in (None, job.user) and job.is_element and is_wanted(job)
+        )
+    return sorted(found, key=lambda job: id_order(job.id), reverse=True)
 
 
 async def _list_elements(call: Call[api.JobQuery], array: Job) -> api.JobList:
